@@ -100,8 +100,14 @@ void Machine::start_agent() {
   session_ = session_.next();
   delivered_ = replica_.point;
   passed_ = {};
-  const Identity identity{
-      name_, address_, incarnation_, session_, "", {1}, is_relay() || (writes() && setup.writers_near_root)};
+  const Identity identity{.name = name_,
+                          .address = address_,
+                          .incarnation = incarnation_,
+                          .session = session_,
+                          .handler_kinds = {1},
+                          .near_root = is_relay() || (writes() && setup.writers_near_root),
+                          .port = 7410,
+                          .site = setup.sites == 0 ? "" : "site" + std::to_string(world_.site_of(address_))};
   host_ =
       Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
                    *this, clock());
@@ -252,6 +258,15 @@ void Machine::unreachable(Address peer) {
     host_->unreachable(peer, clock());
     if (coordinator_) coordinator_->unreachable(peer, clock());
   });
+}
+
+std::shared_ptr<Ledger> Machine::open_ledger(std::string_view bytes) {
+  return world_.ledgers ? world_.ledgers->open(bytes) : HostDriver::open_ledger(bytes);
+}
+
+void Machine::advance_ledger(std::shared_ptr<Ledger>& ledger, const Batch& batch) {
+  if (!world_.ledgers) return HostDriver::advance_ledger(ledger, batch);
+  ledger = world_.ledgers->after(*ledger, batch);
 }
 
 void Machine::apply(Delivery batch) {

@@ -119,6 +119,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] bool proof_pending() const override { return proof_is_slow && world_.now() < provable_at_; }
   void fetch_checkpoint(Position at_least) override;
   void replay_cache() override;
+  std::shared_ptr<Ledger> open_ledger(std::string_view bytes) override;
+  void advance_ledger(std::shared_ptr<Ledger>& ledger, const Batch& batch) override;
   void cache_judged(CacheVerdict verdict) override { cache_verdict_ = verdict; }
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;

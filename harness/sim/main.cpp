@@ -37,6 +37,7 @@ int run(const Options& options) {
     Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
     if (options.mode == "age") setup = ageing_setup(options.setup.hosts);
     setup.seed = seed;
+    setup.sites = options.setup.sites;
     setup.writers = std::min(setup.writers, setup.hosts);
     setup.trace = options.setup.trace;
     World world(setup);
@@ -102,11 +103,12 @@ int main(int argc, char** argv) {
   app.add_option("--clients", options.clients, "For age: how many come and go");
   app.add_option("--seed", setup.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");
-  app.add_option("--hosts", setup.hosts)->check(CLI::Range(1, 4096));
+  app.add_option("--hosts", setup.hosts)->check(CLI::Range(std::size_t{1}, kMaxMembers));
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
   CLI::App& tuning = *app.add_option_group("For all but chaos and age");
+  app.add_option("--sites", setup.sites, "Deal the hosts to this many sites, 20 ms apart");
   tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
   tuning.add_flag("--writers-near-root", setup.writers_near_root);
   tuning.add_option("--relays", setup.relays, "Hosts kept for relaying");

@@ -14,6 +14,7 @@ World::World(const Setup& chosen)
       oracle(chosen.config.retired_limit, chosen.config.coordinators),
       store_(std::make_unique<Store>(*this)) {
   const Address count = setup.config.coordinators + setup.hosts;
+  if (setup.hosts >= SharedLedgers::kFewestHosts) ledgers.emplace();
   cut_off_.resize(count);
   last_arrival_.resize(count);
   for (Address address = 0; address < count; ++address)
@@ -100,6 +101,7 @@ void World::transmit(Address from, Address to, Frame frame, Time departure) {
     events.after(2 * weather.latency, [this, from, to] { machine(from).unreachable(to); });
     return;
   }
+  if (site_of(from) != site_of(to)) departure += weather.between_sites;
   Time& last = last_arrival_[from][to];
   Time arrival = std::max(last, departure + weather.latency + events.between(0us, weather.jitter));
   if (events.chance(weather.reordering)) {

@@ -3,6 +3,7 @@
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "harness/sim/oracle.hpp"
+#include "harness/sim/shared_ledgers.hpp"
 
 namespace gracetree::sim {
 
@@ -17,11 +18,13 @@ struct Weather {
   double duplication = 0;
   double reordering = 0;  ///< Such a frame is held for up to `hold`, and others pass it.
   Duration hold = 30ms;
+  Duration between_sites = 10ms;  ///< One way, on top of `latency`.
 };
 
 struct Setup {
   std::uint64_t seed = 1;
   std::uint32_t hosts = 12;
+  std::uint32_t sites = 0;    ///< The hosts are dealt to them in turn. The coordinators are in the first.
   std::uint32_t writers = 3;  ///< The first hosts.
   bool writers_near_root = false;
   std::uint32_t relays = 0;         ///< The first hosts again: they sit at the top, and have no busy readers.
@@ -75,6 +78,10 @@ class World {
   [[nodiscard]] Address size() const { return static_cast<Address>(machines_.size()); }
   Machine& machine(Address address) { return *machines_[address]; }
   Machine& host(std::uint32_t index) { return machine(setup.config.coordinators + index); }
+  [[nodiscard]] std::uint32_t site_of(Address address) const {
+    const Address first = setup.config.coordinators;
+    return setup.sites == 0 || address < first ? 0 : (address - first) % setup.sites;
+  }
   Store& store() { return *store_; }
   /// The running root with the highest epoch, if any.
   Machine* root();
@@ -102,6 +109,7 @@ class World {
   Setup setup;
   Events events;
   Oracle oracle;
+  std::optional<SharedLedgers> ledgers;
   bool writing = true;
   /// If set, a frame that it returns is delivered just before each real one.
   std::function<Frame(const Frame&)> forge;

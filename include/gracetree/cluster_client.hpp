@@ -88,6 +88,9 @@ class Client {
   // These throw Error with the reason when they are refused or time out.
   NodeStatus node_status();
   Status status();
+  /// As status(), at a cost that does not grow with the fleet. It may be 0.1 s old, has only silent `hosts`
+  /// and no `holders`, and gives only the kinds of `reports`.
+  Status summary();
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of the hosts, along a tree.
@@ -100,6 +103,9 @@ class Client {
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
   /// fences the host's only silent one. Returns the one fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
+  /// Fences each incarnation of that site which is silent, or becomes so within 3 s. Returns all of the
+  /// site's.
+  std::vector<HostStatus> fence_site(std::string_view site);
   /// The cluster-wide handlers that have not run, as of the call or later. It needs a root.
   std::vector<HandlerBacklog> pending_handlers();
   /// Gives up the handlers of one kind that are due now, or only one ticket's. None of them is started again.

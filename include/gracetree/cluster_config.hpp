@@ -37,8 +37,8 @@ struct Member {
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
   bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
   std::vector<unsigned> housekeeping_cores;  ///< In place of Config::housekeeping_cores, unless empty.
-  MemberId id = 0;   ///< Hosts only. Zero means one more than the id of the member before it.
-  std::string site;  ///< Hosts only. Each change is sent into a site once.
+  MemberId id = 0;   ///< Hosts only. Zero is one more than the last id that `host add` did not give.
+  std::string site;  ///< Hosts only. Changes enter a site at two hosts, and fan out there.
 };
 
 /// The PEM files with which one member proves its name and checks the others'.

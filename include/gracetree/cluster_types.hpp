@@ -209,6 +209,9 @@ struct NodeStatus {
   [[nodiscard]] bool joined() const { return state == "joined"; }
 };
 
+/// The most silent hosts that Client::summary names.
+inline constexpr std::size_t kHostsInSummary = 64;
+
 struct Status {
   NodeStatus local;
   /// Empty when no root answers, as are the fields below.
@@ -233,6 +236,8 @@ struct Status {
   std::vector<HostStatus> log_lost;
   /// By kind, every report that the root's process has made, also those that `reports` no longer has.
   std::map<std::string, std::uint64_t> report_counts;
+  /// How many `hosts` there are, and how many of those are silent, even in a summary.
+  std::uint64_t host_count = 0, silent_count = 0;
 };
 
 }  // namespace gracetree::cluster

@@ -7,6 +7,7 @@
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/host_roster.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -15,6 +16,7 @@ struct Arguments {
   ClusterOptions cluster;
   std::string name;
   std::string incarnation;
+  std::string site;
   bool revoke = false;
   bool until_boot = false;
   unsigned timeout_s = 30;
@@ -60,7 +62,32 @@ void leave_until_boot(const Arguments& arguments) {
   change_own_membership(arguments, leave, "has left");
 }
 
+void note_fence(const Arguments& arguments, const cluster::Config& config, const std::string& name,
+                cluster::Incarnation incarnation) {
+  fmt::print("fenced incarnation {:016x} of {}\n", static_cast<std::uint64_t>(incarnation), name);
+  if (!arguments.revoke) return;
+  revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
+  fmt::print("revoked the certificates of {}\n", name);
+}
+
+void fence_site(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  cluster::Client client(config, arguments.cluster.member(config), arguments.client());
+  const auto hosts = client.fence_site(arguments.site);
+  if (hosts.empty()) throw cluster::Error(fmt::format("no member is in site {:?}", arguments.site));
+  if (std::ranges::none_of(hosts, &cluster::HostStatus::silent))
+    throw cluster::Error(fmt::format("every host of site {} is answering", arguments.site));
+  for (const auto& host : hosts) {
+    if (host.silent) {
+      note_fence(arguments, config, host.name, host.incarnation);
+    } else {
+      fmt::print("{} is answering, and is not fenced\n", host.name);
+    }
+  }
+}
+
 void fence(const Arguments& arguments) {
+  if (arguments.name.empty()) throw cluster::Error("name a host, or a site with --site");
   std::optional<cluster::Incarnation> incarnation;
   if (const auto& text = arguments.incarnation; !text.empty()) {
     std::uint64_t number = 0;
@@ -74,11 +101,7 @@ void fence(const Arguments& arguments) {
   const auto& name = arguments.name;  // The log may hold a host that the file no longer lists.
   const auto through = arguments.cluster.member(config);
   cluster::Client client(config, through, arguments.client());
-  fmt::print("fenced incarnation {:016x} of {}\n",
-             static_cast<std::uint64_t>(client.fence(name, incarnation)), name);
-  if (!arguments.revoke) return;
-  revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
-  fmt::print("revoked the certificates of {}\n", name);
+  note_fence(arguments, config, name, client.fence(name, incarnation));
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -105,12 +128,14 @@ const CommandRegistration kRegistration([](CLI::App& app) {
     leave_until_boot(*arguments);
   });
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
-  command->get_option("name")->required();
   command->add_option("--incarnation", arguments->incarnation,
                       "Which life of the host; by default its silent one");
   command->add_flag("--revoke", arguments->revoke,
                     "Also have every member refuse the host's present certificates");
-  command->callback([arguments] { fence(*arguments); });
+  command->add_option("--site", arguments->site, "Fence every silent host of this site")
+      ->excludes("name", "--incarnation");
+  command->callback([arguments] { arguments->site.empty() ? fence(*arguments) : fence_site(*arguments); });
+  add_roster_commands(*host);
 });
 
 }  // namespace

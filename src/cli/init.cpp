@@ -5,8 +5,8 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/config/certificates.hpp"
+#include "cluster/config/keys.hpp"
 #include "cluster/config/relative_paths.hpp"
-#include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/lock.hpp"
 #include "gracetree/cluster_config.hpp"
@@ -28,12 +28,7 @@ struct Arguments {
 
 /// Loading the file does not check this, since a cluster may be running with such an address.
 void check_addresses(const cluster::Config& config) {
-  for (const auto& member : config.members) {
-    if (!cluster::is_misspelt_ipv4(member.address)) continue;
-    throw cluster::Error(
-        fmt::format("address {} of {} must be four numbers from 0 to 255, with no leading zeros",
-                    member.address, member.name));
-  }
+  for (const auto& member : config.members) cluster::refuse_misspelt_address(member);
 }
 
 [[noreturn]] void refuse_to_replace(const fs::path& file) {

@@ -56,7 +56,7 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
     if (!cluster_named() && cluster::running_members(config).empty()) return;
     const cluster::MemberIndex member = cluster_.member(config);
     cluster::Client client(config, member, {.timeout = kClusterTimeout});
-    sample.cluster = client.status();
+    sample.cluster = reach_ == Reach::root ? client.summary() : client.status();
     if (reach_ >= Reach::every_host && sample.cluster->root)
       sample.cluster_processors = client.count_processors(answering_hosts(*sample.cluster));
     const std::string& own = config.members[member].domain;

@@ -117,6 +117,7 @@ Json host_json(const cluster::HostStatus& host) {
   return {{"name", host.name},
           {"incarnation", number(host.incarnation)},
           {"silent", host.silent},
+          {"site", host.site.empty() ? Json() : Json(host.site)},
           {"parent", host.parent.empty() ? Json() : Json(host.parent)},
           {"passed", number(host.passed)}};
 }

@@ -197,7 +197,8 @@ void add_cluster(Families& out, const cluster::Status& status) {
     out.gauge("cluster_position", "How far the log has come.", {{"stage", stage}}, number(position));
   }
   out.gauge("cluster_epoch", "Rises with each change of root.", {}, status.epoch);
-  out.gauge("cluster_hosts", "Joined incarnations.", {}, status.hosts.size());
+  out.gauge("cluster_hosts", "Joined incarnations.", {}, status.host_count);
+  out.gauge("cluster_silent_hosts", "Those of them that do not answer.", {}, status.silent_count);
   out.gauge("cluster_retired_bytes", "Bytes that wait to be freed on each host.", {}, status.retired_bytes);
   out.gauge("cluster_store_bytes", "The size of the log's database.", {}, status.root->store_bytes);
   out.gauge("cluster_held_seconds", "How long the oldest record that is not in force has waited.", {},
@@ -234,7 +235,7 @@ void add_cluster(Families& out, const cluster::Status& status) {
   }
   for (const auto& host : status.hosts) {
     if (!host.silent) continue;
-    out.gauge("cluster_silent_host", "1 for each host that does not answer.",
+    out.gauge("cluster_silent_host", "1 for each host that does not answer; the first 64.",
               {{"host", host.name}, {"incarnation", fmt::format("{:016x}", number(host.incarnation))}}, 1);
   }
 }

@@ -6,6 +6,7 @@
 #include "cluster/agent/host_role.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/agent/identity/revoking.hpp"
+#include "cluster/agent/identity/roster_service.hpp"
 #include "cluster/agent/identity/vanished_files.hpp"
 #include "cluster/agent/log_sink.hpp"
 #include "cluster/agent/proposer.hpp"
@@ -52,6 +53,7 @@ protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
                        .fanout = config.tree_fanout(),
+                       .fanout_grows = config.fanout == 0,
                        .root_fanout = config.root_fanout,
                        .retired_limit = config.retired_limit_bytes,
                        .log_limit = config.log_limit_bytes,
@@ -111,6 +113,7 @@ class Agent::Impl {
     serve_revocations(context_);
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
     if (coordinator_) proposer_.emplace(context_, replica, host_.applier(), coordinator_->machine());
+    if (coordinator_) serve_roster(context_, coordinator_->machine());
     tick();
   }
 
@@ -216,6 +219,9 @@ class Agent::Impl {
     verbs["node"] = [this](const json&, const GiveResult& answer) { answer(describe_with_disk()); };
     verbs["status"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kRootStatus, request.value("confirmed", false) ? "confirmed" : "", answer);
+    };
+    verbs["summary"] = [this](const json&, const GiveResult& answer) {
+      ask_root(Service::kSummary, "", answer);
     };
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);

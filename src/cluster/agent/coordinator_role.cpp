@@ -19,6 +19,14 @@ RootTimes public_times(const protocol::StageTimes& times) {
   return {times.queue, times.commit, times.wave, times.applying, times.grace};
 }
 
+Status summary_of(Status status) {
+  std::erase_if(status.hosts, [](const HostStatus& host) { return !host.silent; });
+  status.hosts.resize(std::min(status.hosts.size(), kHostsInSummary));
+  status.holders.clear();
+  for (Report& report : status.reports) report = {.kind = report.kind};
+  return status;
+}
+
 }  // namespace
 
 CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> local_status)
@@ -40,6 +48,8 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
     if (in.empty()) return respond(root_status());
     answer_when_confirmed(context_, *coordinator_, respond, [this] { return root_status(); });
   });
+  context.requests.serve(Service::kSummary,
+                         [this](std::string_view, const Requests::Respond& respond) { respond(summary()); });
   context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
     const bool is_root = coordinator_->fence(incarnation, protocol::FencedBy::kOperator);
@@ -56,6 +66,7 @@ void CoordinatorRole::tick() {
   context_.is_root = status_.is_root;
   // With several hosts, what is in force follows from their reports, which must not wait for a flush.
   context_.loop.share(context_.config.coordinator_count() == 1 && status_.members.size() == 1);
+  summary_.reset();
   if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);
   if (!saving_sightings_ && now() - sightings_saved_at_ >= kSightingsPeriod) save_sightings();
@@ -111,6 +122,17 @@ void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const
 Requests::Reply CoordinatorRole::root_status() {
   status_ = coordinator_->status(now());
   if (!status_.is_root) return std::nullopt;
+  return to_text(public_status());
+}
+
+// Every host may be scraped, so the answer is made at most once a tick.
+Requests::Reply CoordinatorRole::summary() {
+  if (!status_.is_root) return std::nullopt;
+  if (!summary_) summary_ = to_text(summary_of(public_status()));
+  return summary_;
+}
+
+Status CoordinatorRole::public_status() const {
   Status status{.local = local_status_(),
                 .epoch = status_.epoch.value,
                 .retired_bytes = status_.retired_bytes,
@@ -129,13 +151,15 @@ Requests::Reply CoordinatorRole::root_status() {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};
     status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent,
-                            member.parent, to_public(member.passed), identity.address});
+                            member.parent, to_public(member.passed), identity.address, identity.site});
     for (const auto& notice : member.notices) {
       if (notice.kind == protocol::kHolderKind) holder.processors.push_back(notice.name);
     }
     if (member.holds_grace_period || !holder.processors.empty()) status.holders.push_back(std::move(holder));
   }
-  return to_text(status);
+  status.host_count = status.hosts.size();
+  status.silent_count = static_cast<std::uint64_t>(std::ranges::count_if(status.hosts, &HostStatus::silent));
+  return status;
 }
 
 void CoordinatorRole::store(protocol::StoreRequest request) {

@@ -47,11 +47,14 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void read_stored_head();
   void save_sightings();
   Requests::Reply root_status();
+  Requests::Reply summary();
+  [[nodiscard]] Status public_status() const;
 
   const std::string boot_ = boot_id();
   std::function<NodeStatus()> local_status_;
   std::unique_ptr<protocol::Coordinator> coordinator_;
   protocol::ClusterStatus status_;
+  Requests::Reply summary_;
   std::deque<Report> reports_;
   std::map<std::string, std::uint64_t> report_counts_;
   Fencer fencer_;

@@ -83,7 +83,10 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .session = {++resume_.session},
                               .evidence = prover_.own().text(),
                               .near_root = self.near_root,
-                              .location = self.address};
+                              .location = self.address,
+                              .port = self.port,
+                              .site = self.site,
+                              .heap_bytes = context_.config.heap_bytes};
   if (!context_.is_coordinator()) {
     std::error_code unknown;  // The size is then the largest number, which aborts no load.
     identity.memory_bytes = fs::space(kDefaultDirectory, unknown).capacity;
@@ -98,8 +101,12 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
   const auto applied = resume_.point();
   context_.log.info("following the log from position {}", applied.position.value);
   host_ = protocol::Host::create(context_.protocol_config(),
-                                 {std::move(identity), applied, resume_.restoring != 0,
-                                  membership_.state() == State::joined, applier_.cached()},
+                                 {std::move(identity),
+                                  applied,
+                                  resume_.restoring != 0,
+                                  membership_.state() == State::joined,
+                                  applier_.cached(),
+                                  {context_.is_coordinator() ? 0 : folder_.identity().lineage}},
                                  *this, now());
   if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
@@ -122,6 +129,7 @@ protocol::Time HostRole::poll() {
   note_application();
   replica_.poll(host_.get());
   const auto next = host_ ? host_->poll(now()) : protocol::Time::max();
+  if (host_) roster_.follow(host_->ledger());
   if (host_ && (session_ == HostState::kLeft || session_ == HostState::kFenced)) end_incarnation();
   publish();
   return next;
@@ -144,7 +152,7 @@ void HostRole::tick() {
   if (!host_) return;
   const auto status = host_->status();
   if (status.fatal) throw Error(status.problem);
-  if (context_.is_coordinator()) return;
+  if (context_.is_coordinator()) return roster_.tell_heap(host_->ledger());
   context_.loop.share(status.children.empty());
   auto notices = notices_.current(applier_.held_for());
   if (segment_.removed()) {
@@ -164,7 +172,7 @@ void HostRole::look_at_files() {
   try {
     const auto* ledger = host_ ? host_->ledger() : nullptr;
     if (ledger != nullptr && ledger->application() == context_.application)
-      folder_.set_application(context_.application);
+      folder_.set_application(context_.application, ledger->lineage().value);
     // The domain's word decides. The folder may be an earlier release's, or put back from a copy.
     if (!context_.is_coordinator() && membership_.state() != State::leaving)
       folder_.set_left(membership_.state() == State::left);

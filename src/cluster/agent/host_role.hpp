@@ -8,6 +8,7 @@
 #include "cluster/agent/handlers/pending_handlers.hpp"
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/agent/identity/membership.hpp"
+#include "cluster/agent/identity/roster_follower.hpp"
 #include "cluster/agent/notices.hpp"
 #include "cluster/agent/replica_role.hpp"
 #include "cluster/agent/stage_clock.hpp"
@@ -86,6 +87,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   ResumeState& resume_;
   Folder& folder_;
   HostMembership membership_;
+  RosterFollower roster_{context_, resume_};
   std::string in_the_way_;     // A reader that keeps the host from starting a session.
   std::string unsaved_leave_;  // Why the folder does not say yet that the host has left.
   bool draining_ = false;  // A leave waits for handlers, which may need to read, before it closes the domain.

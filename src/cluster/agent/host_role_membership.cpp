@@ -146,6 +146,7 @@ void HostRole::state_changed(HostState state) {
   context_.poll_soon();
   if (state != HostState::kMember) return;
   joined_at_ = now();
+  look_at_files();  // The folder names the log before this host writes to it.
   membership_.admit_readers();
   context_.log.info("joined as incarnation {:016x} at position {}", membership_.incarnation().value,
                     marks_.applied.value);

@@ -90,6 +90,30 @@ Incarnation choose_incarnation(Client& client, std::string_view host, std::optio
   }
 }
 
+void commit_fences(Client& client, Session& session, std::vector<Incarnation> left,
+                   Clock::time_point deadline) {
+  while (!left.empty()) {
+    for (const Incarnation each : left) {
+      if (Clock::now() >= deadline) throw Error("the root has not committed the fence; try again");
+      session.call({{"verb", "fence"}, {"incarnation", each}});
+    }
+    host::sleep_for(kPoll);
+    const auto status = status_of_root(client, deadline);
+    std::erase_if(
+        left, [&](Incarnation each) { return !lists(status.hosts, each) && !lists(status.log_lost, each); });
+  }
+}
+
+Status ask_status(Session& session, const char* verb) {
+  Status status;
+  if (const auto answer = session.call({{"verb", verb}}); !answer.is_null()) {
+    answer.get_to(status);
+    status.root = status.local;
+  }
+  status.local = session.call({{"verb", "node"}}).get<NodeStatus>();
+  return status;
+}
+
 }  // namespace
 
 std::string_view describe(Outcome outcome) {
@@ -174,15 +198,9 @@ Progress Client::progress() const { return session_->view().progress; }
 
 NodeStatus Client::node_status() { return session_->call({{"verb", "node"}}).get<NodeStatus>(); }
 
-Status Client::status() {
-  Status status;
-  if (const auto answer = session_->call({{"verb", "status"}}); !answer.is_null()) {
-    answer.get_to(status);
-    status.root = status.local;
-  }
-  status.local = node_status();
-  return status;
-}
+Status Client::status() { return ask_status(*session_, "status"); }
+
+Status Client::summary() { return ask_status(*session_, "summary"); }
 
 void Client::join() {
   session_->call({{"verb", "join"}});
@@ -205,13 +223,24 @@ void Client::leave(LeaveUntil until) {
 Incarnation Client::fence(std::string_view host, std::optional<Incarnation> incarnation) {
   const auto deadline = Clock::now() + session_->options().timeout;
   const auto chosen = choose_incarnation(*this, host, incarnation, deadline);
-  while (Clock::now() < deadline) {
-    session_->call({{"verb", "fence"}, {"incarnation", chosen}});
-    host::sleep_for(kPoll);
-    const auto status = status_of_root(*this, deadline);
-    if (!lists(status.hosts, chosen) && !lists(status.log_lost, chosen)) return chosen;
+  commit_fences(*this, *session_, {chosen}, deadline);
+  return chosen;
+}
+
+std::vector<HostStatus> Client::fence_site(std::string_view site) {
+  const auto deadline = Clock::now() + session_->options().timeout;
+  std::vector<HostStatus> hosts;
+  for (const auto patience = Clock::now() + kSilenceWait;; host::sleep_for(kPoll)) {
+    hosts = status_of_root(*this, deadline).hosts;
+    std::erase_if(hosts, [&](const HostStatus& host) { return host.site != site; });
+    if (std::ranges::all_of(hosts, &HostStatus::silent) || Clock::now() >= patience) break;
   }
-  throw Error("the root has not committed the fence; try again");
+  std::vector<Incarnation> silent;
+  for (const HostStatus& host : hosts) {
+    if (host.silent) silent.push_back(host.incarnation);
+  }
+  commit_fences(*this, *session_, std::move(silent), deadline + kSilenceWait);
+  return hosts;
 }
 
 std::vector<HandlerBacklog> Client::pending_handlers() {

@@ -183,6 +183,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, detail,
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,
-                                                silent_coordinators, mean_times, log_lost, report_counts)
+                                                silent_coordinators, mean_times, log_lost, report_counts,
+                                                host_count, silent_count)
 
 }  // namespace gracetree::cluster

@@ -29,6 +29,16 @@ bool needs_new_dates(const X509& certificate) {
 /// Whether some release of gracetree made the authority, and not the operator.
 bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
+std::string certify(const std::string& name, EVP_PKEY& key, const std::string& other_names,
+                    const x509::Signer& authority) {
+  return x509::to_pem(*x509::sign(name, key,
+                                  {{NID_basic_constraints, "critical,CA:FALSE"},
+                                   {NID_key_usage, "critical,digitalSignature"},
+                                   {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                   {NID_subject_alt_name, other_names}},
+                                  &authority));
+}
+
 /// The folder of certificates, locked.
 class Authority {
  public:
@@ -68,15 +78,14 @@ class Authority {
       key = x509::make_key();
       replace_file(files.key, x509::to_pem(*key));
     }
-    auto names = x509::alternative_name(member.address);
-    if (!is_host) names += fmt::format(",DNS:{}", kCoordinatorsName);
-    const auto certificate = x509::sign(member.name, *key,
-                                        {{NID_basic_constraints, "critical,CA:FALSE"},
-                                         {NID_key_usage, "critical,digitalSignature"},
-                                         {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                         {NID_subject_alt_name, names}},
-                                        &authority);
-    replace_file(files.certificate, x509::to_pem(*certificate), 0644);
+    const auto names = fmt::format("{},DNS:{}", x509::alternative_name(member.address),
+                                   is_host ? hosts_name(config_) : std::string(kCoordinatorsName));
+    replace_file(files.certificate, certify(member.name, *key, names, authority), 0644);
+  }
+
+  std::string issue_passing(const std::string& name) {
+    const auto key = x509::make_key();
+    return certify(name, *key, "DNS:operator.gracetree.invalid", signer()) + x509::to_pem(*key);
   }
 
   AuthorityStep advance(const std::function<void(AuthorityStep)>& announce) {
@@ -268,6 +277,14 @@ void renew_certificates(const Config& config, std::span<const MemberIndex> membe
   Authority authority(config, Authority::IfMissing::kRefuse);
   authority.prolong_if_needed();
   for (const auto member : members) authority.issue(member);
+}
+
+std::string hosts_name(const Config& config) {
+  return fmt::format("host.c{:016x}.gracetree.invalid", config.id);
+}
+
+std::string issue_passing_credentials(const Config& config, const std::string& name) {
+  return Authority(config, Authority::IfMissing::kRefuse).issue_passing(name);
 }
 
 bool is_admitted_by_etcd(X509& certificate) {

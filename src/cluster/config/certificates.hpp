@@ -33,6 +33,12 @@ inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.inv
 /// Whether the certificate bears that name. Those of release 0.3.0 do not.
 bool is_admitted_by_etcd(X509& certificate);
 
+/// A name that only the certificates of this cluster's hosts bear, since release 0.6.0.
+std::string hosts_name(const Config& config);
+
+/// A new key and its certificate, as PEM, for a command that keeps neither. Throws Error without ca.key.
+std::string issue_passing_credentials(const Config& config, const std::string& name);
+
 inline bool runs_etcd(const Config& config, MemberIndex member) {
   return config.coordinator_count() > 1 && member < config.coordinator_count();
 }

@@ -51,6 +51,21 @@ void check_range(const Key& key, std::chrono::duration<Rep, Period> time) {
 void check_range(const Key&, const std::ranges::range auto&) {}
 
 void validate_member(const Member& member, bool uses_etcd, bool has_tls_directory) {
+  validate_address(member);
+  require(has_tls_directory || loopback_address(member.address),
+          fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
+                      member.name));
+  require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
+  require(member.port != 0, fmt::format("port of {} is missing", member.name));
+  require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
+          fmt::format("{} needs etcd_client_port and etcd_peer_port", member.name));
+}
+
+}  // namespace
+
+bool is_plain_name(std::string_view name) { return made_of(name, "-_.", kMaxName); }
+
+void validate_address(const Member& member) {
   require(is_plain_name(member.name) && member.name != "ca",
           fmt::format("name {:?} must be up to {} letters, digits, '-', '_' and '.', and not \"ca\"",
                       member.name, kMaxName));
@@ -61,21 +76,16 @@ void validate_member(const Member& member, bool uses_etcd, bool has_tls_director
   asio::ip::make_address_v6(member.address, invalid);
   require(!is_ipv6(member.address) || !invalid,
           fmt::format("address {:?} of {} must not include a port", member.address, member.name));
-  require(has_tls_directory || loopback_address(member.address),
-          fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
-                      member.name));
   require(member.site.empty() || is_plain_name(member.site),
           fmt::format("site {:?} of {} must be up to {} letters, digits, '-', '_' and '.'", member.site,
                       member.name, kMaxName));
-  require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
-  require(member.port != 0, fmt::format("port of {} is missing", member.name));
-  require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
-          fmt::format("{} needs etcd_client_port and etcd_peer_port", member.name));
 }
 
-}  // namespace
-
-bool is_plain_name(std::string_view name) { return made_of(name, "-_.", kMaxName); }
+void refuse_misspelt_address(const Member& member) {
+  require(!is_misspelt_ipv4(member.address),
+          fmt::format("address {} of {} must be four numbers from 0 to 255, with no leading zeros",
+                      member.address, member.name));
+}
 
 Config Config::loopback(std::size_t hosts, const fs::path& directory, std::size_t coordinators) {
   require(hosts <= kMaxMembers && coordinators <= kMaxMembers,
@@ -174,8 +184,11 @@ MemberIndex Config::index_of(std::string_view name) const {
 std::vector<MemberId> Config::ids() const {
   std::vector<MemberId> all;
   all.reserve(members.size());
-  for (const Member& member : members)
-    all.push_back(member.id != 0 || all.empty() ? member.id : all.back() + 1);
+  MemberId next = 0;
+  for (const Member& member : members) {
+    all.push_back(member.id != 0 ? member.id : next);
+    if (all.back() < protocol::kFirstAddedId) next = all.back() + 1;
+  }
   return all;
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
@@ -163,6 +164,11 @@ std::string spell(const std::vector<Element>& list) {
   return fmt::format("[{}]", fmt::join(spelled, ", "));
 }
 
+template <typename Value>
+std::string line_of(const Key& key, const Value& value) {
+  return key.omit_if_empty && value == Value{} ? "" : fmt::format("{} = {}\n", key.name, spell(value));
+}
+
 /// The parser recurses over the parts of a dotted key, and limits only the nesting of values.
 void refuse_deep_keys(std::string_view text) {
   constexpr int kMostDots = 8;
@@ -215,6 +221,12 @@ Config load_config(const fs::path& file, Signposts signposts) {
   }
 }
 
+std::string table_of(const Member& member) {
+  std::string text = member.role == Role::kCoordinator ? "\n[[coordinator]]\n" : "\n[[host]]\n";
+  for_each_member_key(member, [&](const Key& key, const auto& value) { text += line_of(key, value); });
+  return text;
+}
+
 void Config::save(const fs::path& file) const {
   validate();
   const auto folder = fs::absolute(file).parent_path();
@@ -228,17 +240,11 @@ void Config::save(const fs::path& file) const {
   if (etcd_program.has_parent_path()) saved.etcd_program = fs::absolute(etcd_program);
 
   auto text = fmt::format("version = {}\nid = \"{:016x}\"\n", kVersion, id);
-  const auto add = [&]<typename Value>(const Key& key, const Value& value) {
-    if (!key.omit_if_empty || value != Value{}) text += fmt::format("{} = {}\n", key.name, spell(value));
-  };
-  for_each_setting(saved, add);
+  for_each_setting(saved, [&](const Key& key, const auto& value) { text += line_of(key, value); });
   text +=
       "\n# A host with no id is known by its place. Change the list with `gracetree host add` and "
       "`remove`.\n";
-  for (const auto& member : members) {
-    text += member.role == Role::kCoordinator ? "\n[[coordinator]]\n" : "\n[[host]]\n";
-    for_each_member_key(member, add);
-  }
+  for (const auto& member : members) text += table_of(member);
   make_directory(folder);
   replace_file(file, text, 0644);
 }

@@ -18,6 +18,10 @@ inline constexpr std::uint64_t kGiB = std::uint64_t{1} << 30;
 
 /// Whether a member or a site may have this name.
 bool is_plain_name(std::string_view name);
+/// Throws Error unless the member's name, address and site are well formed.
+void validate_address(const Member& member);
+/// For a new member only, since a cluster may be running with such an address.
+void refuse_misspelt_address(const Member& member);
 
 struct Key {
   static constexpr std::uint64_t kUnbounded = std::numeric_limits<std::uint64_t>::max();

@@ -25,15 +25,15 @@ void Directory::forget_hearsay(MemberId id) {
 
 std::optional<Member> Directory::first_of(std::initializer_list<const Members*> sources, MemberId id) const {
   const std::lock_guard lock(mutex_);
-  if (logged_.removed.contains(id)) return std::nullopt;
   for (const Members* source : sources) {
-    if (const auto found = source->find(id); found != source->end()) return found->second;
+    const auto found = source->find(id);
+    if (found != source->end() && !logged_.removed.contains({id, found->second.name})) return found->second;
   }
   return std::nullopt;
 }
 
 std::optional<Member> Directory::find(MemberId id) const {
-  return first_of({&logged_.added, &logged_.moved, &file_, &logged_.others, &hearsay_}, id);
+  return first_of({&logged_.added, &file_, &logged_.others, &hearsay_}, id);
 }
 
 std::optional<Member> Directory::find_listed(MemberId id) const {
@@ -45,19 +45,20 @@ std::string Directory::name_of(MemberId id) const {
   return member ? member->name : "member " + std::to_string(id);
 }
 
-bool Directory::is_removed(MemberId id) const {
+bool Directory::is_removed(const Member& member) const {
   const std::lock_guard lock(mutex_);
-  return logged_.removed.contains(id);
+  return logged_.removed.contains({member.id, member.name});
 }
 
 std::vector<Member> Directory::hosts() const {
   const std::lock_guard lock(mutex_);
   Members all;
-  for (const Members* source : {&logged_.added, &logged_.moved, &file_, &logged_.others})
+  for (const Members* source : {&logged_.added, &file_, &logged_.others})
     all.insert(source->begin(), source->end());
   std::vector<Member> hosts;
   for (auto& [id, member] : all) {
-    if (member.role == Role::kHost && !logged_.removed.contains(id)) hosts.push_back(std::move(member));
+    if (member.role == Role::kHost && !logged_.removed.contains({id, member.name}))
+      hosts.push_back(std::move(member));
   }
   return hosts;
 }

@@ -1,11 +1,11 @@
 // Who the other members are, and where they listen. Any thread may use it.
 //
 // Three sources, of which the first that knows a member counts:
-//  1. The log, for a host that `host add` admitted, or whose address has changed since it first joined.
+//  1. The log, for a host that `host add` admitted.
 //  2. This member's cluster file.
 //  3. The log's other hosts, and then what a peer has said of itself or a coordinator has said of it.
-// A member that is behind the log has not heard of a newcomer. So a peer that no source knows is not refused:
-// its certificate proves its name, and the root decides whether it may join.
+// A member that is behind the log has not heard of a newcomer. So a peer that no source knows is accepted if
+// its certificate was issued for a host of this very cluster.
 #pragma once
 
 #include <map>
@@ -25,9 +25,8 @@ class Directory {
   /// What the log says.
   struct Logged {
     Members added;
-    Members moved;
     Members others;
-    std::set<MemberId> removed;
+    std::set<std::pair<MemberId, std::string>> removed;
   };
 
   explicit Directory(const Config& config);
@@ -38,7 +37,7 @@ class Directory {
 
   [[nodiscard]] std::optional<Member> find(MemberId id) const;
   [[nodiscard]] std::string name_of(MemberId id) const;
-  [[nodiscard]] bool is_removed(MemberId id) const;
+  [[nodiscard]] bool is_removed(const Member& member) const;
   /// The member, if the operator has listed it: by `host add`, or in this cluster file.
   [[nodiscard]] std::optional<Member> find_listed(MemberId id) const;
   /// The hosts of the log and the cluster file, whether or not they have joined, by id.

@@ -34,6 +34,14 @@ Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::st
   return future.get();
 }
 
+Requests::Reply Requests::call_on(Stream& stream, Service service, std::string_view request,
+                                  Deadline deadline) {
+  stream.send(static_cast<std::uint8_t>(Channel::kRequest), pack(random_id(), service), request, deadline);
+  std::string_view reply = stream.receive(deadline).body;
+  take<std::uint64_t>(reply);
+  return take<std::uint8_t>(reply) != 0 ? Reply(reply) : std::nullopt;
+}
+
 void Requests::receive(MemberIndex from, Channel channel, std::string_view message) {
   const auto id = take<std::uint64_t>(message);
   if (channel == Channel::kReply) {

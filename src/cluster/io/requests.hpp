@@ -17,6 +17,8 @@ enum class Service : std::uint8_t {
   kRevoke,
   kHasLogged,
   kVouch,
+  kRoster,
+  kSummary,
 };
 
 class Requests {
@@ -38,6 +40,9 @@ class Requests {
   /// The same, but waits, and returns in time even if the loop has stopped.
   Reply call_and_wait(MemberIndex to, Service service, std::string request,
                       std::chrono::milliseconds timeout);
+
+  /// For a caller with no Transport. Blocks, and throws as the stream does.
+  static Reply call_on(Stream& stream, Service service, std::string_view request, Deadline deadline);
 
   void receive(MemberIndex from, Channel channel, std::string_view message);
   /// Ends the calls to `member` without waiting for their timeouts.

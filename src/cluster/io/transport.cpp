@@ -304,12 +304,13 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (!peer.member) peer.name = from.name;
   if (const auto& tls = peer.connection->tls();
       !is_stream && !peer.member && tls && tls->peer_name() == from.name &&
-      (revocations_.covers(*tls->peer_certificate()) || directory_.is_removed(from.id))) {
+      (revocations_.covers(*tls->peer_certificate()) || directory_.is_removed(from))) {
     peer.revoked = from.id;
     return peer.connection->set_frame_limit(kMaxBytesFromRevoked);
   }
   check_certificate(peer);
   if (is_operators(from.id)) return admit_operator(peer);
+  check_membership(peer, from);
   if (is_stream) return hand_over(peer, from.id, kind);
   check_home(peer, from);
   directory_.note_hearsay(from);
@@ -359,6 +360,16 @@ void Transport::check_certificate(const Peer& peer) const {
     throw Malformed("the certificate of " + name + " is revoked");
   if (peer.trust_changes != tls_.changes() && !tls_.accepts(*tls->peer_certificate()))
     throw Malformed("the certificate of " + name + " is of a former authority");
+}
+
+// An authority of the operator's own may sign for much else than this cluster's members.
+void Transport::check_membership(const Peer& peer, const Member& claimed) {
+  if (directory_.is_removed(claimed)) throw Malformed(claimed.name + " has been removed");
+  if (const auto known = directory_.find(claimed.id); known && known->name == claimed.name) return;
+  const auto& tls = peer.connection->tls();
+  if (tls && x509::names_address(*tls->peer_certificate(), hosts_name(config_))) return;
+  ask_who_is(claimed.id);
+  throw Malformed("it is not known to be a member");
 }
 
 void Transport::check_home(Peer& peer, const Member& claimed) {

@@ -115,6 +115,7 @@ class Transport {
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
   void check_certificate(const Peer& peer) const;
+  void check_membership(const Peer& peer, const Member& claimed);
   void greet(Peer& peer, MemberId to);
   void admit_operator(Peer& peer);
   void receive_from_revoked(Peer& peer, Frame frame);

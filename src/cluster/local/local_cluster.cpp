@@ -69,6 +69,24 @@ bool has_replica_in_memory(const Member& member) {
   return std::ranges::count(Domain::list(), member.domain, &SegmentInfo::name) != 0;
 }
 
+/// The hosts would refuse the new log, but only after the coordinators had begun it in the missing folders'
+/// place.
+void refuse_missing_coordinators(const Config& config) {
+  std::string earlier;
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    const auto identity = FolderIdentity::read(config.directory_of(member));
+    if (!identity) continue;
+    if (member < config.coordinator_count() || has_replica_in_memory(config.members[member])) return;
+    if (identity->application) earlier = config.members[member].name;
+  }
+  if (earlier.empty()) return;
+  throw Error(
+      fmt::format("{} has run in this cluster before, but the coordinators' folders are missing from {}; put "
+                  "them back. If they "
+                  "are lost, start again with `gracetree down --erase`",
+                  earlier, config.state_directory.string()));
+}
+
 }  // namespace
 
 void start_members(const Config& config, const fs::path& file, const fs::path& program,
@@ -96,6 +114,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
     }
     throw Error(*refusal);
   }
+  refuse_missing_coordinators(config);
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
     const auto deadline = Clock::now() + timeout;

@@ -23,6 +23,8 @@ struct Config {
 
   /// Children of each relay.
   std::uint32_t fanout = 10;
+  /// The tree's width is fanout_for() the hosts of the roster, and `fanout` only limits guests.
+  bool fanout_grows = false;
   /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
   /// `fanout`.
   std::uint32_t root_fanout = 0;

@@ -30,6 +30,11 @@ using Epoch = Number<struct EpochTag>;
 /// Names, at random, the stretch of the log that one root wrote. A log that is put back to an older copy
 /// repeats positions and epochs, but never a history.
 using History = Number<struct HistoryTag>;
+/// Tells a log from any other that was begun for the same cluster, as on empty disks. None until a host has
+/// joined.
+using Lineage = Number<struct LineageTag>;
+/// Of every log that was begun before format 4.
+inline constexpr Lineage kEarlierLineage{1};
 /// One life of a host's readers, chosen at random. It outlives agent restarts, but not a leave or a reboot.
 using Incarnation = Number<struct IncarnationTag>;
 /// One life of an agent. Later sessions of an incarnation have larger numbers.
@@ -41,15 +46,17 @@ using Sequence = Number<struct SequenceTag>;
 using Duration = std::chrono::microseconds;
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
-/// A machine's place in the cluster file. Coordinators come first.
+/// A machine's permanent id: its place in the first cluster file, where coordinators come first, or one that
+/// the log gave it.
 using Address = std::uint32_t;
+inline constexpr Address kFirstAddedId = 100'000;
 /// One encoded message. A relay passes the same bytes to all its children.
 using Frame = std::shared_ptr<const std::string>;
 
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 20;
 /// The limit on a record's update and handler payload together.
 inline constexpr std::size_t kMaxRecordBytes = std::size_t{2} << 20;
-inline constexpr std::size_t kMaxMembers = 4096;
+inline constexpr std::size_t kMaxMembers = 16'384;
 /// The limit on names, evidence and the texts of a notice.
 inline constexpr std::size_t kMaxTextBytes = 512;
 inline constexpr std::size_t kMaxHandlerKinds = 64;
@@ -76,12 +83,17 @@ struct Identity {
   bool near_root = false;                    ///< Asks for a seat at the top of the tree: writers and relays.
   std::string location;  ///< The machine's network address when this session began. Empty before format 3.
   std::uint64_t memory_bytes =
-      0;  ///< The size of the file system that holds its domain, or 0 if that is not known.
+      0;                   ///< The size of the file system that holds its domain, or 0 if that is not known.
+  std::uint16_t port = 0;  ///< Zero before format 4, which has the next two as well.
+  std::string site;
+  std::uint64_t heap_bytes = 0;
 
+  [[nodiscard]] bool is_of_earlier_release() const { return port == 0; }
   static void fields(auto& self, auto& visit) {
     visit(self.name, self.address, self.incarnation, self.session, self.evidence, self.handler_kinds,
           self.near_root);
     if (visit.version() >= 3) visit(self.location, self.memory_bytes);
+    if (visit.version() >= 4) visit(self.port, self.site, self.heap_bytes);
   }
 };
 

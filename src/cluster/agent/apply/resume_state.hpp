@@ -21,7 +21,7 @@ struct ResumeState {
   static constexpr const char* kRegion = "gracetree.agent";
 
   std::atomic<std::uint32_t> version;
-  MemberIndex member;
+  MemberId member;
   std::uint64_t cluster;
 
   // Written by the event loop.

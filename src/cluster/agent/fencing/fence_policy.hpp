@@ -17,10 +17,11 @@ namespace gracetree::cluster {
 
 class FencePolicy {
  public:
-  /// `hosts` are those of the cluster file. One that was powered off no longer counts once it is not among
-  /// them.
+  /// `hosts` are those that the operator lists. One that was powered off no longer counts once it is not
+  /// among them.
   FencePolicy(protocol::Duration fence_after, std::set<std::string> hosts)
       : fence_after_(fence_after), hosts_(std::move(hosts)) {}
+  void set_hosts(std::set<std::string> hosts) { hosts_ = std::move(hosts); }
 
   /// To be called a few times a second. Returns the members that are due, which point into `status`.
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);

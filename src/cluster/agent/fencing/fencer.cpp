@@ -8,9 +8,11 @@ namespace {
 constexpr auto kProgramTimeout = std::chrono::seconds(120);
 constexpr std::ptrdiff_t kMaxPrograms = 32;
 
-std::set<std::string> names_in(const Config& config) {
+std::set<std::string> listed_hosts(const Directory& directory) {
   std::set<std::string> names;
-  for (const auto& member : config.members) names.insert(member.name);
+  for (const Member& host : directory.hosts()) {
+    if (directory.find_listed(host.id)) names.insert(host.name);
+  }
   return names;
 }
 
@@ -19,7 +21,7 @@ std::set<std::string> names_in(const Config& config) {
 Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
     : context_(context),
       coordinator_(coordinator),
-      policy_(context.config.fence_after, names_in(context.config)) {
+      policy_(context.config.fence_after, listed_hosts(context.directory())) {
   if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
 }
 
@@ -34,6 +36,7 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
     if (attempt.confirmed) return status.is_root && !members.contains(each.first);
     return Clock::now() - attempt.started > context_.config.fence_after;
   });
+  if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
   const bool was_holding_back = policy_.most_are_silent();
   for (const auto* host : policy_.observe(status, now())) {
     if (!attempts_.contains(host->incarnation)) start(*host);
@@ -51,22 +54,21 @@ void Fencer::start(const protocol::Identity& host) {
   auto& attempt = attempts_[host.incarnation];
   attempt.host = host.name;
   attempt.started = Clock::now();
-  if (host.location.empty()) {
+  if (host.is_of_earlier_release()) {
     return context_.log.warn(
-        "the fencing program is not run for {:?}: it joined under an earlier release, which did not record "
+        "the fencing program is not run for {:?}: it joined under an earlier release, and may be waiting for "
         "its "
-        "address. Once its power is off, run `gracetree host fence`",
+        "upgrade. If its power is off, run `gracetree host fence`",
         host.name);
   }
   // Either address may be another machine's by now.
-  if (host.address >= config.members.size() || config.members[host.address].name != host.name ||
-      config.members[host.address].address != host.location) {
+  const Member member = context_.directory().find_listed(host.address).value_or(Member{});
+  if (member.name != host.name || member.address != host.location) {
     return context_.log.warn(
         "the fencing program is not run for {:?}: the cluster file does not give it the address {:?}, with "
         "which it joined",
         host.name, host.location);
   }
-  const auto& member = config.members[host.address];
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});

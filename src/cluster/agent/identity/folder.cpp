@@ -10,12 +10,14 @@
 #include <mutex>
 #include <sstream>
 
+#include "cluster/protocol/types.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
 /// Version 2 added the archive, 3 the domain, the application and the log's second format, 4 the leave
-/// and the log's third format, and 5 the lone log's segments and the leave's term. An earlier release refuses
-/// a later version.
+/// and the log's third format, and 5 the lone log's segments, the leave's term and the log's lineage. An
+/// earlier release refuses a later version.
 constexpr int kVersion = 5;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
@@ -42,6 +44,7 @@ std::string text_of(const FolderIdentity& identity) {
   out << "left " << identity.left << '\n';
   out << "term " << std::hex << identity.leave_term.id << ' ' << std::quoted(identity.leave_term.boot)
       << '\n';
+  out << "lineage " << identity.lineage << '\n';
   if (identity.application) out << "application " << std::quoted(*identity.application) << '\n';
   return out.str();
 }
@@ -68,10 +71,12 @@ std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
     sound = skip(in, "domain") && in >> std::quoted(identity.domain);
     if (sound && version >= 4) sound = skip(in, "left") && in >> identity.left;
     if (sound && version >= 5)
-      sound = skip(in, "term") && in >> identity.leave_term.id >> std::quoted(identity.leave_term.boot);
+      sound = skip(in, "term") && in >> identity.leave_term.id >> std::quoted(identity.leave_term.boot) &&
+              skip(in, "lineage") && in >> identity.lineage;
     if (sound && !(in >> std::ws).eof())
       sound = skip(in, "application") && in >> std::quoted(identity.application.emplace());
   }
+  if (version < 5 && identity.application) identity.lineage = protocol::kEarlierLineage.value;
   if (!sound) throw Error(fmt::format("{} is damaged, or is not gracetree's", file.string()));
   return identity;
 }
@@ -155,9 +160,10 @@ void Folder::set_domain(std::string_view domain) {
   }
 }
 
-void Folder::set_application(std::string_view application) {
+void Folder::set_application(std::string_view application, std::uint64_t lineage) {
   auto identity = identity_;
   identity.application = application;
+  identity.lineage = lineage;
   save(std::move(identity));
 }
 

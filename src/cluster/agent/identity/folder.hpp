@@ -29,6 +29,8 @@ struct FolderIdentity {
   std::string domain;
   /// Unknown until the cluster has confirmed it to this member.
   std::optional<std::string> application;
+  /// The protocol::Lineage of the log that confirmed it, or 0.
+  std::uint64_t lineage = 0;
   /// The host has left the cluster, and has not been asked to join since.
   bool left = false;
   LeaveTerm leave_term;
@@ -61,7 +63,7 @@ class Folder {
   /// Records these durably, which also brings a folder of an earlier version up to date. On a host,
   /// set_domain() does not fail for the sake of that alone.
   void set_domain(std::string_view domain);
-  void set_application(std::string_view application);
+  void set_application(std::string_view application, std::uint64_t lineage);
   void set_left(bool left);
   /// If this cannot be written now, it is written with the leave itself.
   void set_leave_term(const LeaveTerm& term);

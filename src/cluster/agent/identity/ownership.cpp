@@ -64,7 +64,7 @@ std::optional<std::string> other_member(const Domain& domain, const Config& conf
     return "is a copy of a member's domain, whose original may be in use";
   if (const ResumeState* resume = ResumeState::find(domain)) {
     if (resume->version != ResumeState::kVersion) return "holds the replica of another release";
-    if (resume->cluster != config.id || resume->member != member) {
+    if (resume->cluster != config.id || resume->member != config.ids()[member]) {
       return fmt::format("holds the replica of member number {} of cluster {}", resume->member,
                          cluster_name(resume->cluster));
     }
@@ -145,7 +145,7 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
   FolderBinding::write(domain, folder.path());
   auto& resume =
       *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
-  resume.member = member;
+  resume.member = config.ids()[member];
   resume.cluster = config.id;
   resume.heap_bytes = config.heap_bytes;
   resume.version = ResumeState::kVersion;

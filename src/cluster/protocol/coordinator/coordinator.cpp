@@ -124,6 +124,12 @@ class CoordinatorMachine final : public Coordinator {
     if (root_) root_->propose(record);
   }
 
+  [[nodiscard]] const Ledger* ledger() const override { return root_ ? &root_->committed() : nullptr; }
+
+  void propose(Control control) override {
+    if (root_) root_->propose(std::move(control));
+  }
+
   [[nodiscard]] std::optional<bool> has_logged(const LogPoint& point) const override {
     return root_ ? root_->has_logged(point) : std::nullopt;
   }

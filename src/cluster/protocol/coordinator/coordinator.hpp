@@ -11,7 +11,7 @@
 #include <string_view>
 
 #include "cluster/protocol/config.hpp"
-#include "cluster/protocol/log/record.hpp"
+#include "cluster/protocol/log/batch.hpp"
 #include "cluster/protocol/log/store.hpp"
 
 namespace gracetree::protocol {
@@ -132,6 +132,10 @@ class Coordinator {
   virtual bool fence(Incarnation incarnation, FencedBy by) = 0;
   /// Queues a record of the root's own. It may be lost, as it is if this coordinator is not the root.
   virtual void propose(const Record& record) = 0;
+  /// As of the last commit. Null if this is not the root.
+  [[nodiscard]] virtual const Ledger* ledger() const = 0;
+  /// Asks the root to log a control. Repeat the call until ledger() shows it.
+  virtual void propose(Control control) = 0;
   /// Whether the log extends this point. Nothing if this is not the root, or the point is older than its
   /// cache.
   [[nodiscard]] virtual std::optional<bool> has_logged(const LogPoint& point) const = 0;

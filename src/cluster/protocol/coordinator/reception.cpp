@@ -57,14 +57,23 @@ std::optional<Refuse> Reception::check_name(Address from, const Attach& attach, 
   return std::nullopt;
 }
 
+// Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
+bool Reception::is_confirmed_since_asked(Address from, Time now) {
+  return root_.store.confirmed_at() > ahead_since_.try_emplace(from, now).first->second;
+}
+
 std::optional<Refuse> Reception::check_history(Address from, const Attach& attach, Time now) {
   const Ledger& ledger = root_.ledger;
   const LogPoint& have = attach.have;
   losses_.note_position(have.position);
+  // A replica in memory guards itself, below. A cache or an empty host would give way to the new log.
+  if ((attach.cached || have.batches == 0) && !attach.may_follow(ledger.lineage())) {
+    if (!is_confirmed_since_asked(from, now)) return Refuse{.reason = Reason::kBusy};
+    note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kOtherLineage};
+  }
   if (have.batches > root_.log.head().batches) {
-    // Either this root has been replaced, or the store has lost batches. A later confirmation tells which.
-    const Time since = ahead_since_.try_emplace(from, now).first->second;
-    if (root_.store.confirmed_at() <= since) return Refuse{.reason = Reason::kBusy};
+    if (!is_confirmed_since_asked(from, now)) return Refuse{.reason = Reason::kBusy};
     if (!attach.cached) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogBehind};
   }
@@ -109,7 +118,7 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
   if (!attach.insist) {
     std::optional<Address> relay = catch_up_tree_.leader_for(from, attach.have, now);
-    if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay();
+    if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay(attach.site);
     if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
   }
   if (root_.children.count_guests(root_.ledger, from) < root_.config.fanout) return std::nullopt;
@@ -123,15 +132,22 @@ void Reception::note_lost_log(Address from, Incarnation incarnation, Time now) {
       from, {member != nullptr ? member->identity.name : root_.driver.name_of(from), incarnation}, now);
 }
 
-std::optional<Address> Reception::choose_relay() {
-  const std::vector<Member>& members = root_.ledger.members();
-  // The later seats are leaves, which have time to spare.
-  for (unsigned tries = 0; tries < 8 && !members.empty(); ++tries) {
-    const std::size_t choices = tries < 4 ? (members.size() + 1) / 2 : members.size();
-    const Member& member = members[members.size() - 1 - random_() % choices];
-    if (watch_.cover().contains(member.slot)) return member.identity.address;
-  }
-  return std::nullopt;
+std::optional<Address> Reception::choose_relay(std::string_view site) {
+  const Ledger& ledger = root_.ledger;
+  const auto among = [this](std::size_t count, const auto& member_at) -> std::optional<Address> {
+    // The later seats are leaves, which have time to spare.
+    for (unsigned tries = 0; tries < 8 && count > 0; ++tries) {
+      const Member& member = member_at(count - 1 - random_() % (tries < 4 ? (count + 1) / 2 : count));
+      if (watch_.cover().contains(member.slot)) return member.identity.address;
+    }
+    return std::nullopt;
+  };
+  const std::span<const MemberBit> near = ledger.seating().seats_of(site);
+  const auto relay =
+      among(near.size(), [&](std::size_t seat) -> const Member& { return ledger.in_slot(near[seat]); });
+  if (relay || near.size() == ledger.members().size()) return relay;
+  return among(ledger.members().size(),
+               [&](std::size_t index) -> const Member& { return ledger.members()[index]; });
 }
 
 void Reception::poll(Time now) {

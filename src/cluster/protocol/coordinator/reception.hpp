@@ -38,10 +38,12 @@ class Reception {
 
   std::optional<Refuse> objection(Address from, const Attach& attach, Time now);
   std::optional<Refuse> check_name(Address from, const Attach& attach, Time now);
+  bool is_confirmed_since_asked(Address from, Time now);
   std::optional<Refuse> check_history(Address from, const Attach& attach, Time now);
   std::optional<Refuse> place_guest(Address from, const Attach& attach, Time now);
   [[nodiscard]] bool can_skip_damage(Address from, Incarnation incarnation, std::uint64_t batches) const;
-  std::optional<Address> choose_relay();
+  /// In `site`, if that has a member which answers.
+  std::optional<Address> choose_relay(std::string_view site = {});
 
   RootState& root_;
   MemberWatch& watch_;

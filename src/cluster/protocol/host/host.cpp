@@ -15,6 +15,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       self_(start.identity),
       driver_(driver),
       admitted_(start.admitted),
+      lineage_(start.lineage),
       log_(start.cached.batches > 0 ? start.cached : start.applied, cache_bytes()),
       feed_(config_, driver, start),
       finder_(config_, driver, self_, now),
@@ -72,7 +73,8 @@ Time HostMachine::poll(Time now) {
                       .wants_ledger = !ledger_,
                       .cached = feed_.doubts_cache(),
                       .admitted = admitted_ || state_ == HostState::kMember,
-                      .leaving = leaving_});
+                      .leaving = leaving_,
+                      .lineage = lineage_});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   children_.poll(turn, finder_.depth(), known_head());
@@ -196,7 +198,7 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   outbox_.observe(*batch, driver_, now);
   // A ledger that came with a Welcome starts ahead of the log.
   if (ledger_->point().batches == head.batches) {
-    ledger_->apply(*batch);
+    driver_.advance_ledger(ledger_, *batch);
     if (!ledger_->admits(config_.application)) return reject_application(*ledger_->application(), now);
     if (ledger_->members_changed_at() == batch->point.position) take_seat(*ledger_, now);
     if (finished()) return;

@@ -112,6 +112,10 @@ class HostDriver : public Network {
   /// At most once, after replay_cache().
   virtual void cache_judged(CacheVerdict /*verdict*/) {}
 
+  /// A host makes and changes its ledger only through these two, so a driver of many hosts may share ledgers.
+  virtual std::shared_ptr<Ledger> open_ledger(std::string_view bytes);
+  virtual void advance_ledger(std::shared_ptr<Ledger>& ledger, const Batch& batch) { ledger->apply(batch); }
+
   /// For the operator's log: a malformed frame, or a log that is behind or differs from this replica's.
   virtual void warn(std::string_view text) = 0;
 };
@@ -126,6 +130,8 @@ struct HostStart {
   bool admitted = false;
   /// For a replica that holds no batch: how far the host's disk could bring it.
   LogPoint cached;
+  /// Of the log that this host joined before. It follows no other, and keeps its cache meanwhile.
+  Lineage lineage;
 };
 
 struct HostStatus {

@@ -3,9 +3,14 @@
 
 namespace gracetree::protocol {
 
+std::shared_ptr<Ledger> HostDriver::open_ledger(std::string_view bytes) {
+  return std::make_shared<Ledger>(decode<Ledger>(bytes));
+}
+
 std::optional<Reason> HostMachine::objection(Address from, const Attach& attach) const {
   if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
-  if (ledger_ && !ledger_->admits(attach.application)) return Reason::kNotCached;  // The root will tell it.
+  if (ledger_ && !(ledger_->admits(attach.application) && attach.may_follow(ledger_->lineage())))
+    return Reason::kNotCached;  // The root will tell it.
   if (!ledger_ || is_keeper() || !finder_.rooted() || from == finder_.parent()) return Reason::kBusy;
   if (clogged()) return Reason::kNotCached;
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
@@ -36,10 +41,10 @@ void HostMachine::handle(Address from, Findings findings, Time now) {
 }
 
 void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
-  std::optional<Ledger> offered;
+  std::shared_ptr<Ledger> offered;
   if (!ledger_) {
     if (!welcome.ledger) return;
-    offered = decode<Ledger>(welcome.ledger->bytes);
+    offered = driver_.open_ledger(welcome.ledger->bytes);
     if (offered->point().batches < log_.head().batches) return;
   }
   if (!finder_.receive(from, welcome, now)) return;
@@ -92,6 +97,12 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
       if (leaving_ && refuse.start != LogPoint{}) return finish(Departure::kLeft, now);
       complain("refusing the cluster's log: it differs from what this replica has applied through position " +
                have);
+      break;
+    case Reason::kOtherLineage:
+      complain(
+          "refusing the cluster's log: it was begun on empty disks after this host had joined another. Put "
+          "the "
+          "coordinators' folders back; if they are lost, start again with `gracetree down --erase`");
       break;
     case Reason::kOtherCluster:
       complain("member " + std::to_string(from) + " belongs to another cluster");

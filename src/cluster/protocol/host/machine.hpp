@@ -34,7 +34,7 @@ class HostMachine final : public Host {
   void set_draining(bool draining) override { draining_ = draining; }
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
-  [[nodiscard]] const Ledger* ledger() const override { return ledger_ ? &*ledger_ : nullptr; }
+  [[nodiscard]] const Ledger* ledger() const override { return ledger_.get(); }
   void request(Control control) override { sender_.request(std::move(control)); }
   void set_readiness(Readiness readiness) override;
   void set_holdings(Holdings holdings) override { holdings_ = std::move(holdings); }
@@ -133,14 +133,15 @@ class HostMachine final : public Host {
   const Identity self_;
   HostDriver& driver_;
   const bool admitted_;
+  const Lineage lineage_;
   HostState state_ = HostState::kCatchingUp;
   std::string problem_;
   bool fatal_ = false;
 
   LogCache log_;
-  Epoch epoch_;                    ///< Of the last batch.
-  bool wave_has_records_ = false;  ///< That batch had some, so another follows when it is answered.
-  std::optional<Ledger> ledger_;   ///< Never behind the log.
+  Epoch epoch_;                     ///< Of the last batch.
+  bool wave_has_records_ = false;   ///< That batch had some, so another follows when it is answered.
+  std::shared_ptr<Ledger> ledger_;  ///< Never behind the log.
   ReplicaFeed feed_;
   ParentFinder finder_;
   ParentSender sender_;

@@ -216,6 +216,7 @@ void ParentFinder::ask(Address peer, Attach attach) {
   attach.cluster_id = config_.cluster_id;
   attach.link = link_;
   attach.name = self_.name;
+  attach.site = self_.site;
   attach.incarnation = self_.incarnation;
   attach.insist = failed_redirects_ >= kMaxFailedRedirects;
   attach.application = config_.application;

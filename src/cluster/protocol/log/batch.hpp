@@ -3,6 +3,7 @@
 
 #include "cluster/protocol/log/client_table.hpp"
 #include "cluster/protocol/log/record.hpp"
+#include "cluster/protocol/log/roster.hpp"
 
 namespace gracetree::protocol {
 
@@ -182,8 +183,8 @@ struct Withdraw {
 };
 
 /// The order is part of the format.
-using Control =
-    std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned, Withdraw>;
+using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
+                             Withdraw, Enlist, Unlist, Resize>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {

@@ -5,7 +5,8 @@
 namespace gracetree::protocol {
 namespace {
 
-constexpr std::size_t kMaxHosts = kMaxMembers;
+/// Of those that have written. The rest are forgotten, and their resent records are answered "unknown".
+constexpr std::size_t kMaxHosts = 4096;
 /// Queues are shortened well below the limit, so that it is seldom done.
 constexpr std::size_t kSpansKept = ClientTable::kMaxSpans / 8 * 7;
 static_assert(kMaxHosts < kSpansKept, "each host keeps a span");

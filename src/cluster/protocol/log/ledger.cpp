@@ -49,14 +49,18 @@ bool Ledger::changes(const Join& join) const {
   const Identity& identity = join.identity;
   if (join.application && !admits(*join.application)) return false;
   if (const Member* member = find(identity.incarnation)) return identity.session > member->identity.session;
-  return identity.incarnation != Incarnation{} && members_.size() < kMaxMembers &&
-         join.seen >= departures_forgotten_ && !departure(identity.incarnation);
+  return identity.incarnation != Incarnation{} && members().size() < kMaxMembers &&
+         roster_.admits(identity) && join.seen >= departures_forgotten_ && !departure(identity.incarnation);
 }
 
 bool Ledger::changes(const Remove& remove) const {
   if (const Member* member = find(remove.incarnation)) return remove.booted_ms_ago == 0 || !member->cloned;
   // One that is not a member yet is barred too, in case its Join is still on the way.
   return !departure(remove.incarnation);
+}
+
+bool Ledger::changes(const Unlist& unlist) const {
+  return !roster_.is_removed(unlist.id, unlist.name) && namesakes(unlist.name, {}).empty();
 }
 
 bool Ledger::changes(const Cloned& cloned) const {
@@ -122,7 +126,7 @@ void Ledger::release(Position through) {
 }
 
 void Ledger::forget_departures() {
-  const std::size_t fewest = std::max(kFewestDepartures, members_.size());
+  const std::size_t fewest = std::max(kFewestDepartures, members().size());
   while (departed_.size() > kRememberedDepartures ||
          (departed_.size() > fewest && departed_.front().at < trimmed_.position)) {
     departures_forgotten_ = departed_.front().at;
@@ -142,7 +146,7 @@ void Ledger::add_run(const Run& run, Position position, std::uint64_t history) {
   const Member* member = find(run.origin);
   // The root's own run, of a Switch, has no session.
   if (member != nullptr && member->identity.session == run.session) {
-    members_[seat_of_slot_[member->slot]].accepted = run.last();
+    seating_.at(run.origin).accepted = run.last();
     for (ClientSpan span : run.clients()) {
       span.number += position.value;
       clients_.add(member->identity.name, span);
@@ -173,9 +177,7 @@ void Ledger::enact(const Breach& breach) {
   if (breaches_.size() > kRememberedBreaches) breaches_.pop_front();
 }
 
-void Ledger::enact(const Withdraw& withdraw) {
-  members_[seat_of_slot_[find(withdraw.origin)->slot]].accepted = withdraw.through();
-}
+void Ledger::enact(const Withdraw& withdraw) { seating_.at(withdraw.origin).accepted = withdraw.through(); }
 
 void Ledger::enact(const Begin& begin) {
   stretches_.push_back({begin.history, before_});
@@ -186,20 +188,17 @@ void Ledger::enact(const Begin& begin) {
 void Ledger::enact(const Join& join) {
   const Position here = point_.position;
   members_changed_at_ = here;
+  if (!application_ && !join.identity.is_of_earlier_release()) lineage_ = {point_.hash};
   if (!application_) application_ = join.application;
   std::erase(powered_off_, join.identity.name);
-  if (const Member* known = find(join.identity.incarnation)) {
-    Member& member = members_[seat_of_slot_[known->slot]];
-    member = {join.identity, member.slot, member.joined_at, here, Sequence{}, member.cloned};
+  roster_.note_join(join.identity, here);
+  if (find(join.identity.incarnation) != nullptr) {
+    seating_.set_identity(join.identity);
+    Member& member = seating_.at(join.identity.incarnation);
+    member.session_at = here;
+    member.accepted = {};
   } else {
-    members_.push_back({join.identity, slots_.first_absent(), here, here, Sequence{}});
-    if (join.identity.near_root) {
-      const auto ordinary = std::find_if(members_.begin(), members_.end() - 1,
-                                         [](const Member& member) { return !member.identity.near_root; });
-      if (ordinary != members_.end() - 1) std::swap(*ordinary, members_.back());
-      note_seat(static_cast<std::size_t>(ordinary - members_.begin()));
-    }
-    note_seat(members_.size() - 1);
+    seating_.seat({join.identity, slots().first_absent(), here, here, Sequence{}});
   }
   end_session(join.identity.incarnation);
 }
@@ -215,15 +214,7 @@ void Ledger::enact(const Remove& remove) {
   const Member* member = find(remove.incarnation);
   if (member == nullptr) return;
   if (remove.powered_off) powered_off_.push_back(member->identity.name);
-  // The last member takes the empty seat, so the tree stays full and only that seat's children move.
-  const std::size_t seat = seat_of_slot_[member->slot];
-  slots_.erase(member->slot);
-  slot_of_incarnation_.erase(remove.incarnation.value);
-  if (seat + 1 < members_.size()) {
-    members_[seat] = std::move(members_.back());
-    note_seat(seat);
-  }
-  members_.pop_back();
+  seating_.unseat(remove.incarnation);
   end_session(remove.incarnation);
 }
 
@@ -236,19 +227,23 @@ void Ledger::enact(const Handled& handled) {
   }
 }
 
-void Ledger::note_seat(std::size_t seat) {
-  const Member& member = members_[seat];
-  slots_.insert(member.slot);
-  if (member.slot >= seat_of_slot_.size()) seat_of_slot_.resize(member.slot + 1);
-  seat_of_slot_[member.slot] = static_cast<std::uint32_t>(seat);
-  slot_of_incarnation_[member.identity.incarnation.value] = member.slot;
+// The tree's width may follow the roster, here and in the next.
+void Ledger::enact(const Enlist& enlist) {
+  roster_.enlist(enlist.host, point_.position);
+  members_changed_at_ = point_.position;
+}
+
+void Ledger::enact(const Unlist& unlist) {
+  roster_.unlist(unlist, point_.position);
+  members_changed_at_ = point_.position;
+  std::erase(powered_off_, unlist.name);
 }
 
 Incarnation Ledger::choose_owner(std::uint32_t kind, Incarnation preferred) const {
   if (const Member* member = find(preferred); member != nullptr && runs_kind(*member, kind)) return preferred;
-  const auto able = std::find_if(members_.rbegin(), members_.rend(),
+  const auto able = std::find_if(members().rbegin(), members().rend(),
                                  [&](const Member& member) { return runs_kind(member, kind); });
-  return able == members_.rend() ? Incarnation{} : able->identity.incarnation;
+  return able == members().rend() ? Incarnation{} : able->identity.incarnation;
 }
 
 void Ledger::end_session(Incarnation incarnation) {
@@ -267,32 +262,17 @@ void Ledger::reassign_handlers(Incarnation lost) {
   }
 }
 
-const Member* Ledger::find(Incarnation incarnation) const {
-  const auto found = slot_of_incarnation_.find(incarnation.value);
-  return found == slot_of_incarnation_.end() ? nullptr : &in_slot(found->second);
-}
-
 std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
-  std::uint64_t level = 0;  // Its first seat.
-  std::uint64_t width = config.root_fanout != 0 ? config.root_fanout : config.fanout;
-  const std::uint64_t seat = seat_of_slot_[member.slot];
-  for (; seat >= level + width; width *= config.fanout) level += width;
-  std::vector<const Member*> result;
-  for (const std::uint64_t place = seat - level; level > 0;) {
-    width /= config.fanout;
-    level -= width;
-    result.push_back(&members_[level + place % width]);
-  }
-  return result;
+  // In an upgrade, the roster has yet to list some members.
+  const std::size_t hosts = roster_.hosts().size() + seating_.count_earlier();
+  return seating_.ancestors(member,
+                            {config.fanout_grows ? fanout_for(hosts) : config.fanout, config.root_fanout});
 }
 
-std::vector<Identity> Ledger::namesakes(std::string_view name, Incarnation except) const {
-  std::vector<Identity> result;
-  for (const Member& member : members_) {
-    if (member.identity.name == name && member.identity.incarnation != except)
-      result.push_back(member.identity);
-  }
-  return result;
+std::uint64_t Ledger::smallest_heap() const {
+  std::uint64_t smallest = seating_.smallest_heap();
+  for (const auto& [coordinator, heap] : roster_.heaps()) smallest = std::min(smallest, heap);
+  return smallest;
 }
 
 std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
@@ -306,14 +286,7 @@ std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
 
 void Ledger::after_decode() {
   require(trimmed_.offset <= point_.offset, "the ledger is trimmed past its end");
-  for (std::size_t seat = 0; seat < members_.size(); ++seat) {
-    const Member& member = members_[seat];
-    require(member.slot < kMaxMembers && !slots_.contains(member.slot),
-            "a slot is out of range or taken twice");
-    require(find(member.identity.incarnation) == nullptr, "a member is listed twice");
-    require(member.joined_at != Position{}, "a member never joined");
-    note_seat(seat);
-  }
+  seating_.index();
   for (const Retired& each : retired_) retired_bytes_ += each.bytes;
   for (const auto& [ticket, handler] : handlers_) handler_bytes_ += weight(handler);
 }

@@ -9,28 +9,12 @@
 //   may have run.
 #pragma once
 
-#include <unordered_map>
-
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/log/file_ledger.hpp"
-#include "cluster/protocol/member_set.hpp"
+#include "cluster/protocol/log/seating.hpp"
 
 namespace gracetree::protocol {
-
-struct Member {
-  Identity identity;
-  MemberBit slot = 0;
-  Position joined_at;
-  Position session_at;  ///< Where its current session began.
-  Sequence accepted;    ///< That session's records through this are in the log, or were withdrawn.
-  bool cloned = false;  ///< See Cloned.
-
-  static void fields(auto& self, auto& visit) {
-    visit(self.identity, self.slot, self.joined_at, self.session_at, self.accepted);
-    if (visit.version() >= 3) visit(self.cloned);
-  }
-};
 
 struct PendingHandler {
   std::uint32_t kind = 0;
@@ -77,6 +61,9 @@ class Ledger {
 
   /// None until a Join has named it.
   [[nodiscard]] const std::optional<std::string>& application() const { return application_; }
+  [[nodiscard]] Lineage lineage() const {
+    return application_ ? std::max(lineage_, kEarlierLineage) : Lineage{};
+  }
   [[nodiscard]] bool admits(const std::string& application) const {
     return !application_ || *application_ == application;
   }
@@ -88,29 +75,36 @@ class Ledger {
   /// Whether `position` lies before the last 256 roots, so that includes() cannot tell whose it is.
   [[nodiscard]] bool has_forgotten_root_of(Position position) const;
 
-  /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
-  [[nodiscard]] const std::vector<Member>& members() const { return members_; }
-  [[nodiscard]] const MemberSet& slots() const { return slots_; }
-  /// The last batch that changed the members.
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] const Seating& seating() const { return seating_; }
+  /// Within each site, nearest the root first.
+  [[nodiscard]] const std::vector<Member>& members() const { return seating_.members(); }
+  [[nodiscard]] const MemberSet& slots() const { return seating_.slots(); }
+  /// The last batch that changed the members or their tree.
   [[nodiscard]] Position members_changed_at() const { return members_changed_at_; }
-  [[nodiscard]] const Member* find(Incarnation incarnation) const;
-  [[nodiscard]] const Member& in_slot(MemberBit slot) const { return members_[seat_of_slot_[slot]]; }
+  [[nodiscard]] const Member* find(Incarnation incarnation) const { return seating_.find(incarnation); }
+  [[nodiscard]] const Member& in_slot(MemberBit slot) const { return seating_.in_slot(slot); }
   /// Nearest first, without the root.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
-  [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
+  [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const {
+    return seating_.namesakes(name, except);
+  }
+  /// Of the members and the coordinators. Zero if none has told its heap.
+  [[nodiscard]] std::uint64_t smallest_heap() const;
   [[nodiscard]] std::optional<Departure> departure(Incarnation incarnation) const;
   /// departure() knows of every one after this.
   [[nodiscard]] Position departures_forgotten() const { return departures_forgotten_; }
 
   static void fields(auto& self, auto& visit) {
-    visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_, self.members_,
-          self.members_changed_at_, self.fenced_, self.departed_, self.departures_forgotten_, self.retired_,
-          self.handlers_);
+    visit(self.point_, self.trimmed_, self.freed_through_, self.last_record_, self.records_,
+          Seating::stored(self.seating_), self.members_changed_at_, self.fenced_, self.departed_,
+          self.departures_forgotten_, self.retired_, self.handlers_);
     if constexpr (std::is_same_v<decltype(visit), Decoder&>) {
       if (visit.version() == 1) return self.clients_.skip_format1(visit, self.point_.position);
     }
     visit(self.clients_, self.files_, self.application_, self.stretches_, self.breaches_);
     if (visit.version() >= 3) visit(self.powered_off_);
+    if (visit.version() >= 4) visit(self.lineage_, self.roster_);
   }
   void after_decode();
 
@@ -146,6 +140,9 @@ class Ledger {
   [[nodiscard]] bool changes(const Breach& breach) const;
   [[nodiscard]] bool changes(const Cloned& cloned) const;
   [[nodiscard]] bool changes(const Withdraw& withdraw) const;
+  [[nodiscard]] bool changes(const Enlist& enlist) const { return roster_.accepts(enlist); }
+  [[nodiscard]] bool changes(const Unlist& unlist) const;
+  [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
 
   void release(Position through);
   void forget_departures();
@@ -159,12 +156,14 @@ class Ledger {
   void enact(const Trim& trim);
   void enact(const Begin& begin);
   void enact(const Breach& breach);
-  void enact(const Cloned& cloned) { members_[seat_of_slot_[find(cloned.incarnation)->slot]].cloned = true; }
+  void enact(const Cloned& cloned) { seating_.at(cloned.incarnation).cloned = true; }
   void enact(const Withdraw& withdraw);
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
-  void note_seat(std::size_t seat);
+  void enact(const Enlist& enlist);
+  void enact(const Unlist& unlist);
+  void enact(const Resize& resize) { roster_.resize(resize); }
   [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;
   void reassign_handlers(Incarnation lost);
 
@@ -173,7 +172,8 @@ class Ledger {
   Position freed_through_;
   Position last_record_;
   std::uint64_t records_ = 0;
-  std::vector<Member> members_;
+  Roster roster_;
+  Seating seating_;
   Position members_changed_at_;
   std::vector<Incarnation> fenced_;  ///< Kept for good.
   std::deque<Departed> departed_;    ///< The most recent of the others.
@@ -185,14 +185,12 @@ class Ledger {
   std::deque<Breach> breaches_;
   std::vector<std::string> powered_off_;
   std::optional<std::string> application_;
+  Lineage lineage_;
   std::deque<Stretch> stretches_;  ///< The most recent.
 
   Position before_;  ///< Where the log ended before the batch that is being applied.
 
   // Derived from the above.
-  MemberSet slots_;
-  std::vector<std::uint32_t> seat_of_slot_;
-  std::unordered_map<std::uint64_t, MemberBit> slot_of_incarnation_;
   std::uint64_t retired_bytes_ = 0;
   std::uint64_t handler_bytes_ = 0;
 };

@@ -63,10 +63,14 @@ struct Attach {
   bool admitted = false;   ///< This incarnation has applied its own join, so it may have readers.
   bool hears_you = false;  ///< The machine that it asks has lately answered it.
   bool leaving = false;    ///< It admits no reader, and wants only to hear that it has left.
+  std::string site;
+  Lineage lineage;  ///< Of the log that this host's disk has joined, if any.
 
+  [[nodiscard]] bool may_follow(Lineage log) const { return lineage == Lineage{} || lineage == log; }
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
-          self.application, self.cached, self.admitted, self.hears_you, self.leaving);
+          self.application, self.cached, self.admitted, self.hears_you, self.leaving, self.site,
+          self.lineage);
   }
 };
 
@@ -188,7 +192,8 @@ enum class Reason : std::uint8_t {
   kFenced,
   kOtherApplication,  ///< The log is for `application`.
   kNameTaken,         ///< A member with this name still answers.
-  kLast = kNameTaken,
+  kOtherLineage,      ///< The child has joined another log, so this one was begun on empty disks.
+  kLast = kOtherLineage,
 };
 
 struct Refuse {

@@ -1,0 +1,154 @@
+#include "cli/host_roster.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "cli/cluster_options.hpp"
+#include "cli/command.hpp"
+#include "cluster/client/roster_client.hpp"
+#include "cluster/config/host_list.hpp"
+#include "cluster/config/keys.hpp"
+#include "cluster/config/newcomers.hpp"
+#include "cluster/io/files.hpp"
+#include "cluster/local/local_cluster.hpp"
+
+namespace gracetree::cli {
+namespace {
+
+using cluster::Member;
+
+constexpr std::size_t kMaxListBytes = 8 << 20;
+
+struct Arguments {
+  ClusterOptions cluster;
+  Member host{.address = ""};
+  std::string list;
+  std::string out;
+  unsigned timeout_s = 30;
+
+  [[nodiscard]] std::chrono::seconds timeout() const { return std::chrono::seconds(timeout_s); }
+};
+
+std::vector<Member> read_list(const std::string& path) {
+  std::ifstream file(path == "-" ? "/dev/stdin" : path);
+  std::string text(kMaxListBytes + 1, '\0');
+  text.resize(static_cast<std::size_t>(file.read(text.data(), std::ssize(text)).gcount()));
+  if (!file && !file.eof()) cluster::throw_errno("read", path);
+  try {
+    if (text.size() > kMaxListBytes) throw cluster::Error("a list of hosts has at most 8 MiB");
+    return cluster::parse_newcomers(text);
+  } catch (const cluster::Error& error) {
+    throw cluster::Error(fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+/// The operator's file is the list by which certificates are renewed.
+void edit_own_file(const Arguments& arguments, std::span<const std::string> dropped,
+                   std::span<const Member> added) {
+  try {
+    cluster::edit_hosts(arguments.cluster.file, dropped, added);
+  } catch (const std::runtime_error& error) {
+    throw Broken(fmt::format("that is done, but {} could not be changed to match: {}", arguments.cluster.file,
+                             error.what()));
+  }
+}
+
+void add(const Arguments& arguments) {
+  if (arguments.list.empty() && arguments.host.name.empty())
+    throw cluster::Error("give a name and --address, or a list with --from");
+  auto hosts = arguments.list.empty() ? std::vector{arguments.host} : read_list(arguments.list);
+  const auto asked = hosts;
+  const auto config = arguments.cluster.config();
+  cluster::complete_newcomers(config, hosts);
+  cluster::RosterClient root(config, arguments.timeout());
+  cluster::prepare_folder(config, arguments.out);
+  root.add(hosts);
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (asked[i].port != 0 && asked[i].port != hosts[i].port)
+      throw cluster::Error(cluster::describe_rival(hosts[i].name, hosts[i].address, hosts[i].port));
+  }
+  cluster::write_newcomers(config, arguments.cluster.file, hosts, arguments.out);
+  const bool one = hosts.size() == 1;
+  fmt::print(
+      "added {0}\nFrom {1}, give {2} machine cluster.toml, tls/ca.crt, tls/{3}.crt and tls/{3}.key, then run "
+      "there:\n"
+      "  gracetree agent --cluster cluster.toml --name {3}\n",
+      one ? hosts.front().name : fmt::format("{} hosts", hosts.size()), arguments.out, one ? "its" : "each",
+      one ? hosts.front().name : "NAME");
+  edit_own_file(arguments, {}, hosts);
+}
+
+/// Once it is out of the cluster file, `down` would not find it.
+void stop_removed_agent(const cluster::Config& config, cluster::MemberIndex host) {
+  cluster::stop_members(config, {host});
+  fmt::print("stopped its agent; its folder {} may be deleted\n", config.directory_of(host).string());
+  Domain::remove_if_abandoned(config.members[host].domain);
+}
+
+void remove(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  const std::string& name = arguments.host.name;
+  if (!cluster::is_plain_name(name))
+    throw cluster::Error(fmt::format("the cluster has no host named {:?}", name));
+  auto running = cluster::running_members(config);
+  const bool runs_here =
+      std::erase_if(running, [&](auto each) { return config.members[each].name == name; }) > 0;
+  if (!arguments.cluster.host.empty()) running = {config.index_of(arguments.cluster.host)};
+  const bool has_key = std::filesystem::exists(config.certificate_directory() / "ca.key");
+  if (has_key && arguments.cluster.host.empty()) {
+    cluster::RosterClient(config, arguments.timeout()).remove(name);
+  } else if (!running.empty()) {
+    cluster::RosterClient(config, running.back(), arguments.timeout()).remove(name);
+  } else {
+    throw cluster::Error("run this where ca.key is, or where another member's agent runs");
+  }
+  fmt::print("removed {}, and revoked its certificates\n", name);
+  if (runs_here) stop_removed_agent(config, config.index_of(name));
+  // A cluster file must list some host.
+  if (std::ranges::count(config.members, name, &Member::name) > 0 &&
+      config.members.size() > config.coordinator_count() + 1)
+    edit_own_file(arguments, std::span(&name, 1), {});
+}
+
+}  // namespace
+
+void add_roster_commands(CLI::App& host) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto define = [&](const char* verb, const char* summary, void (*run)(const Arguments&)) {
+    auto* command = host.add_subcommand(verb, summary);
+    command->add_option("name", arguments->host.name, "The host");
+    command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
+    return command->callback([arguments, run] {
+      try {
+        run(*arguments);
+      } catch (const cluster::Unconfirmed& error) {
+        throw Broken(error.what());
+      }
+    });
+  };
+  auto* command =
+      define("add", "Admit hosts to the running cluster, and write their files; needs ca.key", add);
+  add_cluster_file(*command, arguments->cluster.file);
+  auto* name = command->get_option("name");
+  name->needs(
+      command->add_option("--address", arguments->host.address, "Its IP address or DNS name")->needs(name));
+  command
+      ->add_option("--port", arguments->host.port, "By default the coordinators' port, or the next free one")
+      ->check(CLI::Range(1, 65535))
+      ->needs(name);
+  command->add_option("--site", arguments->host.site, "Where it is; changes fan out inside each site")
+      ->needs(name);
+  command
+      ->add_option("--from", arguments->list, "A file with a line for each host: NAME ADDRESS [PORT] [SITE]")
+      ->excludes(name);
+  command->add_option("--out", arguments->out, "The folder for their cluster file and certificates")
+      ->required();
+
+  command =
+      define("remove", "Forget a host that has left or been fenced, and revoke its certificates", remove);
+  command->get_option("name")->required();
+  arguments->cluster.add_to(*command);
+}
+
+}  // namespace gracetree::cli

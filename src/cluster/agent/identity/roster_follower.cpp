@@ -1,0 +1,44 @@
+#include "cluster/agent/identity/roster_follower.hpp"
+
+#include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+
+namespace gracetree::cluster {
+
+void RosterFollower::follow(const protocol::Ledger* ledger) {
+  if (ledger == nullptr) return;
+  if (ledger->roster().changed_at() != followed_) follow_hosts(*ledger);
+  const std::uint64_t own = context_.config.heap_bytes;
+  const std::uint64_t smallest = ledger->smallest_heap();
+  const std::uint64_t heap = smallest != 0 ? std::min(own, smallest) : own;
+  if (resume_.heap_bytes != heap) resume_.heap_bytes = heap;
+}
+
+void RosterFollower::follow_hosts(const protocol::Ledger& ledger) {
+  const protocol::Roster& roster = ledger.roster();
+  followed_ = roster.changed_at();
+  Directory::Logged logged;
+  for (const auto& [id, host] : roster.hosts()) {
+    (id >= protocol::kFirstAddedId ? logged.added : logged.others)[id] = {
+        .name = host.name, .address = host.location, .port = host.port, .id = id, .site = host.site};
+  }
+  for (const protocol::Unlist& removed : roster.removed()) {
+    logged.removed.emplace(removed.id, removed.name);
+    if (!may_name_a_host(context_.config, removed.name)) continue;
+    context_.transport.learn_revocation(
+        removed.name, std::chrono::sys_seconds(std::chrono::seconds(removed.revoked_through)));
+  }
+  context_.directory().follow(std::move(logged));
+}
+
+void RosterFollower::tell_heap(const protocol::Ledger* ledger) {
+  if (ledger == nullptr) return;
+  const std::uint64_t own = context_.config.heap_bytes;
+  const std::uint64_t logged = ledger->roster().heap_of(context_.id());
+  if (logged != 0 ? logged == own : ledger->seating().largest_heap() <= own) return;
+  const auto request = to_frame(protocol::Requests{.controls = {protocol::Resize{context_.id(), own}}});
+  for (MemberId to = 0; to < context_.config.coordinator_count(); ++to)
+    context_.transport.send(to, Channel::kProtocol, *request);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,118 @@
+#include "cluster/agent/identity/roster_service.hpp"
+
+#include "cluster/agent/checkpoints/log_check.hpp"
+#include "cluster/agent/context.hpp"
+#include "cluster/client/roster_client.hpp"
+#include "cluster/client/wire.hpp"
+#include "cluster/config/keys.hpp"
+#include "cluster/protocol/coordinator/coordinator.hpp"
+#include "cluster/protocol/log/ledger.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using nlohmann::json;
+using protocol::Coordinator;
+
+/// A host of the root's cluster file may not have joined yet, and the roster has no coordinators.
+void check_against_file(const Config& config, const protocol::Roster& roster, const protocol::Listing& host) {
+  const auto ids = config.ids();
+  for (MemberIndex place = 0; place < ids.size(); ++place) {
+    const Member& other = config.members[place];
+    const bool is_neighbour = other.port == host.port && other.address == host.location;
+    if ((other.name != host.name && !is_neighbour) || ids[place] >= protocol::kFirstAddedId ||
+        roster.is_removed(ids[place], other.name))
+      continue;
+    throw Error(describe_rival(other.name, other.address, other.port));
+  }
+}
+
+/// Null until every host is listed.
+json add_hosts(const Context& context, Coordinator& coordinator, const json& hosts) {
+  const protocol::Roster& roster = coordinator.ledger()->roster();
+  if (hosts.size() > kHostsInRequest) throw Error("too many hosts in one request");
+  auto listed = json::array();
+  std::vector<protocol::Listing> missing;
+  for (const json& each : hosts) {
+    const Member member{.name = each.at("name"),
+                        .address = each.at("address"),
+                        .port = each.at("port"),
+                        .site = each.at("site")};
+    validate_address(member);
+    protocol::Listing host{member.name, member.address, member.port, member.site};
+    check_against_file(context.config, roster, host);
+    const auto* rival = roster.rival_of(host);
+    if (rival == nullptr) {
+      missing.push_back(std::move(host));
+      continue;
+    }
+    const auto& [id, other] = *rival;
+    if (other.name != host.name || other.location != host.location || other.has_joined)
+      throw Error(describe_rival(other.name, other.location, other.port));
+    listed.push_back({{"id", id}, {"port", other.port}});
+  }
+  if (missing.empty()) return listed;
+  if (context.config.coordinator_count() == 1) throw Error("a cluster with one coordinator has one host");
+  if (context.config.coordinator_count() + roster.hosts().size() + missing.size() > kMaxMembers)
+    throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
+  for (protocol::Listing& host : missing) coordinator.propose(protocol::Enlist{std::move(host)});
+  return nullptr;
+}
+
+/// Null until the host is removed, and then the time through which its certificates are revoked.
+json remove_host(const Context& context, Coordinator& coordinator, const std::string& name,
+                 std::uint64_t time) {
+  const protocol::Ledger& ledger = *coordinator.ledger();
+  const protocol::Roster& roster = ledger.roster();
+  if (is_plain_name(name) && !may_name_a_host(context.config, name))
+    throw Error(name + " is a coordinator, and those cannot be removed");
+  if (!ledger.namesakes(name, {}).empty() ||
+      std::ranges::count(coordinator.status(now()).lost_copies, name, &protocol::LostCopy::name) > 0) {
+    throw Error(
+        fmt::format("{0} may still have readers; run `gracetree host leave` there, or `gracetree host fence "
+                    "{0}` once its "
+                    "power is off",
+                    name));
+  }
+  std::optional<MemberId> id;
+  for (const Member& host : context.directory().hosts()) {
+    if (host.name == name && !roster.is_removed(host.id, name)) id = host.id;
+  }
+  // The directory may be a moment behind.
+  if (const auto* listed = roster.rival_of({.name = name})) id = listed->first;
+  if (id) {
+    coordinator.propose(protocol::Unlist{*id, name, time});
+    return nullptr;
+  }
+  const auto& removed = roster.removed();
+  const auto last = std::ranges::find(removed.rbegin(), removed.rend(), name, &protocol::Unlist::name);
+  if (last == removed.rend()) throw Error(fmt::format("the cluster has no host named {:?}", name));
+  return last->revoked_through;
+}
+
+json answer(const Context& context, Coordinator& coordinator, std::string_view text) try {
+  const auto request = json::parse(text);
+  return {{"result", request.contains("add")
+                         ? add_hosts(context, coordinator, request.at("add"))
+                         : remove_host(context, coordinator, request.at("remove"), request.at("time"))}};
+} catch (const json::exception&) {
+  return {{"error", "the root does not know this request; is it of an earlier release?"}};
+} catch (const Error& error) {
+  return {{"error", error.what()}};
+}
+
+}  // namespace
+
+void serve_roster(Context& context, Coordinator& coordinator) {
+  context.requests.serve(Service::kRoster, [&](std::string_view request, const Requests::Respond& respond) {
+    // A root that has been replaced would answer from an old ledger.
+    answer_when_confirmed(context, coordinator, respond,
+                          [&, text = std::string(request)]() -> Requests::Reply {
+                            if (coordinator.ledger() == nullptr) return std::nullopt;
+                            context.poll_soon();
+                            return to_text(answer(context, coordinator, text));
+                          });
+  });
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,103 @@
+#include "cluster/client/roster_client.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cluster/client/session.hpp"
+#include "cluster/config/certificates.hpp"
+#include "cluster/io/requests.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kCoordinatorTimeout = 2s;
+constexpr auto kRetryPause = 20ms;
+
+/// The key never reaches a disk.
+TlsContext operators_context(const Config& config) {
+  const File file = File::in_memory();
+  file.write_at(0, issue_passing_credentials(config, std::string(kOperatorName)));
+  const auto path = fmt::format("/proc/self/fd/{}", file.fd());
+  return TlsContext({config.credentials_of(0).authority, path, path});
+}
+
+json ask_directly(const Config& config, const TlsContext& tls, MemberId coordinator, const json& request) {
+  const auto deadline = Clock::now() + kCoordinatorTimeout;
+  Member target = config.members.at(coordinator);
+  target.id = coordinator;
+  const auto stream = open_stream(config.id, {.name = std::string(kOperatorName), .id = kOperatorId}, target,
+                                  StreamKind::kOperator, tls, deadline);
+  return json::parse(
+      Requests::call_on(*stream, Service::kRoster, to_text(request), deadline).value_or("null"));
+}
+
+}  // namespace
+
+std::string describe_rival(std::string_view name, std::string_view address, std::uint16_t port) {
+  return fmt::format("the cluster already has {}, at {} port {}", name, address, port);
+}
+
+RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeout)
+    : ask_(std::bind_front(ask_directly, config, operators_context(config))),
+      coordinators_(static_cast<MemberId>(config.coordinator_count())),
+      timeout_(timeout) {}
+
+RosterClient::RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout)
+    : ask_([session =
+                std::make_shared<Session>(config, through, ClientOptions{.timeout = kCoordinatorTimeout})](
+               MemberId to, const json& request) {
+        return session->call(
+            {{"verb", "ask"}, {"to", to}, {"service", Service::kRoster}, {"request", request}});
+      }),
+      coordinators_(static_cast<MemberId>(config.coordinator_count())),
+      timeout_(timeout) {}
+
+void RosterClient::add(std::span<Member> hosts) {
+  while (!hosts.empty()) {
+    const auto group = hosts.first(std::min(hosts.size(), kHostsInRequest));
+    hosts = hosts.subspan(group.size());
+    auto list = json::array();
+    for (const Member& host : group)
+      list.push_back(
+          {{"name", host.name}, {"address", host.address}, {"port", host.port}, {"site", host.site}});
+    const json listed = ask_root({{"add", list}});
+    for (std::size_t i = 0; i < group.size(); ++i) {
+      listed.at(i).at("id").get_to(group[i].id);
+      listed.at(i).at("port").get_to(group[i].port);
+    }
+  }
+}
+
+void RosterClient::remove(const std::string& name) {
+  const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  std::ignore = ask_root({{"remove", name}, {"time", time.time_since_epoch().count()}});
+  std::this_thread::sleep_until(time + 1020ms);
+}
+
+json RosterClient::ask_root(const json& request) {
+  std::string failure;
+  for (const auto deadline = Clock::now() + timeout_; Clock::now() < deadline;
+       std::this_thread::sleep_for(kRetryPause)) {
+    json answer;
+    try {
+      answer = ask_(root_, request);
+    } catch (const std::runtime_error& error) {
+      failure = fmt::format(" ({})", error.what());
+    }
+    if (answer.is_null()) {
+      root_ = (root_ + 1) % coordinators_;
+    } else if (answer.contains("error")) {
+      throw Error(answer.at("error").get<std::string>());
+    } else if (!answer.at("result").is_null()) {
+      return answer.at("result");
+    }
+  }
+  throw Unconfirmed(fmt::format("no root has confirmed that in time{}; run the command again", failure));
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,46 @@
+// Adds hosts to a running cluster, and removes them. Each call may be repeated after a failure.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+/// Checking more at once would hold up the root.
+inline constexpr std::size_t kHostsInRequest = 100;
+
+/// Why a new host cannot have the name, or the address and port, of this one.
+std::string describe_rival(std::string_view name, std::string_view address, std::uint16_t port);
+
+/// No root answered in time. The change may still take effect.
+class Unconfirmed : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Its calls throw Error if the root refuses, or Unconfirmed.
+class RosterClient {
+ public:
+  /// Dials the coordinators itself, with a certificate that it signs. So it needs ca.key, and no agent.
+  RosterClient(const Config& config, std::chrono::milliseconds timeout);
+  /// Goes through an agent on this machine.
+  RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout);
+
+  /// Sets each host's id. A host that an earlier call admitted keeps the port that it was given then.
+  void add(std::span<Member> hosts);
+  /// Also revokes the host's certificates. Returns once a new one would not be covered.
+  void remove(const std::string& name);
+
+ private:
+  [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request);
+
+  /// Null unless that coordinator answers as the root.
+  std::function<nlohmann::json(MemberId coordinator, const nlohmann::json& request)> ask_;
+  MemberId coordinators_;
+  MemberId root_ = 0;  // A guess.
+  std::chrono::milliseconds timeout_;
+};
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,75 @@
+#include "cluster/config/host_list.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <set>
+#include <sstream>
+
+#include "cluster/io/lock.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+std::vector<std::string> lines_of(const std::string& text) {
+  std::vector<std::string> lines;
+  std::istringstream in(text);
+  for (std::string line; std::getline(in, line);) lines.push_back(line + '\n');
+  return lines;
+}
+
+std::string without_hosts(const std::string& text, const Config& config, const std::set<std::string>& names) {
+  const toml::table parsed = toml::parse(text);
+  const auto ids = config.ids();
+  auto lines = lines_of(text);
+  auto place = config.coordinator_count();
+  bool follows_a_gap = false;
+  for (const toml::node& node : *parsed["host"].as_array()) {
+    const toml::table& host = *node.as_table();
+    if (host.is_inline()) throw Error("its hosts are not written as [[host]] tables");
+    const std::size_t header = host.source().begin.line - 1;
+    if (names.contains(config.members[place].name)) {
+      std::size_t end = header;
+      for (const auto& [key, value] : host) end = std::max<std::size_t>(end, value.source().end.line);
+      for (std::size_t line = lines[header - 1] == "\n" ? header - 1 : header; line < end; ++line)
+        lines[line].clear();
+      follows_a_gap = true;
+    } else if (follows_a_gap && config.members[place].id == 0) {
+      lines[header] += fmt::format("id = {}\n", ids[place]);
+      follows_a_gap = false;
+    }
+    ++place;
+  }
+  return fmt::to_string(fmt::join(lines, ""));
+}
+
+}  // namespace
+
+void edit_hosts(const fs::path& file, std::span<const std::string> dropped, std::span<const Member> added) {
+  const auto target = fs::canonical(file);
+  const auto lock = wait_for_lock(target.parent_path());
+  Config config = Config::load(file);
+  std::set<std::string> names(dropped.begin(), dropped.end());
+  for (const Member& host : added) names.insert(host.name);
+
+  std::string text = without_hosts(read_file(target), config, names);
+  for (const Member& host : added) text += table_of(host);
+
+  const auto ids = config.ids();
+  for (MemberIndex place = 0; place < ids.size(); ++place) config.members[place].id = ids[place];
+  std::erase_if(config.members, [&](const Member& member) { return names.contains(member.name); });
+  config.members.insert(config.members.end(), added.begin(), added.end());
+  config.validate();
+
+  struct stat before {};
+  if (::stat(target.c_str(), &before) != 0) throw_errno("examine", target);
+  replace_file(target, text, before.st_mode & ACCESSPERMS);
+  // The agent's user must still be able to read a file that root has edited.
+  if (::geteuid() == 0 && ::chown(target.c_str(), before.st_uid, before.st_gid) != 0)
+    throw_errno("restore the owner of", target);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,140 @@
+#include "cluster/config/newcomers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <iterator>
+#include <numeric>
+#include <set>
+#include <sstream>
+
+#include "cluster/config/certificates.hpp"
+#include "cluster/config/host_list.hpp"
+#include "cluster/config/keys.hpp"
+#include "cluster/config/ports.hpp"
+#include "cluster/io/address.hpp"
+#include "cluster/io/files.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+Member parse_line(std::span<const std::string> words) {
+  if (words.size() < 2) throw Error("write NAME ADDRESS [PORT] [SITE]");
+  Member host{.name = words[0], .address = words[1]};
+  words = words.subspan(2);
+  if (!words.empty() && words[0].find_first_not_of("0123456789") == std::string::npos) {
+    std::from_chars(words[0].data(), words[0].data() + words[0].size(), host.port);
+    if (host.port == 0) throw Error("a port is from 1 to 65535");
+    words = words.subspan(1);
+  }
+  if (words.size() > 1) throw Error("write NAME ADDRESS [PORT] [SITE]");
+  if (!words.empty()) host.site = words[0];
+  validate_address(host);
+  return host;
+}
+
+void choose_ports(const Config& config, std::span<Member> hosts) {
+  std::set<std::pair<std::string, unsigned>> taken;
+  for (const Member& member : config.members) {
+    for (const auto port : {member.port, member.etcd_client_port, member.etcd_peer_port})
+      taken.emplace(member.address, port);
+  }
+  for (const Member& host : hosts) taken.emplace(host.address, host.port);
+  const unsigned first =
+      config.is_on_loopback() ? find_free_ports(hosts.size()) : config.members.front().port;
+  for (Member& host : hosts) {
+    for (unsigned port = first; host.port == 0 && port <= UINT16_MAX; ++port) {
+      if (!taken.contains({host.address, port})) host.port = static_cast<std::uint16_t>(port);
+    }
+    taken.emplace(host.address, host.port);
+  }
+}
+
+Config with_only(Config config, std::span<const Member> hosts) {
+  config.members.resize(config.coordinator_count());
+  config.members.insert(config.members.end(), hosts.begin(), hosts.end());
+  return config;
+}
+
+}  // namespace
+
+std::vector<Member> parse_newcomers(std::string_view text) {
+  if (text.find('\0') != text.npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  std::istringstream lines{std::string(text)};
+  std::vector<Member> hosts;
+  std::string line;
+  for (std::size_t number = 1; std::getline(lines, line); ++number) {
+    std::istringstream in(line.substr(0, line.find('#')));
+    const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
+    try {
+      if (!words.empty()) hosts.push_back(parse_line(words));
+    } catch (const Error& error) {
+      throw Error(fmt::format("line {}: {}", number, error.what()));
+    }
+  }
+  if (hosts.empty()) throw Error("it lists no host");
+  return hosts;
+}
+
+void complete_newcomers(const Config& config, std::span<Member> hosts) {
+  if (config.coordinator_count() == 1)
+    throw Error("a cluster with one coordinator has one host, and cannot grow; start one with three");
+  if (hosts.size() > kMaxMembers) throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
+  choose_ports(config, hosts);
+  for (Member& host : hosts) {
+    validate_address(host);
+    refuse_misspelt_address(host);
+    const auto suffix = static_cast<std::uint32_t>(config.id ^ std::hash<std::string>()(host.name));
+    host.domain = fmt::format("{:.54}-{:08x}", host.name, suffix);
+  }
+  with_only(config, hosts).validate();
+  for (const Member& member : config.members) {
+    const auto takes_its_port = [&](const Member& host) {
+      return host.address == member.address && host.name != member.name &&
+             (host.port == member.port || host.port == member.etcd_client_port ||
+              host.port == member.etcd_peer_port);
+    };
+    if (const auto host = std::ranges::find_if(hosts, takes_its_port); host != hosts.end())
+      throw Error(
+          fmt::format("the cluster file gives {} port {} to {}", host->address, host->port, member.name));
+  }
+}
+
+void prepare_folder(const Config& config, const fs::path& out) {
+  const auto file = out / "cluster.toml";
+  const auto authority = out / "tls/ca.crt";
+  const bool is_foreign =
+      fs::exists(file)
+          ? Config::load(file).id != config.id
+          : fs::exists(authority) && read_file(authority) != read_file(config.credentials_of(0).authority);
+  if (is_foreign) throw Error(fmt::format("{} has another cluster's files; name a new folder", out.string()));
+  make_directory(out / "tls");
+}
+
+void write_newcomers(const Config& config, const fs::path& source, std::span<const Member> hosts,
+                     const fs::path& out) {
+  const Config issuer = with_only(config, hosts);
+  std::vector<MemberIndex> places(hosts.size());
+  std::iota(places.begin(), places.end(), config.coordinator_count());
+  renew_certificates(issuer, places);
+
+  Config theirs = issuer;
+  theirs.tls_directory = fs::absolute(out) / "tls";
+  // A folder beside the operator's cluster file means nothing on another machine.
+  const auto state = config.state_directory.lexically_relative(fs::absolute(source).parent_path());
+  if (!issuer.is_on_loopback() && !state.empty() && *state.begin() != "..")
+    theirs.state_directory = fs::absolute(out) / state;
+  replace_file(theirs.credentials_of(0).authority, read_file(issuer.credentials_of(0).authority), 0644);
+  for (const MemberIndex place : places) {
+    const Credentials from = issuer.credentials_of(place);
+    const Credentials to = theirs.credentials_of(place);
+    replace_file(to.key, read_file(from.key));
+    replace_file(to.certificate, read_file(from.certificate), 0644);
+  }
+  const auto file = out / "cluster.toml";
+  fs::exists(file) ? edit_hosts(file, {}, hosts) : theirs.save(file);
+}
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,23 @@
+// What `host add` works out and writes on the operator's machine.
+#pragma once
+
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+/// Each line is NAME ADDRESS [PORT] [SITE], and # begins a comment. Throws Error, naming the line at fault.
+std::vector<Member> parse_newcomers(std::string_view text);
+
+/// Gives each of `hosts` a domain, and a port if it has none. Throws Error unless they fit beside the members
+/// of `config`. A host that is there from an earlier `host add` is left for the root to judge.
+void complete_newcomers(const Config& config, std::span<Member> hosts);
+
+/// Makes the folder for write_newcomers(). Throws Error if it has another cluster's files.
+void prepare_folder(const Config& config, const std::filesystem::path& out);
+
+/// Issues the certificates of hosts that have their ids. Then `out` gets those, and a cluster file with the
+/// coordinators and these hosts. `source` is where `config` was read from.
+void write_newcomers(const Config& config, const std::filesystem::path& source, std::span<const Member> hosts,
+                     const std::filesystem::path& out);
+
+}  // namespace gracetree::cluster

@@ -1,0 +1,93 @@
+// The machines that belong to the cluster, whether or not they are members now. It is part of the ledger.
+//
+// A host is listed when the operator adds it, or when it first joins on the strength of a cluster file.
+// - An id that the roster has given out is never given again, and is never a place in a cluster file.
+// - A removed host never joins again under its id and name.
+#pragma once
+
+#include <map>
+
+#include "cluster/protocol/types.hpp"
+
+namespace gracetree::protocol {
+
+struct Listing {
+  std::string name;
+  std::string location;  ///< Its network address.
+  std::uint16_t port = 0;
+  std::string site;
+  bool has_joined = false;
+
+  friend bool operator==(const Listing&, const Listing&) = default;
+  static void fields(auto& self, auto& visit) {
+    visit(self.name, self.location, self.port, self.site, self.has_joined);
+  }
+};
+
+/// Gives a new host an id. Only the root proposes it, as it does the next.
+struct Enlist {
+  Listing host;
+
+  static void fields(auto& self, auto& visit) { visit(self.host); }
+};
+
+/// Forgets a host of which no incarnation is a member.
+struct Unlist {
+  Address id = 0;
+  std::string name;
+  std::uint64_t revoked_through = 0;  ///< Its certificates until then, in seconds since 1970.
+
+  static void fields(auto& self, auto& visit) { visit(self.id, self.name, self.revoked_through); }
+};
+
+/// A coordinator's heap. A host's comes with its Join.
+struct Resize {
+  Address coordinator = 0;
+  std::uint64_t heap_bytes = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.coordinator, self.heap_bytes); }
+};
+
+class Roster {
+ public:
+  using Hosts = std::map<Address, Listing>;
+
+  [[nodiscard]] bool accepts(const Enlist& enlist) const;
+  [[nodiscard]] bool accepts(const Resize& resize) const {
+    return heap_of(resize.coordinator) != resize.heap_bytes;
+  }
+  [[nodiscard]] bool admits(const Identity& identity) const;
+  /// `here` is the position of the batch.
+  void enlist(const Listing& host, Position here);
+  void unlist(const Unlist& unlist, Position here);
+  void note_join(const Identity& identity, Position here);
+  void resize(const Resize& resize) { heaps_[resize.coordinator] = resize.heap_bytes; }
+
+  [[nodiscard]] const Hosts& hosts() const { return hosts_; }
+  /// The listed host that has the name of `host`, or else its address and port. Null if there is none.
+  [[nodiscard]] const Hosts::value_type* rival_of(const Listing& host) const;
+  [[nodiscard]] const std::vector<Unlist>& removed() const { return removed_; }
+  [[nodiscard]] bool is_removed(Address id, std::string_view name) const;
+  /// The last batch that changed hosts() or removed().
+  [[nodiscard]] Position changed_at() const { return changed_at_; }
+  /// Those that coordinators have logged. A coordinator logs none until some member's is larger.
+  [[nodiscard]] const std::map<Address, std::uint64_t>& heaps() const { return heaps_; }
+  [[nodiscard]] std::uint64_t heap_of(Address coordinator) const {
+    return heaps_.contains(coordinator) ? heaps_.at(coordinator) : 0;
+  }
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.hosts_, self.removed_, self.highest_id_, self.changed_at_, self.heaps_);
+  }
+
+ private:
+  void note_change(Address id, Position here);
+
+  Hosts hosts_;
+  std::vector<Unlist> removed_;
+  Address highest_id_ = 0;
+  Position changed_at_;
+  std::map<Address, std::uint64_t> heaps_;
+};
+
+}  // namespace gracetree::protocol

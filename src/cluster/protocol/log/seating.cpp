@@ -1,0 +1,160 @@
+#include "cluster/protocol/log/seating.hpp"
+
+#include <algorithm>
+
+namespace gracetree::protocol {
+namespace {
+
+constexpr std::size_t kSitesUnderRoot = 5;
+constexpr std::size_t kSitesUnderSite = 4;
+
+/// The seats above `seat`, nearest first, in a tree whose top level has `width` seats.
+std::vector<std::size_t> seats_above(std::size_t seat, std::size_t width, std::size_t fanout) {
+  std::size_t level = 0;  // Its first seat.
+  for (; seat >= level + width; width *= fanout) level += width;
+  std::vector<std::size_t> above;
+  for (const std::size_t place = seat - level; level > 0;) {
+    width /= fanout;
+    level -= width;
+    above.push_back(level + place % width);
+  }
+  return above;
+}
+
+}  // namespace
+
+void Seating::seat(Member member) {
+  members_.push_back(std::move(member));
+  take_last_seat(members_.size() - 1);
+  const Identity& identity = members_.back().identity;
+  if (!identity.near_root) return;
+  Site& site = sites_[find_site(identity.site)];
+  const auto ordinary = std::find_if(site.seats.begin(), site.seats.end() - 1,
+                                     [this](MemberBit slot) { return !in_slot(slot).identity.near_root; });
+  swap_seats(site, places_[*ordinary].seat, site.seats.size() - 1);
+}
+
+void Seating::unseat(Incarnation incarnation) {
+  const MemberBit slot = at(incarnation).slot;
+  const auto site = sites_.begin() + static_cast<std::ptrdiff_t>(find_site(in_slot(slot).identity.site));
+  swap_seats(*site, places_[slot].seat, site->seats.size() - 1);
+  site->seats.pop_back();
+  if (site->seats.empty()) sites_.erase(site);
+  count_out(in_slot(slot));
+  slots_.erase(slot);
+  slot_of_incarnation_.erase(incarnation.value);
+  for (auto later = members_.erase(members_.begin() + places_[slot].index); later != members_.end(); ++later)
+    --places_[later->slot].index;
+}
+
+void Seating::set_identity(const Identity& identity) {
+  Member& member = at(identity.incarnation);
+  if (member.identity.site == identity.site) {
+    count_out(member);
+    member.identity = identity;
+    return count_in(member);
+  }
+  Member moved = member;
+  moved.identity = identity;
+  unseat(identity.incarnation);
+  seat(std::move(moved));
+}
+
+const Member* Seating::find(Incarnation incarnation) const {
+  const auto found = slot_of_incarnation_.find(incarnation.value);
+  return found == slot_of_incarnation_.end() ? nullptr : &in_slot(found->second);
+}
+
+std::span<const MemberBit> Seating::seats_of(std::string_view site) const {
+  const std::size_t found = find_site(site);
+  if (found == sites_.size() || sites_[found].name != site) return {};
+  return sites_[found].seats;
+}
+
+std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape shape) const {
+  const std::size_t own = find_site(member.identity.site);
+  const Site& site = sites_[own];
+  const std::size_t root_fanout = shape.root_fanout != 0 ? shape.root_fanout : shape.fanout;
+  std::vector<const Member*> result;
+  std::size_t top = places_[member.slot].seat;
+  for (const std::size_t seat : seats_above(top, site.name.empty() ? root_fanout : kGateways, shape.fanout)) {
+    result.push_back(&in_slot(site.seats[seat]));
+    top = seat;
+  }
+  if (site.name.empty()) return result;
+  if (!result.empty()) result.push_back(&in_slot(site.seats[(top + 1) % kGateways]));
+
+  const std::size_t first_named = sites_.front().name.empty() ? 1 : 0;
+  const std::size_t under_root =
+      shape.root_fanout != 0 ? std::max<std::size_t>(1, shape.root_fanout / kGateways) : kSitesUnderRoot;
+  for (const std::size_t above : seats_above(own - first_named, under_root, kSitesUnderSite)) {
+    const std::vector<MemberBit>& seats = sites_[first_named + above].seats;
+    result.push_back(&in_slot(seats[top % seats.size()]));
+  }
+  return result;
+}
+
+std::vector<Identity> Seating::namesakes(std::string_view name, Incarnation except) const {
+  std::vector<Identity> result;
+  for (auto each = names_.lower_bound({std::string(name), 0}); each != names_.end() && each->first == name;
+       ++each) {
+    if (const Identity& identity = in_slot(each->second).identity; identity.incarnation != except)
+      result.push_back(identity);
+  }
+  return result;
+}
+
+void Seating::index() {
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    require(member.slot < kMaxMembers && !slots_.contains(member.slot),
+            "a slot is out of range or taken twice");
+    require(find(member.identity.incarnation) == nullptr, "a member is listed twice");
+    require(member.joined_at != Position{}, "a member never joined");
+    take_last_seat(index);
+  }
+}
+
+std::size_t Seating::find_site(std::string_view name) const {
+  return static_cast<std::size_t>(std::ranges::lower_bound(sites_, name, std::less<>(), &Site::name) -
+                                  sites_.begin());
+}
+
+void Seating::take_last_seat(std::size_t index) {
+  const Member& member = members_[index];
+  auto site = sites_.begin() + static_cast<std::ptrdiff_t>(find_site(member.identity.site));
+  if (site == sites_.end() || site->name != member.identity.site)
+    site = sites_.insert(site, Site{.name = member.identity.site});
+  if (member.slot >= places_.size()) places_.resize(member.slot + 1);
+  places_[member.slot] = {static_cast<std::uint32_t>(index), static_cast<std::uint32_t>(site->seats.size())};
+  site->seats.push_back(member.slot);
+  slots_.insert(member.slot);
+  slot_of_incarnation_[member.identity.incarnation.value] = member.slot;
+  count_in(member);
+}
+
+void Seating::swap_seats(Site& site, std::size_t a, std::size_t b) {
+  if (a == b) return;
+  Place& first = places_[site.seats[a]];
+  Place& second = places_[site.seats[b]];
+  std::swap(members_[first.index], members_[second.index]);
+  std::swap(first, second);
+  std::swap(site.seats[a], site.seats[b]);
+}
+
+void Seating::count_in(const Member& member) {
+  names_.emplace(member.identity.name, member.slot);
+  if (member.identity.is_of_earlier_release()) ++earlier_;
+  if (member.identity.heap_bytes != 0) ++heaps_[member.identity.heap_bytes];
+}
+
+void Seating::count_out(const Member& member) {
+  names_.erase({member.identity.name, member.slot});
+  if (member.identity.is_of_earlier_release()) --earlier_;
+  const auto heap = heaps_.find(member.identity.heap_bytes);
+  if (heap == heaps_.end()) return;
+  --heap->second;
+  if (heap->second == 0) heaps_.erase(heap);
+}
+
+}  // namespace gracetree::protocol

@@ -1,0 +1,100 @@
+// The members of a ledger, and the tree that they form.
+//
+// Hosts with no site form one tree under the root. Each site has a tree of its own, whose top level is two
+// gateways, so a batch enters the site twice. Those below a gateway fall back on the other before they look
+// outside. The first few sites hang from the root, and the rest from earlier sites' gateways.
+// - The order of `members_` within a site is the order of its seats, so the stored list gives the whole tree.
+// - A site's last member takes a seat that falls empty, so only that seat's children move.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <unordered_map>
+
+#include "cluster/protocol/member_set.hpp"
+
+namespace gracetree::protocol {
+
+struct Member {
+  Identity identity;
+  MemberBit slot = 0;
+  Position joined_at;
+  Position session_at;  ///< Where its current session began.
+  Sequence accepted;    ///< That session's records through this are in the log, or were withdrawn.
+  bool cloned = false;  ///< See Cloned.
+
+  static void fields(auto& self, auto& visit) {
+    visit(self.identity, self.slot, self.joined_at, self.session_at, self.accepted);
+    if (visit.version() >= 3) visit(self.cloned);
+  }
+};
+
+/// As in Config.
+struct TreeShape {
+  std::uint32_t fanout = 0;
+  std::uint32_t root_fanout = 0;
+};
+
+class Seating {
+ public:
+  static constexpr std::size_t kGateways = 2;
+
+  /// Its slot must be free.
+  void seat(Member member);
+  /// These three take a member's incarnation.
+  void unseat(Incarnation incarnation);
+  Member& at(Incarnation incarnation) { return members_[places_[find(incarnation)->slot].index]; }
+  /// The member keeps its seat, unless it has changed its site.
+  void set_identity(const Identity& identity);
+
+  [[nodiscard]] const std::vector<Member>& members() const { return members_; }
+  [[nodiscard]] const MemberSet& slots() const { return slots_; }
+  [[nodiscard]] const Member* find(Incarnation incarnation) const;
+  [[nodiscard]] const Member& in_slot(MemberBit slot) const { return members_[places_[slot].index]; }
+  /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
+  [[nodiscard]] std::span<const MemberBit> seats_of(std::string_view site) const;
+  /// Whom the member asks to be its parent, best first, without the root.
+  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape) const;
+  [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
+  /// Members whose sessions began under an earlier release.
+  [[nodiscard]] std::size_t count_earlier() const { return earlier_; }
+  /// Zero if no member has told its heap.
+  [[nodiscard]] std::uint64_t smallest_heap() const { return heaps_.empty() ? 0 : heaps_.begin()->first; }
+  [[nodiscard]] std::uint64_t largest_heap() const { return heaps_.empty() ? 0 : heaps_.rbegin()->first; }
+
+  /// What a ledger stores. After decoding into it, call index().
+  static auto& stored(auto& self) { return self.members_; }
+  /// Throws Malformed.
+  void index();
+
+ private:
+  struct Site {
+    std::string name;
+    std::vector<MemberBit> seats;
+  };
+  struct Place {
+    std::uint32_t index = 0;  ///< In members_.
+    std::uint32_t seat = 0;   ///< In its site.
+  };
+
+  /// Where that site is in sites_, or would be.
+  [[nodiscard]] std::size_t find_site(std::string_view name) const;
+  void take_last_seat(std::size_t index);
+  void swap_seats(Site& site, std::size_t a, std::size_t b);
+  void count_in(const Member& member);
+  void count_out(const Member& member);
+
+  std::vector<Member> members_;
+
+  // Derived from the above.
+  MemberSet slots_;
+  std::vector<Place> places_;  ///< By slot.
+  std::vector<Site> sites_;    ///< By name. None is empty.
+  std::unordered_map<std::uint64_t, MemberBit> slot_of_incarnation_;
+  std::set<std::pair<std::string, MemberBit>> names_;
+  std::map<std::uint64_t, std::size_t> heaps_;  ///< How many members have each size.
+  std::size_t earlier_ = 0;
+};
+
+}  // namespace gracetree::protocol
