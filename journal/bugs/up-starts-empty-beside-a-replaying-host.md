@@ -9,6 +9,6 @@ unconfirmed cache does not.
 **Fix.** The store itself refuses to begin a log once any member's folder on the machine shows an earlier run, with no waiver. The agent stays up and says why.
 `up` fails, but first starts the agents of the replicas that are in memory, so that `rules list --local` can save them.
 
-**Limit.** A lone coordinator that has lost its whole folder, and whose host is on another machine, cannot tell that from a first start.
+**Limit.** A coordinator on a machine of its own cannot tell a lost folder from a first start. There [the hosts refuse](hosts-follow-a-log-begun-on-empty-disks.md).
 
 **Test.** `tests/cases/operator/up-starts-empty-beside-a-replaying-host`.

@@ -1,6 +1,7 @@
-// steady HOST RATE: replaces rules 1 to 1,000 in turn. For each line of input it prints, of the changes since the
-// last: how many took effect, how many did not, and a sample's milliseconds from being due until in force, at
-// p50, p99 and worst. Changes wait for room, so that a busy machine refuses none, unless STRICT is set.
+// steady HOST RATE: replaces rules 1 to 1,000 in turn. For each line of input it prints, of the changes since
+// the last: how many took effect, how many did not, and a sample's milliseconds from being due until in
+// force, at p50, p99 and worst. Changes wait for room, so that a busy machine refuses none, unless STRICT is
+// set.
 #include <algorithm>
 #include <gracetree/classifier/cluster.hpp>
 #include <iostream>
@@ -46,8 +47,9 @@ int main(int, char** words) {
     const std::lock_guard lock(mutex);
     times.push_back(0);
     std::ranges::sort(times);
-    std::cout << std::exchange(applied, 0) << ' ' << std::exchange(failed, 0) << ' ' << times[times.size() / 2] << ' '
-              << times[times.size() * 99 / 100] << ' ' << times.back() << std::endl;
+    std::cout << std::exchange(applied, 0) << ' ' << std::exchange(failed, 0) << ' '
+              << times[times.size() / 2] << ' ' << times[times.size() * 99 / 100] << ' ' << times.back()
+              << std::endl;
     times.clear();
   }
   std::_Exit(0);
