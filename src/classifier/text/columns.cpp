@@ -62,6 +62,10 @@ std::unique_ptr<WideMatch> ipv6_match(Address source, Address destination, const
     match[Field::kIcmpType] = bytes_that_fit(rest.tcp_flags, rest.tcp_flags_mask);
     match[Field::kIcmpCode] = bytes_that_fit(rest.icmp_code, rest.icmp_code_mask);
   } else {
+    // With IPv4 addresses such a rule also takes the other protocols, whose packets have no flag set.
+    if (rest.protocol_mask != 0xFF && rest.tcp_flags_mask != 0 && (rest.tcp_flags & rest.tcp_flags_mask) == 0)
+      throw InputError(
+          "an IPv6 rule that asks for flags to be clear is for TCP alone; write the protocol 0x06/0xFF");
     match.tcp_flags = rest.tcp_flags;
     match.tcp_flags_mask = rest.tcp_flags_mask;
   }

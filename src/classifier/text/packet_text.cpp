@@ -52,7 +52,7 @@ WidePacket parse_wide_packet(std::string_view text) {
                     "`icmp-type 3 icmp-code 4`",
                     quoted(fields.rest())));
   }
-  return fields.done() ? packet : read_packet_words(fields, packet);
+  return read_packet_words(fields, packet);
 }
 
 // Between spaces, an empty cell shows only as a wider gap in a record with fewer columns than its neighbour.

@@ -156,5 +156,18 @@ TEST(Words, EveryRuleSurvivesTextRecordsAndSnapshots) {
   member.expect_no_leak();
 }
 
+TEST(Words, ATypedPacketOfAProtocolWithNoFlagsHasNoneSet) {
+  const Match established = parse_match("@1.0.0.0/8 0.0.0.0/0 0 : 65535 0 : 65535 0x00/0x00 0x1000/0x1000");
+  EXPECT_FALSE(established.contains(parse_wide_packet("1.1.1.1 2.2.2.2 1 1 17")));
+  EXPECT_TRUE(established.contains(parse_wide_packet("1.1.1.1 2.2.2.2 1 1 6")));
+}
+
+TEST(Words, FlagsInIpv6ColumnsNeverNarrowTheProtocolUnasked) {
+  const std::string start = "@1::/16 ::/0 0 : 65535 0 : 65535 ";
+  EXPECT_THROW(parse_rule_line(start + "0x00/0x00 0x0000/0x1000"), InputError);
+  EXPECT_NO_THROW(parse_rule_line(start + "0x06/0xFF 0x0000/0x1000"));
+  EXPECT_NO_THROW(parse_rule_line(start + "0x00/0x00 0x1000/0x1000"));
+}
+
 }  // namespace
 }  // namespace gracetree::classifier
