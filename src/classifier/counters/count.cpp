@@ -1,7 +1,5 @@
 // Adds to counters, and reads them.
-#include <sched.h>
-
-#include "classifier/counters/layout.hpp"
+#include "classifier/counters/core_add.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/table/layout.hpp"
 #include "gracetree/classifier/cluster.hpp"
@@ -12,9 +10,9 @@ namespace {
 constexpr std::size_t kBurst = 64;
 
 struct Hit {
+  const StoredRule* version;
   std::uint64_t hash;
-  std::uint64_t packets, bytes;
-  CounterCell* cell;
+  std::uint32_t bytes;
 };
 
 // Each pass starts the cache misses of the next.
@@ -22,33 +20,37 @@ void count_burst(CounterSet& set, std::byte* heap, TableId table, std::span<cons
                  const std::uint32_t* lengths) {
   std::array<Hit, kBurst> room;
   std::size_t found = 0;
-  const Rule* last = nullptr;
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    const Rule* const rule = answers[i];
-    if (rule == nullptr) continue;
-    if (rule != last) {
-      if (!has_counter(reinterpret_cast<const StoredRule*>(rule)->details())) continue;
-      last = rule;
-      const std::uint64_t hash = CounterName{table, rule->key}.hash();
-      __builtin_prefetch(&set.bucket(hash));
-      room[found++] = {hash, 0, 0, nullptr};
-    }
-    ++room[found - 1].packets;
-    room[found - 1].bytes += lengths[i];
+    const auto* const version = reinterpret_cast<const StoredRule*>(answers[i]);
+    if (version == nullptr) continue;
+    const std::size_t has_details = version->details() != nullptr ? 1 : 0;
+    __builtin_prefetch(version + has_details);
+    room[found].version = version;
+    room[found].bytes = lengths[i];
+    found += has_details;
   }
   if (found == 0) return;
-  const auto hits = std::span(room).first(found);
-  const std::uint32_t core = static_cast<std::uint32_t>(sched_getcpu()) % set.cores;
-  for (Hit& hit : hits) {
-    // A rule that has just been deleted has no entry.
-    if (CounterEntry* const entry = set.search(heap, hit.hash).second) hit.cell = &set.cell(*entry, core);
-    __builtin_prefetch(hit.cell, 1);
+  for (Hit& hit : std::span(room).first(found)) {
+    hit.hash = CounterName::hash_of(table, hit.version->rule.key);
+    __builtin_prefetch(&set.bucket(hit.hash));
   }
-  // Atomic, since the thread may be moved or interrupted.
-  for (const Hit& hit : hits) {
-    if (hit.cell == nullptr) continue;
-    hit.cell->packets.fetch_add(hit.packets, std::memory_order_relaxed);
-    hit.cell->bytes.fetch_add(hit.bytes, std::memory_order_relaxed);
+  const OwnCore core;
+  const std::size_t shared_row = set.row_offset(set.shared_row());
+  const std::size_t own_row = set.row_offset(std::min(core.number(), set.shared_row()));
+  for (const Hit& hit : std::span(room).first(found)) {
+    const std::uint64_t first = set.bucket(hit.hash).load(std::memory_order_relaxed);
+    __builtin_prefetch(heap + first);
+    __builtin_prefetch(heap + first + own_row);
+  }
+  for (const Hit& hit : std::span(room).first(found)) {
+    if (!has_counter(hit.version->details())) continue;
+    auto* const entry = reinterpret_cast<std::byte*>(set.search(heap, hit.hash).second);
+    if (entry == nullptr) continue;  // The rule has just been deleted.
+    const auto cell = [entry](std::size_t row) -> auto& {
+      return *reinterpret_cast<CounterCell*>(entry + row);
+    };
+    if (own_row == shared_row || !core.add(cell(own_row), hit.bytes)) [[unlikely]]
+      add_atomically(cell(shared_row), hit.bytes);
   }
 }
 
@@ -74,7 +76,7 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
     const CounterName name = set->name(entry);
     if (name.table != table || name.hash() != hash) continue;
     RuleCount count{name.key};
-    for (std::uint32_t core = 0; core < set->cores; ++core) {
+    for (std::uint32_t core = 0; core <= set->shared_row(); ++core) {
       count.packets += set->cell(entry, core).packets;
       count.bytes += set->cell(entry, core).bytes;
     }

@@ -14,7 +14,7 @@ constexpr std::uint32_t kMostColumns = 3 * kMaxCounters;
 
 constexpr std::uint32_t columns_for(std::uint32_t cores) {
   constexpr std::uint32_t kInTwoLines = 8;
-  return static_cast<std::uint32_t>(kExtentUnitBytes / sizeof(CounterCell) / (cores + 3) / kInTwoLines *
+  return static_cast<std::uint32_t>(kExtentUnitBytes / sizeof(CounterCell) / (cores + 4) / kInTwoLines *
                                     kInTwoLines);
 }
 static_assert(columns_for(CounterSet::kMostCores) * std::tuple_size_v<decltype(CounterSet::pages)> >=
@@ -69,8 +69,8 @@ void CounterKeeper::add(const Table& table, const RuleKey& key) {
   CounterEntry& entry = take_column(*set_);
   const auto halves = std::bit_cast<std::array<CounterSet::NameHalf, 2>>(name);
   for (const std::uint32_t half : {0U, 1U}) set_->name_half(entry, half).store(halves[half]);
-  // Relaxed: the store of the hash releases these to read_counters(), and that of the link to Table::count().
-  for (std::uint32_t core = 0; core < set_->cores; ++core) {
+  // Relaxed: the store of the hash releases these to local_counts(), and that of the link to Table::count().
+  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core) {
     set_->cell(entry, core).packets.store(0, std::memory_order_relaxed);
     set_->cell(entry, core).bytes.store(0, std::memory_order_relaxed);
   }

@@ -2,7 +2,8 @@
 //
 // A counter is found by a hash of its table and its rule's key, so the rule's block says only that there is
 // one, and every version with that key shares it. It is one column of a page. The page's rows are the
-// entries, one row of cells for each core, and two rows for the names.
+// entries, one row of cells for each core, one that threads share when they have just been moved, and two for
+// the names.
 #pragma once
 
 #include "classifier/hash.hpp"
@@ -16,9 +17,10 @@ struct CounterName {
   RuleKey key;
 
   // Never 0, and the same on every host.
-  std::uint64_t hash() const {
-    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(key.match);
-    const std::uint64_t first = std::uint64_t{table} << 32 | key.number;
+  std::uint64_t hash() const { return hash_of(table, key); }
+  static std::uint64_t hash_of(TableId id, const RuleKey& rule) {
+    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(rule.match);
+    const std::uint64_t first = std::uint64_t{id} << 32 | rule.number;
     return multiply_fold(multiply_fold(first ^ 0x9E37'79B9'7F4A'7C15, words[0] ^ 0xD6E8'FEB8'6659'FD93),
                          multiply_fold(words[1] ^ 0xA076'1D64'78BD'E42F, words[2] ^ 0xE703'7ED1'A0B4'28DB)) |
            1;
@@ -38,7 +40,7 @@ struct CounterCell {
 
 struct CounterSet {
   static constexpr std::string_view kRoot = "classifier.counters";
-  static constexpr std::uint32_t kMostCores = 1021;  // Any others share rows.
+  static constexpr std::uint32_t kMostCores = 1020;  // Any others use the shared row.
   using NameHalf = std::array<std::uint64_t, 2>;
 
   // Null until a rule has had a counter.
@@ -60,14 +62,17 @@ struct CounterSet {
   CounterEntry& entry(const Domain& domain, std::uint32_t column) const {
     return domain.get<CounterEntry>(pages[column / columns].load())[column % columns];
   }
+  std::uint32_t shared_row() const { return cores; }
+  // How many bytes after its entry a column has this row.
+  std::size_t row_offset(std::uint32_t row) const { return sizeof(CounterEntry) * columns * (row + 1); }
   template <typename Item>
   Item& below(CounterEntry& entry, std::uint32_t row) const {
     static_assert(sizeof(Item) == sizeof entry);
-    return *reinterpret_cast<Item*>(&entry + std::size_t{row + 1} * columns);
+    return *reinterpret_cast<Item*>(reinterpret_cast<std::byte*>(&entry) + row_offset(row));
   }
   CounterCell& cell(CounterEntry& entry, std::uint32_t core) const { return below<CounterCell>(entry, core); }
   host::Racy<NameHalf>& name_half(CounterEntry& entry, std::uint32_t half) const {
-    return below<host::Racy<NameHalf>>(entry, cores + half);
+    return below<host::Racy<NameHalf>>(entry, cores + 1 + half);
   }
   CounterName name(CounterEntry& entry) const {
     return std::bit_cast<CounterName>(std::array{name_half(entry, 0).load(), name_half(entry, 1).load()});
