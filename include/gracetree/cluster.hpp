@@ -7,7 +7,7 @@
 //   Agent agent(config, config.index_of("host0"), domain, replica);   // `replica` is the application's
 //   agent.run();                                                      // until another thread calls stop()
 //
-// Limits: 4,096 members, of which at most three are coordinators, and records of 256 KiB.
+// Limits: 4,096 members, of which at most three are coordinators, and records of 8 MiB.
 // Costs: every member, coordinators too, holds a whole replica. A host that is silent holds up the frees of
 // all, until it comes back or is fenced.
 #pragma once

@@ -4,7 +4,7 @@
 //   const Receipt receipt = client.submit({.update = bytes});
 //   if (receipt && client.wait_in_force(receipt.position)) ...   // no reader anywhere holds the old version
 //
-// Limits: records of 256 KiB; see ClientOptions for how many may be in flight.
+// Limits: records of 8 MiB; see ClientOptions for how many may be in flight.
 // Costs: a client has a thread and a socket, so keep one. A blocking submit() waits for a commit of the log;
 // the form with a callback lets many records share one.
 #pragma once

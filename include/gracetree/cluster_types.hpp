@@ -37,7 +37,7 @@ struct HandlerTicket {
 std::string to_string(const HandlerTicket& ticket);
 
 /// The most that one submission may carry, update and handler payload together.
-inline constexpr std::size_t kMaxRecordBytes = 256 * 1024;
+inline constexpr std::size_t kMaxRecordBytes = 8 << 20;
 
 struct Submission {
   /// Given to Replica::apply on every member.

@@ -19,7 +19,8 @@ using namespace classifier;
 
 // Changes without a verdict. The agent holds them back, in order, while the cluster has no room.
 constexpr std::size_t kWindow = 16 * 1024;
-// Their edits, of under 64 bytes each. The client refuses at once what would leave over 32 MiB unanswered.
+// Their edits, of under 64 bytes each; one with details counts as several. The client refuses at once what
+// would leave over 32 MiB unanswered.
 constexpr std::size_t kEditsInWindow = 256 * 1024;
 
 // The verdicts that are not yet printed. One thread adds places, any fills them, and one prints.
@@ -121,7 +122,9 @@ ChangeReceipt naming_edit(ChangeReceipt receipt) {
 }
 
 void submit(RuleClient& client, Verdicts& verdicts, const StreamedChange& change) {
-  const std::uint64_t place = verdicts.add(change.edits.size());
+  std::size_t edits = change.edits.size();
+  for (const RuleEdit& edit : change.edits) edits += edit.details ? edit.details->size() / 32 : 0;
+  const std::uint64_t place = verdicts.add(edits);
   if (!change.fault.empty())
     return verdicts.fill(place, {.effect = Effect::kRefused, .reason = change.fault});
   if (change.edits.size() <= 1) {

@@ -16,7 +16,7 @@ from .verdict import DEADLINE, Judge, group
 Outcome = IntEnum("Outcome", "OK RETIRED_LIMIT STORE_FULL NO_QUORUM BUSY TOO_LARGE NOT_MEMBER UNKNOWN REJECTED NO_HANDLER LOG_LOST", start=0)
 KEYS, VERSION_BYTES, HANDLER_EVERY = 32, 256, 8
 KNOCKING_THREADS = 4
-MAX_RECORD_BYTES = 256 << 10
+MAX_RECORD_BYTES = 8 << 20
 REPORT_KEPT = 5 * SECOND  # by its host, which tells it to each new root
 CLIENT_TIMEOUT = 10 * SECOND
 QUORUM_MISSED = 5 * SECOND  # a root steps down within 2.4 s, and a host without one refuses records after 2 s

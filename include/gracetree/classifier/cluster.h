@@ -69,7 +69,7 @@ typedef struct gracetree_receipt {
 /* In these calls, the table must be at `if_revision` unless that is NULL. A busy processor must go idle
  * before any that waits. */
 
-/* Makes up to 4,096 edits as one change, and waits for the receipt. */
+/* Makes up to 100,000 edits as one change, and waits for the receipt. */
 gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree_rule_edit* edits,
                                          size_t count, const uint64_t* if_revision);
 /* The same, without waiting. `done` runs once, on the connection's thread or inside the call, and must make

@@ -7,7 +7,7 @@
 // A change is judged at its place in the log, alike on every host. It takes effect whole, under one new
 // revision, or not at all.
 //
-// Limits: 4,096 edits and 256 KiB in one change; anything larger is a load. Costs: a change waits for one
+// Limits: 100,000 edits and 8 MiB in one change; anything larger is a load. Costs: a change waits for one
 // commit of the log. During a load, each host holds both tables.
 #pragma once
 
@@ -24,7 +24,7 @@
 namespace gracetree::classifier {
 
 // The most edits in one change. Anything larger is a load.
-inline constexpr std::size_t kMaxEditsInRecord = 4096;
+inline constexpr std::size_t kMaxEditsInRecord = 100'000;
 
 // The condition that a change failed. The numbers are stored.
 enum class Rejection : std::uint8_t {

@@ -126,6 +126,7 @@ struct Journal {
   host::Racy<Epoch> epoch;  // a staged change has happened once the table is in it
   host::Racy<Retirement> retirement;
   std::atomic<std::uint32_t> touched;
+  std::atomic<bool> overflowed;  // the change has touched more versions than are listed; see overflow.cpp
   std::array<host::Racy<Touch>, 2 * kMaxEditsInChange> touches;
 };
 

@@ -47,9 +47,11 @@ void Editor::write_totals() {
 Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep_old, Ref expected) {
   Result result;
   how_.keep_old = keep_old;
+  const bool firm = turn_.has(Desk::kFirm);
   if (!open(terms)) {
     result.outcome = Outcome::kOtherRevision;
-  } else if (edits.size() > kMaxEditsInChange || !has_known_kind(processor_, terms.disposal)) {
+  } else if (edits.size() > (firm ? kMaxEditsOfSoleWriter : kMaxEditsInChange) ||
+             !has_known_kind(processor_, terms.disposal)) {
     result = result_of(Status::invalid);
   } else if (!edits.empty()) {
     // A table whose index cannot grow still lets its rules go.
@@ -59,8 +61,9 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   }
   index_ = header_.index_in(table_.domain().base());
   epoch_ = header_.load_phase().epoch();
-  const bool firm = turn_.has(Desk::kFirm);
   for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
+    if (edits.size() > kMostPrefetched && i % kMostPrefetched == 0)
+      prefetch_edits(index_, processor_, edits.subspan(i, std::min(kMostPrefetched, edits.size() - i)));
     result = make(edits[i], firm && edits.size() == 1 && !header_.wants_staging(epoch_), expected);
     result.edit = i;
   }
@@ -213,6 +216,7 @@ Status Editor::mark_dead(const Place& place) {
 bool Editor::begin() {
   if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) return true;
   journal_.touched.store(0, kRelaxed);
+  journal_.overflowed.store(false, kRelaxed);
   journal_.totals.store(desk_.totals_in_use.load(kRelaxed), kRelaxed);
   journal_.epoch.store(epoch_ + 1);
   journal_.retirement.store({how_.disposal, how_.keep_old});
@@ -222,6 +226,8 @@ bool Editor::begin() {
 }
 
 bool Editor::touch(SlotPosition position, Ref block) {
+  if (journal_.touched.load(kRelaxed) == journal_.touches.size()) [[unlikely]]
+    empty_journal();
   const std::uint32_t count = journal_.touched.load(kRelaxed);
   journal_.touches[count].store({position, block});
   // Sequentially consistent, as is the load in kept(): pairs with the swap in Turn::take() and the loads
@@ -244,10 +250,29 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   return status;
 }
 
-// An entry stays in the journal until all its work is done. A call after a refusal repeats nothing.
 Status Editor::unlink_dead() {
+  do {
+    if (const Status status = unlink_listed(); status != Status::ok) return status;
+  } while (journal_.overflowed.load(kRelaxed) && refill_journal());
+  if (!turn_.set_phase(journal_.epoch.load(), false)) return Status::conflict;
+  journal_.kind.store(Journal::Kind::kNone, kRelease);
+  return Status::ok;
+}
+
+// An entry stays in the journal until all its work is done. A call after a refusal repeats nothing.
+Status Editor::unlink_listed() {
+  constexpr std::uint32_t kAhead = 16;
   for (std::uint32_t left = journal_.touched.load(kRelaxed); left-- > 0;
        journal_.touched.store(left, kRelease)) {
+    if (left >= 2 * kAhead) {
+      const Journal::Touch later = journal_.touches[left - 2 * kAhead].load();
+      prefetch_to_write(&index_.slot(later.position));
+      __builtin_prefetch(index_.rule(later.block));
+      processor_.prefetch(later.block);
+      if (const Ref sooner = index_.slot(journal_.touches[left - kAhead].load().position).load();
+          is_block(sooner))
+        prefetch_to_write(&index_.numbers().home(index_.rule(sooner)->key.number));
+    }
     const Journal::Touch touch = journal_.touches[left].load();
     Slot& slot = index_.slot(touch.position);
     Status status = slot.load() == touch.block ? Status::ok : Status::conflict;
@@ -261,8 +286,6 @@ Status Editor::unlink_dead() {
       return status;
     }
   }
-  if (!turn_.set_phase(journal_.epoch.load(), false)) return Status::conflict;
-  journal_.kind.store(Journal::Kind::kNone, kRelease);
   return Status::ok;
 }
 

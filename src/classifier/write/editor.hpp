@@ -8,6 +8,9 @@
 
 namespace gracetree::classifier {
 
+// For TableAccess::sole_writer(), in place of kMaxEditsInChange.
+inline constexpr std::size_t kMaxEditsOfSoleWriter = 200'000;
+
 inline Result result_of(Status status) {
   return {.outcome = status == Status::ok ? Outcome::kDone : Outcome::kRefused, .status = status};
 }
@@ -40,6 +43,9 @@ Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& 
       fetch);
   return outcome;
 }
+
+// As Writer::prefetch().
+void prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits);
 
 // Lasts for one turn, in a read section. Status::conflict says that nothing was changed, and to try again.
 class Editor {
@@ -88,6 +94,7 @@ class Editor {
   Status swap(Slot& slot, Ref before, Draft& draft);
   void write_totals();
   Status unlink_dead();
+  Status unlink_listed();
   Status unlink(const Journal::Touch& touch);
   bool add_to_trail(Ref block) const;
   // recovery.cpp
@@ -95,8 +102,13 @@ class Editor {
   Status outrun(const Place& place);
   Status decide_swap();
   bool abandon();
+  bool undo(const Journal::Touch& touch);
   void plug(Slot& slot);
   bool leap() const;
+  // overflow.cpp
+  void empty_journal();
+  bool refill_journal();
+  std::vector<Journal::Touch> take_overflow();
 
   const Table& table_;
   TableHeader& header_;
@@ -112,6 +124,7 @@ class Editor {
   bool staging_ = false;  // whether find_only() found that lookups want no replacement in place
   Totals before_, after_;
   Change how_;
+  std::vector<Journal::Touch> overflow_;
 };
 
 }  // namespace gracetree::classifier

@@ -150,20 +150,26 @@ Status Editor::relocate(const Place& place, Draft& draft, const Disposal& dispos
 bool Editor::abandon() {
   if (!turn_.kept()) return false;
   journal_.totals = desk_.totals_in_use.load();
-  const Epoch next = journal_.epoch.load();
   for (const auto& entry : std::span(journal_.touches).first(journal_.touched.load())) {
-    const Journal::Touch touch = entry.load();
-    plug(index_.slot(touch.position));
-    if (index_.slot(touch.position).load() != touch.block) continue;
-    StoredRule& version = index_.stored(touch.block);
-    for (bool changed = false; !changed;) {
-      const Lifetime life = version.lifetime();
-      if (!turn_.kept()) return false;
-      changed = version.change_lifetime(
-          life, life.birth() == next ? life.until(next) : Lifetime::revived(next - 1));
-    }
+    if (!undo(entry.load())) return false;
   }
-  return turn_.set_phase(next, true);
+  for (const Journal::Touch& touch : take_overflow()) {
+    if (!undo(touch)) return false;
+  }
+  return turn_.set_phase(journal_.epoch.load(), true);
+}
+
+// May be repeated. False if the turn is lost.
+bool Editor::undo(const Journal::Touch& touch) {
+  plug(index_.slot(touch.position));
+  if (index_.slot(touch.position).load() != touch.block) return true;
+  const Epoch next = journal_.epoch.load();
+  for (StoredRule& version = index_.stored(touch.block);;) {
+    const Lifetime life = version.lifetime();
+    if (!turn_.kept()) return false;
+    if (version.change_lifetime(life, life.birth() == next ? life.until(next) : Lifetime::revived(next - 1)))
+      return true;
+  }
 }
 
 // Leaves a slot that is not empty alone. The erasure comes first, so that the heap has proof of the one

@@ -221,6 +221,7 @@ bool Turn::inherit(Clock::duration patience) {
     to.swap.store(from.swap.load());
     to.epoch.store(from.epoch.load());
     to.retirement.store(from.retirement.load());
+    to.overflowed = from.overflowed.load();
     for (std::uint32_t i = 0, count = to.touched = from.touched.load(); i < count; ++i)
       to.touches[i].store(from.touches[i].load());
   }

@@ -242,14 +242,12 @@ Status Writer::commit(Replacement& replacement, const Change& how) {
 }
 
 // Prefetches have loops of their own for the reason that batch.cpp gives.
-void Writer::prefetch(std::span<const Edit> edits) const {
-  static_assert(kEditsPrefetched == kMostPrefetched);
-  const Index index = table_.index();
+void prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits) {
   while (index && !edits.empty()) {
-    const auto some = edits.first(std::min(kEditsPrefetched, edits.size()));
+    const auto some = edits.first(std::min(kMostPrefetched, edits.size()));
     edits = edits.subspan(some.size());
-    std::array<std::uint32_t, kEditsPrefetched> numbers;
-    std::array<const Bucket*, kEditsPrefetched> homes;
+    std::array<std::uint32_t, kMostPrefetched> numbers;
+    std::array<const Bucket*, kMostPrefetched> homes;
     std::size_t adding = 0;
     for (std::size_t i = 0; i < some.size(); ++i) {
       const Edit& edit = some[i];
@@ -260,8 +258,15 @@ void Writer::prefetch(std::span<const Edit> edits) const {
         homes[adding++] = &index.buckets[home->bucket];
     }
     for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
-    prefetch(std::span(numbers).first(some.size()));
+    std::array<Ref, kMostPrefetched> blocks;
+    for (const Ref block : prefetch_numbered(index, std::span(numbers).first(some.size()), blocks))
+      processor.prefetch(block);
   }
+}
+
+void Writer::prefetch(std::span<const Edit> edits) const {
+  static_assert(kEditsPrefetched == kMostPrefetched);
+  prefetch_edits(table_.index(), processor_, edits);
 }
 
 void Writer::prefetch(std::span<const std::uint32_t> numbers) const {

@@ -55,8 +55,8 @@ using Frame = std::shared_ptr<const std::string>;
 
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 20;
 /// The limit on a record's update and handler payload together.
-inline constexpr std::size_t kMaxRecordBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxMembers = 16'384;
+inline constexpr std::size_t kMaxRecordBytes = (std::size_t{8} << 20) + 1024;
 /// The limit on names, evidence and the texts of a notice.
 inline constexpr std::size_t kMaxTextBytes = 512;
 inline constexpr std::size_t kMaxHandlerKinds = 64;

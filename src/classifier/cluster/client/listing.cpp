@@ -109,9 +109,9 @@ class Lister {
     return listing;
   }
 
-  // Or whether the numbers from the cursor on may have been overwritten, since a change writes them first.
+  // Or whether the numbers from the cursor on may have been overwritten, since an edit writes its own first.
   bool has_switched() const {
-    return edited_.begun.load(std::memory_order_acquire) + kMaxEditsInRecord - cursor_ > EditedNumbers::kSize;
+    return edited_.begun.load(std::memory_order_acquire) - cursor_ >= EditedNumbers::kSize;
   }
 
  private:

@@ -157,7 +157,9 @@ class DomainReplica final : public cluster::Replica {
       return record.legacy ? table.decide_legacy(record)
                            : rejected(Rejection::kMalformed, table.totals().revision);
     }
-    while (fetched_ < decoded.end) {
+    // The judge fetches the rest of a large change as it goes.
+    fetched_ = std::max(fetched_, decoded.first);
+    if (fetched_ < decoded.end) {
       const std::size_t count = std::min(Writer::kEditsPrefetched, run_.edits_end - fetched_);
       table.prefetch(std::span(edits_).subspan(fetched_, count));
       fetched_ += count;

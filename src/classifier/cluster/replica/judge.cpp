@@ -8,7 +8,6 @@ namespace {
 
 // Each edit of a rule passes all the versions that its change has given that rule.
 constexpr std::size_t kMostRepeats = 64;
-static_assert(2 * kMaxEditsInRecord <= kMaxEditsInChange, "a new match may become two edits");
 
 }  // namespace
 
@@ -23,8 +22,14 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   steps_.clear();
   with_old_ = sizes_ = sizes;
   undeclared_ = repeats_ = 0;
+  last_edits_.resize(4 * edits.size());
+  for (std::uint32_t index = 0; index < edits.size(); ++index) last_edit_like(edits[index]) = index;
+  edits_.reserve(edits.size());
+  steps_.reserve(edits.size());
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
-    more_follow_ = index + 1 < edits.size();
+    if (index != 0 && index % Writer::kEditsPrefetched == 0)
+      store_.prefetch(edits.subspan(index, std::min(Writer::kEditsPrefetched, edits.size() - index)));
+    more_follow_ = last_edit_like(edits[index]) != index;
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
       return rejected(why, before.revision, index);
   }
@@ -37,6 +42,10 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
     return rejected(Rejection::kNoRoom, before.revision);
   if (repeats_ > kMostRepeats) merge_edits();
   return {0, before.revision};
+}
+
+std::uint32_t& Judge::last_edit_like(const RuleEdit& edit) {
+  return last_edits_[std::uint64_t{edit.number * 0x9E37'79B1U} * last_edits_.size() >> 32];
 }
 
 // Leaves at most one edit for each key.
@@ -150,7 +159,8 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     totals_.bytes -= before->bytes;
     if (sizes_) sizes_->remove(before->bytes);
     if (sizes_) sizes_->notes.add(before->details.get(), -1);
-    if (more_follow_ && !earlier_.insert_or_assign(before->rule.key, std::nullopt).second) ++repeats_;
+    repeats_ += earlier_.count(before->rule.key);
+    if (more_follow_) earlier_[before->rule.key].reset();
   }
   if (after) {
     step.after = *after;

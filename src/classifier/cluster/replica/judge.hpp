@@ -13,7 +13,7 @@ namespace gracetree::classifier {
 
 class Judge {
  public:
-  explicit Judge(const RuleStore& store) : store_(store) {}
+  explicit Judge(RuleStore& store) : store_(store) {}
 
   // A verdict of no cause has the revision from before the change. The caller is in a batch, and has
   // the table's sizes if the record is judged by them.
@@ -32,15 +32,17 @@ class Judge {
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
   void merge_edits();
+  std::uint32_t& last_edit_like(const RuleEdit& edit);
 
-  const RuleStore& store_;
+  RuleStore& store_;
   // As the edits so far leave them.
   Totals totals_;
   std::optional<BlockSizes> sizes_;
   std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
   std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
 
-  bool more_follow_ = false;
+  std::vector<std::uint32_t> last_edits_;              // by a hash of the number
+  bool more_follow_ = false;                           // that may have the number of the edit in hand
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
   std::size_t repeats_ = 0;                            // edits of a version that the change itself made
   std::vector<Edit> edits_;

@@ -13,8 +13,6 @@ namespace {
 using cluster::Position;
 using cluster::Verdict;
 
-static_assert(kMaxEditsInRecord <= kMaxEditsInChange);
-
 }  // namespace
 
 TableReplica::TableReplica(Commons& commons, StoredTable table)

@@ -27,7 +27,8 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   } else if (!tree_has_room && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
   } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
-    batch_bytes_ = std::min(8 * config_.batch_bytes, batch_bytes_ + batch_bytes_ / 4 + 1);
+    batch_bytes_ =
+        std::min({8 * config_.batch_bytes, kMaxFrameBytes / 4, batch_bytes_ + batch_bytes_ / 4 + 1});
   }
 }
 

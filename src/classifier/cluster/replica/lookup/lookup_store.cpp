@@ -18,6 +18,8 @@ namespace {
 
 using cluster::Position;
 
+static_assert(2 * kMaxEditsInRecord <= kMaxEditsOfSoleWriter, "a new match may become two edits");
+
 thread_local std::map<std::uint64_t, ThreadWriter> thread_writers;
 
 // The sizes of all the blocks in the index, or nothing if it holds more than the `rules` that are live. The
