@@ -23,10 +23,10 @@ double seconds_for(Work work) {
 }
 
 struct Member {
-  Member(const GeneratorSpec& spec, unsigned threads)
+  Member(const GeneratorSpec& spec, unsigned threads, bool compact = false)
       : domain(Domain::anonymous(
             {.heap_bytes = 2 * heap_bytes(spec.rules, spec.rule_bytes, Options{}.retired_limit)})),
-        replica(make_replica(domain, {.threads = threads})) {}
+        replica(make_replica(domain, {.threads = threads, .compact = compact})) {}
 
   double load(std::stringstream& file) {
     const std::string header = encode_change({.room = std::uint64_t{1} << 40});
@@ -96,6 +96,14 @@ void time_records(Member& member, const Generator& generator, const Settings& se
                  half_rematch ? "half" : "none of", static_cast<double>(bytes) / kRecords,
                  member.apply(updates) / kRecords * 1e6);
     }
+    std::vector<RuleEdit> edits(kMaxEditsInRecord);
+    for (RuleEdit& edit : edits)
+      edit = {.number = Generator::number(popularity.draw(random())), .action = random()};
+    const std::string update = encode_change({}, edits);
+    const double seconds = seconds_for([&] {
+      require_right(member.replica->decide({cluster::Position{++member.position}, update}).took_effect());
+    });
+    fmt::print("skew {}, one change of {} replacements: {:.0f} ms\n", skew, edits.size(), seconds * 1e3);
   }
 }
 
@@ -122,6 +130,11 @@ void time_replicas(const Settings& settings) {
   const Member target(spec, settings.threads);
   fmt::print(", and {:.2f} s to restore\n", seconds_for([&] { target.replica->restore(snapshot); }));
   require_right(target.digest() == digest);
+
+  std::stringstream file = rule_file(generator, settings.threads);
+  Member coordinator(spec, settings.threads, true);
+  fmt::print("on a coordinator: {:.2f} s to load\n", coordinator.load(file));
+  time_records(coordinator, generator, settings);
 }
 
 }  // namespace gracetree::classifier::bench

@@ -21,15 +21,16 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   edits_.clear();
   steps_.clear();
   with_old_ = sizes_ = sizes;
-  undeclared_ = repeats_ = 0;
-  last_edits_.resize(4 * edits.size());
-  for (std::uint32_t index = 0; index < edits.size(); ++index) last_edit_like(edits[index]) = index;
+  undeclared_ = most_repeats_ = 0;
+  namesakes_.resize(4 * edits.size());
+  for (std::uint32_t index = 0; index < edits.size(); ++index) namesakes_of(edits[index].number) = {index};
   edits_.reserve(edits.size());
   steps_.reserve(edits.size());
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     if (index != 0 && index % Writer::kEditsPrefetched == 0)
       store_.prefetch(edits.subspan(index, std::min(Writer::kEditsPrefetched, edits.size() - index)));
-    more_follow_ = last_edit_like(edits[index]) != index;
+    own_ = &namesakes_of(edits[index].number);
+    more_follow_ = own_->last != index;
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
       return rejected(why, before.revision, index);
   }
@@ -40,22 +41,27 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   }
   if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
     return rejected(Rejection::kNoRoom, before.revision);
-  if (repeats_ > kMostRepeats) merge_edits();
+  if (most_repeats_ > kMostRepeats) merge_edits();
   return {0, before.revision};
 }
 
-std::uint32_t& Judge::last_edit_like(const RuleEdit& edit) {
-  return last_edits_[std::uint64_t{edit.number * 0x9E37'79B1U} * last_edits_.size() >> 32];
+Judge::Namesakes& Judge::namesakes_of(std::uint32_t number) {
+  return namesakes_[std::uint64_t{number * 0x9E37'79B1U} * namesakes_.size() >> 32];
 }
 
-// Leaves at most one edit for each key.
+// Leaves at most one edit for each key of the numbers that have too many repeats.
 void Judge::merge_edits() {
   struct Fate {
     bool existed;
     std::optional<Edit> last = {};
   };
   std::map<RuleKey, Fate> fates;
+  std::vector<Edit> others;
   for (std::size_t i = 0; i < steps_.size(); ++i) {
+    if (namesakes_of(edits_[i].key.number).repeats <= kMostRepeats) {
+      others.push_back(std::move(edits_[i]));
+      continue;
+    }
     const Rule& before = steps_[i].before;
     const Rule& after = steps_[i].after.rule;
     if (before.key.number != 0) fates.try_emplace(before.key, Fate{true}).first->second.last.reset();
@@ -70,10 +76,11 @@ void Judge::merge_edits() {
                      overriding(after.key.match, edits_[i].details.get())};
   }
   edits_.clear();
-  // Erasures come first, so the table never has more rules than at either end.
+  // Erasures come first and insertions last, so merging never gives the table more rules on the way.
   for (const auto& [key, fate] : fates) {
     if (fate.existed && !fate.last) edits_.push_back({Operation::kErase, key});
   }
+  std::ranges::move(others, std::back_inserter(edits_));
   for (const auto& [key, fate] : fates) {
     if (fate.last) edits_.push_back(*fate.last);
   }
@@ -126,15 +133,15 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
 }
 
 std::optional<NewRule> Judge::find(const RuleKey& key) const {
-  if (const auto edited = earlier_.find(key); edited != earlier_.end()) return edited->second;
-  return store_.find(key);
+  const auto edited = own_->noted != 0 ? earlier_.find(key) : earlier_.end();
+  return edited != earlier_.end() ? edited->second : store_.find(key);
 }
 
 Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
   // Any number of rules may share it, so the search ends at the second.
   bool several = false;
   const auto visit = [&](NewRule rule) {
-    if (earlier_.contains(rule.rule.key)) return false;
+    if (own_->noted != 0 && earlier_.contains(rule.rule.key)) return false;
     several = found && found->rule.key != rule.rule.key;
     found = std::move(rule);
     return several;
@@ -142,8 +149,8 @@ Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) 
   store_.for_each_numbered(number, std::cref(visit));
   if (several) return Rejection::kAmbiguous;
   const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
-  for (auto edited = earlier_.lower_bound(least); edited != earlier_.end() && edited->first.number == number;
-       ++edited) {
+  for (auto edited = own_->noted != 0 ? earlier_.lower_bound(least) : earlier_.end();
+       edited != earlier_.end() && edited->first.number == number; ++edited) {
     if (!edited->second) continue;
     if (found) return Rejection::kAmbiguous;
     found = edited->second;
@@ -159,7 +166,8 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     totals_.bytes -= before->bytes;
     if (sizes_) sizes_->remove(before->bytes);
     if (sizes_) sizes_->notes.add(before->details.get(), -1);
-    repeats_ += earlier_.count(before->rule.key);
+    if (own_->noted != 0 && earlier_.contains(before->rule.key))
+      most_repeats_ = std::max(most_repeats_, std::uint32_t{++own_->repeats});
     if (more_follow_) earlier_[before->rule.key].reset();
   }
   if (after) {
@@ -171,6 +179,7 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     if (with_old_) with_old_->add(after->bytes);
     if (more_follow_) earlier_[after->rule.key] = after;
   }
+  if (more_follow_) own_->noted = 1;
 }
 
 }  // namespace gracetree::classifier

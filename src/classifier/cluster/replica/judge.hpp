@@ -26,13 +26,20 @@ class Judge {
   const std::optional<BlockSizes>& sizes() const { return sizes_; }
 
  private:
+  // The change's edits of one number, or of a few with the same hash.
+  struct Namesakes {
+    std::uint32_t last = 0;
+    std::uint32_t noted : 1 = 0;     // whether earlier_ has any of them
+    std::uint32_t repeats : 31 = 0;  // edits of a version that the change itself made
+  };
+
   bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
   Rejection resolve(const Conditions& conditions, const RuleEdit& edit);
   std::optional<NewRule> find(const RuleKey& key) const;
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
   void merge_edits();
-  std::uint32_t& last_edit_like(const RuleEdit& edit);
+  Namesakes& namesakes_of(std::uint32_t number);
 
   RuleStore& store_;
   // As the edits so far leave them.
@@ -41,10 +48,11 @@ class Judge {
   std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
   std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
 
-  std::vector<std::uint32_t> last_edits_;              // by a hash of the number
-  bool more_follow_ = false;                           // that may have the number of the edit in hand
+  std::vector<Namesakes> namesakes_;
+  Namesakes* own_ = nullptr;                           // those of the edit in hand
+  bool more_follow_ = false;                           // among them
   std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
-  std::size_t repeats_ = 0;                            // edits of a version that the change itself made
+  std::uint32_t most_repeats_ = 0;
   std::vector<Edit> edits_;
   std::vector<Step> steps_;
 };

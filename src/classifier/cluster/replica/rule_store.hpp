@@ -20,6 +20,18 @@ struct Step {
   NewRule after;
 };
 
+// Whether the edit is a replacement that leaves the rule's size and details alone.
+inline bool keeps_block(const RuleEdit& edit) {
+  return edit.operation == Operation::kReplace && !edit.bytes && !edit.details;
+}
+
+inline Rule replaced(Rule rule, const RuleEdit& edit) {
+  if (edit.match) rule.key.match = *edit.match;
+  rule.action = edit.action.value_or(rule.action);
+  rule.version = Edit{.version = edit.version.value_or(0)}.result(rule.version).version;
+  return rule;
+}
+
 // A change that has passed its conditions, in two forms with the same effect.
 struct JudgedChange {
   std::span<const Edit> edits;

@@ -39,7 +39,7 @@ std::shared_ptr<Processor> replica_processor(const Domain& domain) {
 StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options) {
   if (!is_compact(domain) && (!options.compact || Table::open(domain)))
     return with_lookups(kMainTable, TableAccess::create(domain), options);
-  return {kMainTable, std::make_unique<compact::Store>(domain, compact::Header::of(domain), options.threads),
+  return {kMainTable, std::make_unique<compact::Store>(domain, compact::Header::of(domain), options),
           SharedState::of(domain), std::nullopt};
 }
 
@@ -49,7 +49,7 @@ StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const 
   if (!is_compact(domain))
     return with_lookups(
         slot.id, TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
-  return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options.threads),
+  return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options),
           SharedState::of(block), std::nullopt};
 }
 

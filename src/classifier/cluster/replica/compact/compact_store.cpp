@@ -125,29 +125,48 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
   });
 }
 
+// As in Replacer, a rule that is alone with its number needs no judging.
+std::optional<std::uint64_t> Store::replace(const Conditions& conditions, const RuleEdit& edit,
+                                            cluster::Position /*position*/, const Terms& terms) {
+  if (is_observed_ || !keeps_block(edit) || directory_.empty()) return std::nullopt;
+  const Leaf& leaf = directory_.leaf_for(first_key(edit.number));
+  const std::uint64_t entries = leaf.entries_with(edit.number);
+  if (leaf.next_number == edit.number || !std::has_single_bit(entries)) return std::nullopt;
+  const unsigned entry = std::countr_zero(entries);
+  if (leaf.details[entry].load() || !conditions.allows(leaf.bodies[entry].bytes)) return std::nullopt;
+  const Step step{leaf.rule(entry), {replaced(leaf.rule(entry), edit), leaf.bodies[entry].bytes}};
+  const Totals before = totals();
+  apply({.steps = {&step, 1}, .totals = before}, terms);
+  return before.revision + 1;
+}
+
 void Store::make_steps(Root& root) {
   LeafEditor editor(root, directory_, processor());
+  std::array<const StoredStep*, Directory::kMostFetched> steps;
+  std::array<std::uint32_t, Directory::kMostFetched> numbers;
+  std::size_t count = 0;
+  const auto make_gathered = [&] {
+    for (const StoredStep* step : std::span(steps).first(std::exchange(count, 0))) {
+      if (step->erased.number != 0) editor.erase(step->erased);
+      if (step->put.key.number != 0) editor.put(step->put, step->bytes, step->details());
+    }
+  };
   for_each_step(root.steps(domain_), [&](const StoredStep& step) {
-    if (step.erased.number != 0) editor.erase(step.erased);
-    if (step.put.key.number != 0) editor.put(step.put, step.bytes, step.details());
+    numbers[count] = std::max(step.erased.number, step.put.key.number);
+    steps[count++] = &step;
+    if (count < steps.size()) return;
+    directory_.prefetch(numbers);
+    make_gathered();
   });
+  make_gathered();
   root.state.store(root.state.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
 
 void Store::prefetch(std::span<const RuleEdit> edits) {
   if (directory_.empty()) return;
-  std::array<const Leaf*, Writer::kEditsPrefetched> leaves;
-  for (std::size_t i = 0; i < edits.size(); ++i) {
-    leaves[i] = &directory_.leaf_for(first_key(edits[i].number));
-    for (unsigned entry = 0; entry < Leaf::kRules; entry += 16)
-      __builtin_prefetch(&leaves[i]->numbers[entry]);
-  }
-  for (std::size_t i = 0; i < edits.size(); ++i) {
-    const unsigned entry = std::countr_zero(leaves[i]->entries_with(edits[i].number)) % Leaf::kRules;
-    __builtin_prefetch(&leaves[i]->bodies[entry].match);
-    __builtin_prefetch(&leaves[i]->bodies[entry].version + 1);
-    __builtin_prefetch(&leaves[i]->details[entry]);
-  }
+  std::array<std::uint32_t, Directory::kMostFetched> numbers;
+  std::ranges::transform(edits, numbers.begin(), &RuleEdit::number);
+  directory_.prefetch(std::span(numbers).first(edits.size()));
 }
 
 std::optional<NewRule> Store::find(const RuleKey& key) const {

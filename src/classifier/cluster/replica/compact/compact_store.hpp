@@ -9,9 +9,11 @@ namespace gracetree::classifier::compact {
 
 class Store final : public RuleStore {
  public:
-  // `threads` is as in ReplicaOptions.
-  Store(Domain domain, Header& header, unsigned threads)
-      : domain_(std::move(domain)), header_(header), threads_(threads) {}
+  Store(Domain domain, Header& header, const ReplicaOptions& options)
+      : domain_(std::move(domain)),
+        header_(header),
+        threads_(options.threads),
+        is_observed_(options.before_edit) {}
   ~Store() override;
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
@@ -31,6 +33,8 @@ class Store final : public RuleStore {
   void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const override;
   BlockSizes count_sizes() const override;
   void apply(const JudgedChange& change, const Terms& terms) override;
+  std::optional<std::uint64_t> replace(const Conditions& conditions, const RuleEdit& edit,
+                                       cluster::Position position, const Terms& terms) override;
 
  private:
   class Staged;
@@ -55,7 +59,8 @@ class Store final : public RuleStore {
   const Domain domain_;
   Header& header_;
   const unsigned threads_;
-  Directory directory_;  // empty until settle() has found a table
+  const bool is_observed_;  // and so every edit is judged
+  Directory directory_;     // empty until settle() has found a table
   std::uint64_t listing_beats_ = 0;
   bool snapshot_was_short_ = false;
 

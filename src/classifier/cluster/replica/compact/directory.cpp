@@ -32,7 +32,40 @@ Directory::Position Directory::position_of(const RuleKey& key) const {
   return {group, search(groups_[group], key)};
 }
 
+// The searches advance in step.
+void Directory::prefetch(std::span<const std::uint32_t> numbers) {
+  std::array<std::span<const Entry>, kMostFetched> all;
+  const auto ranges = std::span(all).first(numbers.size());
+  const auto narrow = [&](std::size_t longest) {
+    for (; longest > 1; longest -= longest / 2) {
+      for (std::size_t i = 0; i < numbers.size(); ++i) {
+        const std::size_t half = ranges[i].size() / 2;
+        const auto upper = static_cast<std::size_t>(ranges[i][half].number <= numbers[i]);
+        ranges[i] = {ranges[i].data() + upper * half, ranges[i].size() - half};
+      }
+    }
+  };
+  std::ranges::fill(ranges, firsts_);
+  narrow(firsts_.size());
+  for (auto& range : ranges) range = groups_[range.data() - firsts_.data()];
+  narrow(2 * kHalfGroup);
+  for (const auto& range : ranges) {
+    for (unsigned entry = 0; entry < Leaf::kRules; entry += 16)
+      __builtin_prefetch(&range[0].leaf->numbers[entry]);
+  }
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    Leaf* const leaf = ranges[i][0].leaf;
+    hints_[hint_for(numbers[i])] = {ranges[i][0].number < numbers[i] ? leaf : nullptr, numbers[i], version_};
+    const unsigned entry = std::countr_zero(leaf->entries_with(numbers[i])) % Leaf::kRules;
+    __builtin_prefetch(&leaf->bodies[entry].match);
+    __builtin_prefetch(&leaf->bodies[entry].version + 1);
+    __builtin_prefetch(&leaf->details[entry]);
+  }
+}
+
 Leaf& Directory::leaf_for(const RuleKey& key) const {
+  const Hint& hint = hints_[hint_for(key.number)];
+  if (hint.number == key.number && hint.version == version_ && hint.leaf != nullptr) return *hint.leaf;
   const auto [group, entry] = position_of(key);
   return *groups_[group][entry].leaf;
 }
@@ -44,8 +77,10 @@ Leaf* Directory::before(const Leaf& leaf) const {
 }
 
 void Directory::insert(Leaf& leaf) {
+  ++version_;
   const Entry added{leaf.low.number, &leaf};
   if (empty()) {
+    hints_.resize(std::size_t{1} << kHintBits);
     groups_ = {firsts_ = {added}};
     return;
   }
@@ -61,6 +96,7 @@ void Directory::insert(Leaf& leaf) {
 }
 
 void Directory::erase(const Leaf& leaf) {
+  ++version_;
   const auto [group, entry] = position_of(leaf.low);
   std::vector<Entry>& entries = groups_[group];
   entries.erase(at(entries, entry));
@@ -73,6 +109,7 @@ void Directory::erase(const Leaf& leaf) {
 }
 
 void Directory::replace(Leaf& leaf) {
+  ++version_;
   const auto [group, entry] = position_of(leaf.low);
   groups_[group][entry].leaf = &leaf;
   firsts_[group] = groups_[group].front();

@@ -11,6 +11,10 @@ class Directory {
  public:
   bool empty() const { return groups_.empty(); }
   Leaf& leaf_for(const RuleKey& key) const;
+  // Makes leaf_for() and Leaf::find() quick for up to kMostFetched numbers, by overlapping their cache
+  // misses.
+  static constexpr std::size_t kMostFetched = Writer::kEditsPrefetched;
+  void prefetch(std::span<const std::uint32_t> numbers);
   // Null for the first.
   Leaf* before(const Leaf& leaf) const;
 
@@ -25,15 +29,25 @@ class Directory {
     std::uint32_t number;  // that of the leaf's `low`, so that a search reads few leaves
     Leaf* leaf;
   };
+  // What prefetch() has found.
+  struct Hint {
+    Leaf* leaf;  // for every key with the number, or null
+    std::uint32_t number;
+    std::uint64_t version;
+  };
+  static constexpr unsigned kHintBits = 9;
   struct Position {
     std::size_t group, entry;
   };
 
   static std::size_t search(const std::vector<Entry>& entries, const RuleKey& key);
   Position position_of(const RuleKey& key) const;
+  static std::size_t hint_for(std::uint32_t number) { return number * 0x9E37'79B1U >> (32 - kHintBits); }
 
   std::vector<std::vector<Entry>> groups_;
   std::vector<Entry> firsts_;  // of each group
+  std::vector<Hint> hints_;
+  std::uint64_t version_ = 0;  // rises whenever the leaves change
 };
 
 }  // namespace gracetree::classifier::compact

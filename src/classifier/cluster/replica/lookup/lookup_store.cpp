@@ -242,7 +242,7 @@ void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
 
 std::optional<std::uint64_t> LookupStore::replace(const Conditions& conditions, const RuleEdit& edit,
                                                   Position position, const Terms& terms) {
-  if (!Replacer::takes(edit)) return std::nullopt;
+  if (!keeps_block(edit)) return std::nullopt;
   if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
   const auto status = replacer_->replace(conditions, edit, terms, [&](const Rule& before, const Rule& after) {
     announce_edit(before, after);

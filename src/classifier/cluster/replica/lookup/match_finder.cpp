@@ -1,5 +1,6 @@
 #include "classifier/cluster/replica/lookup/match_finder.hpp"
 
+#include "classifier/index/placement.hpp"
 #include "classifier/table/layout.hpp"
 
 namespace gracetree::classifier {
@@ -15,6 +16,23 @@ const std::vector<Rule>& MatchFinder::crowd_at(const Index& index, Probe home) {
   });
   std::ranges::sort(rules, {}, [](const Rule& rule) { return std::tie(rule.key.match, rule.key.number); });
   return crowds_[name] = std::move(rules);
+}
+
+void MatchFinder::prefetch(std::span<const Match> matches) const {
+  const Index index = live_.index();
+  if (!index) return;
+  std::array<Probe, kMostPrefetched> homes;
+  std::size_t count = 0;
+  for (const Match& match : matches) {
+    if (const auto home = likely_home(index, match)) homes[count++] = *home;
+  }
+  for (const Probe home : std::span(homes).first(count)) __builtin_prefetch(&index.buckets[home.bucket]);
+  for (const Probe home : std::span(homes).first(count)) {
+    any_in_bucket(index, home, [&](const Place& place) {
+      __builtin_prefetch(index.rule(place.held));
+      return true;
+    });
+  }
 }
 
 MatchFinder::Found MatchFinder::find(const Match& match) {

@@ -25,6 +25,8 @@ class MatchFinder {
 
   // The caller is in a read section.
   Found find(const Match& match);
+  // Overlaps the cache misses of finding up to kMostPrefetched matches.
+  void prefetch(std::span<const Match> matches) const;
 
  private:
   const std::vector<Rule>& crowd_at(const Index& index, Probe home);

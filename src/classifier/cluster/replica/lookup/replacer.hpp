@@ -18,10 +18,6 @@ class Replacer {
     ready_ = turn_ && editor_->begin_run();
   }
 
-  static bool takes(const RuleEdit& edit) {
-    return edit.operation == Operation::kReplace && !edit.bytes && !edit.details;
-  }
-
   // Calls `announce(before, after)` and makes the edit. Nothing if it must go the long way.
   template <typename Announce>
   std::optional<Status> replace(const Conditions& conditions, const RuleEdit& edit, const Terms& terms,
@@ -31,10 +27,7 @@ class Replacer {
         ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
     if (before == nullptr || !conditions.allows(table_.bytes_of(*before))) return std::nullopt;
     if (edit.match && details_of(*before) != nullptr) return std::nullopt;
-    Rule after = *before;
-    if (edit.match) after.key.match = *edit.match;
-    after.action = edit.action.value_or(before->action);
-    after.version = Edit{.version = edit.version.value_or(0)}.result(before->version).version;
+    const Rule after = replaced(*before, edit);
     const bool same_match = !edit.match || *edit.match == before->key.match;
     announce(*before, after);
     return editor_->replace(place, after, same_match, terms);

@@ -14,15 +14,6 @@ constexpr std::size_t kMatchesInSection = 32;
 // So few matches hold up the applier for about a millisecond.
 constexpr std::size_t kShortBacklog = 2048;
 
-template <typename Item, typename Visit>
-void for_each_in_short_sections(Processor& processor, std::span<const Item> items, Visit visit) {
-  for (std::size_t first = 0; first < items.size(); first += kMatchesInSection) {
-    const Guard guard(processor);
-    for (const Item& item : items.subspan(first, std::min(kMatchesInSection, items.size() - first)))
-      visit(item);
-  }
-}
-
 template <typename Item>
 void drop_repeats(std::vector<Item>& items) {
   std::ranges::sort(items);
@@ -115,7 +106,17 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
   };
   if (finder != nullptr) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);
-    for_each_in_short_sections(processor, std::span(rules), add);
+    std::vector<Match> wanted;
+    for (std::size_t first = 0; first < rules.size(); first += kMatchesInSection) {
+      const auto some = std::span(rules).subspan(first, std::min(kMatchesInSection, rules.size() - first));
+      wanted.clear();
+      for (const ImageRule& rule : some) {
+        if (!rule.line.action || rule.line.version == 0) wanted.push_back(rule.line.key.match);
+      }
+      const Guard guard(processor);
+      finder->prefetch(wanted);
+      std::ranges::for_each(some, add);
+    }
   } else {
     std::ranges::for_each(rules, add);
   }
