@@ -400,6 +400,23 @@ TEST_F(Turns, AMutexOfTheLastReleaseAndItsSuccessorKeepEachOtherOut) {
   EXPECT_EQ(pthread_mutex_trylock(earlier), EBUSY);
 }
 
+// It first allocates when the journal is full. The refused try has grown the index.
+TEST_F(Turns, AChangeThatThrowsIsUndone) {
+  Writer sole = TableAccess::sole_writer(table_, processor_);
+  std::vector<Edit> edits = insertions(10, 3 * kMaxEditsInChange);
+  ASSERT_TRUE(sole.apply(edits));
+  for (Edit& edit : edits) edit.operation = Operation::kErase;
+  edits.push_back(edits.front());
+  ASSERT_EQ(sole.apply(edits).outcome, Outcome::kAbsent);
+  const auto before = table_.summary();
+  out_of_memory = true;
+  EXPECT_THROW(sole.apply(std::span(edits).first(2 * kMaxEditsInChange + 1)), std::bad_alloc);
+  EXPECT_TRUE(TableAccess::header(table_).load_phase().mixed());
+  ASSERT_EQ(writer_.settle(), Status::ok);
+  EXPECT_EQ(table_.summary().digest, before.digest);
+  EXPECT_EQ(table_.totals().rules, before.rules);
+}
+
 TEST_F(Turns, AnAmbiguousChangeIsUndoneWithoutMemory) {
   std::vector<Edit> namesakes = insertions(10, 100);
   for (Edit& edit : namesakes) edit.key.number = 5;
