@@ -48,7 +48,8 @@ void time_rule_sets(const Settings& settings);
 // DPDK's rte_acl with its widest vectors, which cannot be edited.
 class DpdkAcl {
  public:
-  DpdkAcl(std::span<const Match> matches, std::span<const Packet> packets);
+  // The rules and the packets are all of one family. Throws std::length_error if rte_acl runs out of memory.
+  DpdkAcl(std::span<const Packed> rules, std::span<const WidePacket> packets);
   ~DpdkAcl();
   DpdkAcl(const DpdkAcl&) = delete;
   DpdkAcl& operator=(const DpdkAcl&) = delete;

@@ -7,14 +7,12 @@
 namespace gracetree::classifier::bench {
 namespace {
 
-// In network byte order.
+// In network byte order. IPv4 has one word for each address, and IPv6 four.
 struct Header {
   std::uint8_t protocol;
-  std::uint32_t source, destination;
   std::uint16_t source_port, destination_port;
+  std::array<std::uint32_t, 8> addresses;
 };
-constexpr unsigned kFields = 5;
-RTE_ACL_RULE_DEF(AclRule, kFields);
 
 // Starting DPDK binds the calling thread to one core, so another thread does it.
 void start_dpdk() {
@@ -33,51 +31,83 @@ void start_dpdk() {
   if (result < 0) throw std::runtime_error("cannot start DPDK");
 }
 
-AclRule rule_for(const Match& match, std::uint32_t number) {
-  AclRule rule{};
-  rule.data = {1, RTE_ACL_MAX_PRIORITY - static_cast<int>(number), number};
-  rule.field[0] = {{.u8 = match.protocol}, {.u8 = match.protocol_mask}};
-  rule.field[1] = {{.u32 = match.source}, {.u32 = match.source_length}};
-  rule.field[2] = {{.u32 = match.destination}, {.u32 = match.destination_length}};
-  rule.field[3] = {{.u16 = match.source_ports.low}, {.u16 = match.source_ports.high}};
-  rule.field[4] = {{.u16 = match.destination_ports.low}, {.u16 = match.destination_ports.high}};
-  return rule;
+std::uint32_t word_of(Address address, unsigned word) {
+  return static_cast<std::uint32_t>((word < 2 ? address.high : address.low) >> (word % 2 == 0 ? 32 : 0));
+}
+
+rte_acl_config config_for(unsigned words) {
+  rte_acl_config config{1, 1, {{RTE_ACL_FIELD_TYPE_BITMASK, 1, 0, 0, offsetof(Header, protocol)}}, 0};
+  const auto add = [&](std::uint8_t type, std::uint8_t size, unsigned input, std::size_t offset) {
+    config.defs[config.num_fields] = {type, size, static_cast<std::uint8_t>(config.num_fields),
+                                      static_cast<std::uint8_t>(input), static_cast<std::uint32_t>(offset)};
+    ++config.num_fields;
+  };
+  for (unsigned word = 0; word < 2 * words; ++word)
+    add(RTE_ACL_FIELD_TYPE_MASK, 4, word + 1, offsetof(Header, addresses) + word * sizeof(std::uint32_t));
+  add(RTE_ACL_FIELD_TYPE_RANGE, 2, 2 * words + 1, offsetof(Header, source_port));
+  add(RTE_ACL_FIELD_TYPE_RANGE, 2, 2 * words + 1, offsetof(Header, destination_port));
+  return config;
+}
+
+void add_rule(rte_acl_ctx* context, const Packed& packed, std::uint32_t number, unsigned words) {
+  const Match& match = packed.match;
+  const PackedDetails terms = match.is_wide()
+                                  ? *packed.details
+                                  : PackedDetails{Address::of_ipv4(match.source),
+                                                  Address::of_ipv4(match.destination),
+                                                  {Range{match.protocol, match.last_packet().protocol},
+                                                   match.source_ports, match.destination_ports},
+                                                  match.source_length,
+                                                  match.destination_length};
+  RTE_ACL_RULE_DEF(AclRule, 11) rule{{1, RTE_ACL_MAX_PRIORITY - static_cast<int>(number), number}};
+  rte_acl_field* field = rule.field;
+  const Range protocols = terms.bound(Field::kProtocol);
+  *field++ = {{.u8 = static_cast<std::uint8_t>(protocols.low)},
+              {.u8 = static_cast<std::uint8_t>(~(protocols.low ^ protocols.high))}};
+  for (const Prefix prefix :
+       {Prefix{terms.source, terms.source_length}, {terms.destination, terms.destination_length}}) {
+    for (unsigned word = 0; word < words; ++word)
+      *field++ = {{.u32 = word_of(prefix.address, word)},
+                  {.u32 = std::clamp<unsigned>(prefix.length, 32 * word, 32 * word + 32) - 32 * word}};
+  }
+  for (const Field port : {Field::kSourcePort, Field::kDestinationPort})
+    *field++ = {{.u16 = terms.bound(port).low}, {.u16 = terms.bound(port).high}};
+  if (rte_acl_add_rules(context, reinterpret_cast<rte_acl_rule*>(&rule), 1) != 0)
+    throw std::runtime_error("rte_acl refuses a rule");
 }
 
 }  // namespace
 
 struct DpdkAcl::State {
   std::unique_ptr<rte_acl_ctx, decltype(&rte_acl_free)> context{nullptr, rte_acl_free};
-  std::vector<Header> headers;
+  std::vector<std::uint8_t> headers;
   std::vector<const std::uint8_t*> pointers;
 };
 
-DpdkAcl::DpdkAcl(std::span<const Match> matches, std::span<const Packet> packets)
+DpdkAcl::DpdkAcl(std::span<const Packed> rules, std::span<const WidePacket> packets)
     : state_(std::make_unique<State>()) {
   start_dpdk();
-  std::vector<AclRule> rules;
-  for (const Match& match : matches)
-    rules.push_back(rule_for(match, static_cast<std::uint32_t>(rules.size() + 1)));
-  const auto count = static_cast<std::uint32_t>(rules.size());
-  const rte_acl_param parameters{"rules", SOCKET_ID_ANY, RTE_ACL_RULE_SZ(kFields), count};
-  const rte_acl_config config{1,
-                              kFields,
-                              {{RTE_ACL_FIELD_TYPE_BITMASK, 1, 0, 0, offsetof(Header, protocol)},
-                               {RTE_ACL_FIELD_TYPE_MASK, 4, 1, 1, offsetof(Header, source)},
-                               {RTE_ACL_FIELD_TYPE_MASK, 4, 2, 2, offsetof(Header, destination)},
-                               {RTE_ACL_FIELD_TYPE_RANGE, 2, 3, 3, offsetof(Header, source_port)},
-                               {RTE_ACL_FIELD_TYPE_RANGE, 2, 4, 3, offsetof(Header, destination_port)}},
-                              0};
+  const unsigned words = packets.front().is_ipv6() ? 4 : 1;
+  const rte_acl_config config = config_for(words);
+  const rte_acl_param parameters{"rules", SOCKET_ID_ANY,
+                                 static_cast<std::uint32_t>(RTE_ACL_RULE_SZ(config.num_fields)),
+                                 static_cast<std::uint32_t>(rules.size())};
   state_->context.reset(rte_acl_create(&parameters));
-  if (rte_acl_add_rules(state_->context.get(), reinterpret_cast<rte_acl_rule*>(rules.data()), count) != 0 ||
-      rte_acl_build(state_->context.get(), &config) != 0)
-    throw std::runtime_error("rte_acl cannot build this rule set");
-  for (const Packet& packet : packets) {
-    state_->headers.push_back({packet.protocol, htonl(packet.source), htonl(packet.destination),
-                               htons(packet.source_port), htons(packet.destination_port)});
+  for (std::uint32_t number = 0; const Packed& rule : rules)
+    add_rule(state_->context.get(), rule, ++number, words);
+  if (rte_acl_build(state_->context.get(), &config) != 0)
+    throw std::length_error("rte_acl cannot build this rule set");
+  const std::size_t bytes = offsetof(Header, addresses) + sizeof(std::uint32_t) * 2 * words;
+  state_->headers.resize(packets.size() * bytes);
+  for (std::uint8_t* next = state_->headers.data(); const WidePacket& packet : packets) {
+    Header header{packet.basic.protocol, htons(packet.basic.source_port),
+                  htons(packet.basic.destination_port)};
+    for (unsigned word = 0; word < 2 * words; ++word)
+      header.addresses[word] =
+          htonl(word_of(word < words ? packet.source() : packet.destination(), word % words));
+    state_->pointers.push_back(next);
+    next = std::copy_n(reinterpret_cast<const std::uint8_t*>(&header), bytes, next);
   }
-  for (const Header& header : state_->headers)
-    state_->pointers.push_back(reinterpret_cast<const std::uint8_t*>(&header));
 }
 
 DpdkAcl::~DpdkAcl() = default;

@@ -55,9 +55,11 @@ int run(int argc, char** argv) {
   app.add_subcommand("replicas", "Applying records, snapshots and restores")->callback([&] {
     time_replicas(settings);
   });
-  app.add_subcommand("rule-sets", "Lookups on one core in ClassBench sets")
+  app.add_subcommand("rule-sets", "Lookups on one core in policies, quiet and under changes")
       ->callback([&] { time_rule_sets(settings); })
-      ->add_option("RULES", settings.files, "Rule files; NAME.trace beside NAME.rules gives the packets")
+      ->add_option("RULES", settings.files,
+                   "Rule files, or policy:RULES; either may follow ipv6:. NAME.trace beside NAME.rules gives "
+                   "the packets")
       ->required();
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -1,36 +1,17 @@
-// Lookups in ClassBench rule sets on one core, in turns with DPDK's rte_acl. A set with no trace gets a
-// packet from a corner of each rule. "Edited" is the same table once changes have put its compiled form out
-// of date.
+// Lookups in policies on one core: quiet, while another core changes rules, and by DPDK's rte_acl, in turns.
 #include <fmt/format.h>
 
 #include "bench.hpp"
-#include "classifier/text/input.hpp"
-#include "classifier/write/writer.hpp"
-#include "gracetree/classifier/compiler.hpp"
+#include "classifier/table/layout.hpp"
+#include "gracetree/classifier/builder.hpp"
+#include "rule_set.hpp"
 
 namespace gracetree::classifier::bench {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-std::vector<Packet> packets_for(std::filesystem::path file, std::span<const Match> matches) {
-  constexpr std::size_t kPackets = 10'000;
-  std::vector<Packet> packets;
-  if (std::filesystem::exists(file.replace_extension(".trace"))) packets = read_packets(file);
-  for (std::size_t i = 0, count = packets.empty() ? kPackets : 0; i < count; ++i)
-    packets.push_back(matches[mix(i) % matches.size()].first_packet());
-  for (std::size_t i = 0; packets.size() < kPackets / 10; ++i) packets.push_back(Packet{packets[i]});
-  return packets;
-}
-
-void outdate_forest(const Table& table, const Match& match) {
-  Processor processor(table.domain(), "writer");
-  Writer writer(table, processor);
-  for (std::uint32_t i = 0; i <= RecentLinks::kSize; ++i) {
-    require_right(writer.apply({Operation::kInsert, {kMaxRuleNumber, match}}) &&
-                  writer.apply({Operation::kErase, {kMaxRuleNumber, match}}));
-  }
-}
+constexpr std::size_t kMostRulesOfPeer = 200'000;  // it takes minutes for more, and then runs out of memory
 
 template <typename Work>
 double milliseconds_for(Work work) {
@@ -39,66 +20,111 @@ double milliseconds_for(Work work) {
   return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
 }
 
-void time_rule_set(const Settings& settings, const std::filesystem::path& file) {
-  const std::vector<Match> matches = read_rules(file);
-  const std::vector<Packet> packets = packets_for(file, matches);
-  std::vector<std::uint32_t> expected(packets.size());
-  std::ranges::transform(packets, expected.begin(),
-                         [&](const Packet& packet) { return first_match(matches, packet); });
-  const Table table = fill(Domain::anonymous(), matches);
-  const Table edited = fill(Domain::anonymous(), matches);
-  outdate_forest(edited, matches.front());
-  std::optional<DpdkAcl> acl;
-  const double peer_build = milliseconds_for([&] { acl.emplace(matches, packets); });
+void load(const Table& table, const RuleSet& set) {
+  std::vector<NewRule> rules;
+  std::uint64_t bytes = 0;
+  for (const auto& [match, details] : set.rules) {
+    rules.push_back(
+        {sealed_rule({static_cast<std::uint32_t>(rules.size() + 1), match}), kMinRuleBytes, details});
+    bytes += block_bytes(kMinRuleBytes, details.get());
+  }
+  TableBuilder builder(table, rules.size(), {.bytes = bytes});
+  builder.add(rules);
+  Processor processor(table.domain(), "loader");
+  require_right(static_cast<bool>(Writer(table, processor).switch_to(builder)));
+}
 
-  fmt::print("{}, {} rules:", file.stem().string(), matches.size());
+// Makes 50,000 changes a second, of which every other one gives its rule a new match.
+void keep_changing(const std::stop_token& stop, const Table& table, const RuleSet& set, Compiler& compiler,
+                   Random& random) {
+  Processor processor(table.domain(), "writer");
+  Writer writer = TableAccess::sole_writer(table, processor);
+  bool rematches = false;
+  for (Clock::time_point due = Clock::now(); !stop.stop_requested(); due += std::chrono::microseconds(20)) {
+    const auto index = static_cast<std::uint32_t>(random() % set.rules.size());
+    rematches = !rematches;
+    const auto [match, details] = rematches ? set.rematch(index, random()) : Packed{};
+    std::this_thread::sleep_until(due);
+    require_right(
+        static_cast<bool>(writer.apply({.operation = Operation::kReissue,
+                                        .key = {index + 1, match},
+                                        .target = rematches ? Target::kNumberWithNewMatch : Target::kNumber,
+                                        .details = details})));
+    compiler.notify();
+  }
+}
+
+// Lookups a second. `classify(first, count)` says whether all the answers were right.
+template <typename Classify>
+double rate_of(const Domain& domain, std::size_t packets, unsigned burst, double seconds, Classify classify) {
+  return total_rate(domain, 1, seconds, [&](Processor& processor, unsigned, const std::atomic<bool>& stop) {
+    std::uint64_t done = 0;
+    for (std::size_t first = 0; !stop.load(std::memory_order_relaxed); processor.quiescent()) {
+      const std::size_t count = std::min<std::size_t>(burst, packets - first);
+      require_right(classify(first, count));
+      first = first + count < packets ? first + count : 0;
+      done += count;
+    }
+    return done;
+  });
+}
+
+void time_rule_set(const Settings& settings, const std::string& name) {
+  const RuleSet set = RuleSet::named(name);
+  std::vector<Packet> basic(set.packets.size());
+  std::ranges::transform(set.packets, basic.begin(), &WidePacket::basic);
+  const Table table = Table::create(Domain::anonymous());
+  const double own_build = milliseconds_for([&] { load(table, set); });
+  std::optional<DpdkAcl> acl;
+  const double peer_build = milliseconds_for([&] {
+    try {
+      if (set.rules.size() <= kMostRulesOfPeer) acl.emplace(set.rules, set.packets);
+    } catch (const std::length_error&) {  // NOLINT(bugprone-empty-catch): the line then has no rate for it
+    }
+  });
+  Compiler compiler(table);
+  Random random(settings.seed);
+
+  fmt::print("{}, {} rules:", name, set.rules.size());
   for (const unsigned burst : settings.bursts) {
-    // `classify(first, count)` says whether all the answers were right.
-    const auto rate = [&](const Domain& domain, auto classify) {
-      return total_rate(
-          domain, 1, settings.seconds, [&](Processor& processor, unsigned, const std::atomic<bool>& stop) {
-            std::uint64_t done = 0;
-            for (; !stop.load(std::memory_order_relaxed); done += packets.size()) {
-              for (std::size_t first = 0; first < packets.size(); first += burst) {
-                require_right(classify(first, std::min<std::size_t>(burst, packets.size() - first)));
-                processor.quiescent();
-              }
-            }
-            return done;
-          });
-    };
     std::vector<const Rule*> answers(burst);
     std::vector<std::uint32_t> numbers(burst);
-    const auto own_rate = [&](const Table& subject) {
-      return rate(subject.domain(), [&](std::size_t first, std::size_t count) {
-        subject.lookup(std::span(packets).subspan(first, count), answers);
-        return are_sealed_answers(std::span(answers).first(count), &expected[first]);
-      });
+    const auto by_table = [&](std::size_t first, std::size_t count) {
+      set.packets.front().is_ipv6() ? table.lookup_wide(std::span(set.packets).subspan(first, count), answers)
+                                    : table.lookup(std::span(basic).subspan(first, count), answers);
+      return are_sealed_answers(std::span(answers).first(count), &set.answers[first]);
     };
-    std::vector<double> own, slow, peer, ratios;
+    const auto by_peer = [&](std::size_t first, std::size_t count) {
+      acl->classify(first, std::span(numbers).first(count));
+      return std::ranges::equal(std::span(numbers).first(count),
+                                std::span(set.answers).subspan(first, count));
+    };
+    const auto millions = [&](auto classify) {
+      return rate_of(table.domain(), basic.size(), burst, settings.seconds, classify) / 1e6;
+    };
+    std::vector<double> quiet, edited, peer, ratios;
     for (unsigned round = 0; round < settings.rounds; ++round) {
-      peer.push_back(rate(table.domain(), [&](std::size_t first, std::size_t count) {
-        acl->classify(first, std::span(numbers).first(count));
-        return std::equal(numbers.begin(), numbers.begin() + static_cast<std::ptrdiff_t>(count),
-                          &expected[first]);
-      }));
-      own.push_back(own_rate(table));
-      slow.push_back(own_rate(edited));
-      ratios.push_back(own.back() / peer.back());
+      quiet.push_back(millions(by_table));
+      if (acl) peer.push_back(millions(by_peer));
+      const std::jthread writer(keep_changing, std::cref(table), std::cref(set), std::ref(compiler),
+                                std::ref(random));
+      edited.push_back(millions(by_table));
+      if (acl) ratios.push_back(edited.back() / peer.back());
     }
-    fmt::print("  burst {} {:.1f} ({:.1f}) M/s, edited {:.1f}, rte_acl {:.1f}, ratio {:.2f} ({:.2f});", burst,
-               median(own) / 1e6, worst(own) / 1e6, median(slow) / 1e6, median(peer) / 1e6, median(ratios),
-               worst(ratios));
+    fmt::print("  burst {} {:.1f} ({:.1f}) M/s, edited {:.1f} ({:.1f})", burst, median(quiet), worst(quiet),
+               median(edited), worst(edited));
+    if (acl)
+      fmt::print(", rte_acl {:.1f}, ratio {:.2f} ({:.2f})", median(peer), median(ratios), worst(ratios));
+    fmt::print(";");
   }
-  Processor processor(edited.domain(), "compiler");
-  fmt::print("  compiled in {:.1f} ms, rte_acl in {:.0f} ms\n",
-             milliseconds_for([&] { require_right(compile(edited, processor) == Status::ok); }), peer_build);
+  fmt::print("  loaded in {:.0f} ms{}\n", own_build,
+             acl ? fmt::format(", rte_acl in {:.0f} ms", peer_build) : "");
 }
 
 }  // namespace
 
 void time_rule_sets(const Settings& settings) {
-  for (const std::string& file : settings.files) time_rule_set(settings, file);
+  for (const std::string& name : settings.files) time_rule_set(settings, name);
 }
 
 }  // namespace gracetree::classifier::bench

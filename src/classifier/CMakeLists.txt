@@ -6,5 +6,3 @@ add_library(gracetree_classifier STATIC ${sources})
 gracetree_configure(gracetree_classifier)
 target_link_libraries(gracetree_classifier PUBLIC gracetree gracetree_cluster PRIVATE fmt::fmt OpenSSL::Crypto
                       PkgConfig::PCAP)
-# GCC would walk the trees with gathers made of single loads.
-set_source_files_properties(forest/forest.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-vectorize)

@@ -1,7 +1,7 @@
-// A table of up to 65,535 rules has a compiled form, in which lookups are up to 4 times faster. Answers are
-// the same with or without it. TableBuilder makes one. It outlasts any number of single replacements that
-// keep their matches, and 16 other new versions; after that lookups go back to the hash tables until the
-// table is compiled again.
+// Most tables have a compiled form, in which lookups are several times faster. Answers are the same with or
+// without it. TableBuilder makes one, and every change edits it. Edits slowly make it worse and fill it up,
+// so a table that keeps changing should be compiled again now and then. A Writer sees to that by itself once
+// the table has more than 65,535 rules.
 #pragma once
 
 #include <memory>
@@ -11,22 +11,22 @@
 
 namespace gracetree::classifier {
 
-// Compiles the table, unless it is up to date or would gain nothing. That takes about 1 µs a rule, mostly
-// outside sections, and delays no writer. Gives Status::conflict if a change got in the way.
+// Compiles the table, unless that would gain little. It takes about 2 µs a rule, mostly outside sections, and
+// delays no writer. Gives Status::conflict if changes got in the way, and Status::heap_full if the form would
+// take over half of the heap's free room.
 Status compile(const Table& table, Processor& processor);
 
-// Calls compile() on a thread of its own, with at most a fifth of that thread's time, whenever changes leave
-// it a gap. The thread sleeps otherwise, and is a processor only while it compiles.
+// Calls compile() on a thread of its own, for at most a third of the time, whenever changes have made that
+// worthwhile. The thread is a processor only while it compiles, and ends after 10 s without work.
 class Compiler {
  public:
-  // Starts the thread, which the destructor ends.
+  // The destructor ends any work at once.
   explicit Compiler(const Table& table);
   ~Compiler();
   Compiler(const Compiler&) = delete;
   Compiler& operator=(const Compiler&) = delete;
 
-  // Call it after any changes, from one thread at a time. It is one load unless the table's keys have
-  // changed.
+  // Call it after any changes, from one thread at a time. It is one load unless there is work.
   void notify();
 
  private:

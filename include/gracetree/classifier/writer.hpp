@@ -11,6 +11,7 @@
 #include <span>
 #include <string_view>
 
+#include "gracetree/classifier/compiler.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/processor.hpp"
 
@@ -75,6 +76,7 @@ class Replacement {
 };
 
 // One thread's means of editing a table. It must not outlive the table handle or the processor.
+// For a large table it keeps a Compiler, and so may start a thread.
 class Writer {
  public:
   // It makes no difference: with either, the totals are exact wherever the writer is killed.
@@ -121,15 +123,18 @@ class Writer {
   Result in_turn(bool in_section, bool firm, bool lanes_will_do, Work work);
   template <typename Work>
   Result until_decided(bool in_section, Work work);
+  void keep_compiled();
   std::optional<Status> commit_beside_others(Replacement& replacement, const Change& how);
 
   const Table& table_;
   Processor& processor_;
   Grip grip_{};
-  bool timed_out_ = false;   // the last wait for a turn did, so the next in a section is short
-  bool unsettled_ = false;   // the last change has versions left to retire
-  unsigned turns_lost_ = 0;  // in a row
+  bool timed_out_ = false;           // the last wait for a turn did, so the next in a section is short
+  bool unsettled_ = false;           // the last change has versions left to retire
+  unsigned turns_lost_ = 0;          // in a row
+  unsigned changes_uncompiled_ = 0;  // that have found the table in want of compiling
   std::optional<std::uint32_t> lane_;
+  std::optional<Compiler> compiler_;
 };
 
 }  // namespace gracetree::classifier

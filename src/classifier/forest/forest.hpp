@@ -1,119 +1,84 @@
-// The compiled form of a small table: a few shallow decision trees, in one heap block that never changes. A
-// node picks a child by a run of the packet's bits, and a leaf has up to eight rules, which are tested at
-// once. Every rule is in all the leaves of some one tree that its packets can reach. Rules that would crowd a
-// tree are left to the next.
+// A table's compiled form: a few decision trees for each family of addresses, in one heap block. Each entry
+// is in one tree, in every cell that it touches. Writers edit the trees in place; see follower.hpp.
 //
-// A forest gives the position of a rule's slot, so it outlasts replacements in place. It also outlasts a few
-// other changes: a lookup tests the rules linked since one by one, and searches the tuples if its rule has
-// gone.
+// The index owns the rules, and can answer every lookup by itself. A forest only names a candidate, by its
+// score and the position of its slot, and the lookup checks the rule that it finds there. So a replacement in
+// place leaves the forest alone, and an entry that outlives its rule costs only time.
 #pragma once
 
-#include <optional>
-#include <span>
-#include <vector>
-
-#include "classifier/index/index.hpp"
+#include "classifier/forest/division.hpp"
+#include "classifier/forest/tree.hpp"
+#include "classifier/index/search.hpp"
 
 namespace gracetree::classifier {
 
-// Leaf n is the node at place n, whose run is empty and whose one child is itself. Each field is a load of
-// its own, which is cheaper than unpacking one word.
-class Node {
- public:
-  constexpr Node() = default;
-  // The run begins at `offset` among the packet's 128 bits, and lies within one 32-bit word.
-  constexpr Node(std::uint32_t first_child, unsigned offset, unsigned length)
-      : shift_(static_cast<std::uint8_t>(offset % 32)),
-        word_(static_cast<std::uint8_t>(offset / 32)),
-        mask_(static_cast<std::uint16_t>((1U << length) - 1)),
-        first_child_(first_child) {}
+inline constexpr unsigned kMostTrees = 16;
 
-  constexpr std::uint32_t first_child() const { return first_child_; }
-  constexpr bool is_leaf() const { return mask_ == 0; }
-  constexpr Node moved_by(std::uint32_t places) const {
-    Node moved = *this;
-    moved.first_child_ += places;
-    return moved;
-  }
-
-  std::uint32_t child_for(const Packet& packet) const {
-    std::uint32_t word = 0;
-    std::memcpy(&word, reinterpret_cast<const std::byte*>(&packet) + sizeof word * word_, sizeof word);
-    return first_child_ + (word >> shift_ & mask_);
-  }
-
- private:
-  std::uint8_t shift_ = 0;
-  std::uint8_t word_ = 0;
-  std::uint16_t mask_ = 0;
-  std::uint32_t first_child_ = 0;
-};
-
-struct alignas(64) Leaf {
-  static constexpr unsigned kRules = 8;
-
-  // A packet's protocol and flags, each as its set bits and its clear bits.
-  static std::uint32_t signs_of(const Packet& packet) {
-    return packet.protocol | (packet.protocol ^ 0xFFU) << 8 | std::uint32_t{packet.tcp_flags.set} << 16 |
-           std::uint32_t{packet.tcp_flags.clear} << 24;
-  }
-  void put(unsigned lane, const Match& match, std::uint16_t score);
-
-  std::array<std::uint32_t, kRules> sources, source_masks, destinations, destination_masks;
-  std::array<std::uint16_t, 2 * kRules> first_ports, port_widths;  // each source's, then its destination's
-  std::array<std::uint32_t, kRules> forbidden_signs;
-  std::array<std::uint32_t, kRules> scores;  // the highest wins; 0 in an empty lane
-};
-static_assert(sizeof(Leaf) == 256);
-
-// The block goes on with the leaves, the nodes, and the position of the rule with each score.
 struct alignas(64) Forest {
-  static constexpr std::size_t kMostRules = UINT16_MAX;
-  static constexpr std::size_t kMostBytes = 6 << 20;  // of leaves and nodes
-  static constexpr unsigned kMostTrees = 8;           // with more, the tuples are quicker
-  static constexpr unsigned kMostDepth = 3;
+  static constexpr std::uint64_t kLost = UINT64_MAX / 4;
 
-  struct Tree {
-    Node root;
-    std::uint32_t depth;
-  };
+  // Those in use come first, and have a target.
+  using Roots = std::array<SharedEdge, kMostTrees>;
 
-  const Leaf* leaves() const { return reinterpret_cast<const Leaf*>(this + 1); }
-  const Node* nodes() const { return reinterpret_cast<const Node*>(leaves() + leaf_count); }
-  const SlotPosition* positions() const {
-    return reinterpret_cast<const SlotPosition*>(nodes() + node_count);
+  template <std::size_t kWords>
+  TreeMemory<kWords> memory() const {
+    return {reinterpret_cast<std::byte*>(const_cast<Forest*>(this))};
+  }
+  static constexpr std::size_t family_of(std::size_t words) { return words == kIpv4Words ? 0 : 1; }
+
+  // Whether the forest has every rule of each epoch that began before this call.
+  bool is_current() const { return missing.load() == 0; }
+  bool is_lost() const { return missing.load() == kLost; }
+
+  // Another index has other tuples, so a division is good only for its own.
+  bool serves(const Index& index) const { return index_id == index.id() || division.hashed().empty(); }
+
+  // Whether it is time for a new plan, since edits give worse trees.
+  bool is_worn(const Index& index, std::uint64_t rules) const {
+    constexpr std::uint64_t kFewBytes = 4096, kFewInsertions = 1 << 16;
+    return is_lost() || index_id != index.id() || has_strays ||
+           used_bytes > planned_bytes + planned_bytes / 4 + kFewBytes ||
+           insertions > 2 * planned_rules + kFewInsertions || rules < planned_rules / 2;
   }
 
-  // Gives each packet's highest score, or 0. It takes a later fragment for a whole packet.
-  void score(std::span<const Packet> packets, std::uint16_t* scores) const;
+  // Calls `visit(entry)` for each entry that the forest should have for what a slot holds.
+  template <typename Visit>
+  void for_each_entry_of(const Index& index, const Place& place, Visit visit) const {
+    if (!is_block(place.held) || division.is_hashed(index, place.held)) return;
+    for_each_entry(index.stored(place.held), scoring.of(index.rule(place.held)->key), place.position, visit);
+  }
 
+  // Calls `visit(block)` for each version that may have the score. False if there are too many to try.
+  template <typename Visit>
+  bool for_each_scored(const Index& index, Score score, Visit visit) const {
+    unsigned left = 32;
+    for_each_numbered(index, scoring.number_of(score), [&](const Place& place) {
+      visit(place.held);
+      return --left == 0;
+    });
+    return left != 0 && score != kWorstScore;
+  }
+
+  // These never change.
   std::uint32_t zero = 0;  // where a rule has its number; see holds_rule()
-  std::uint32_t rules = 0;
-  std::uint64_t index_id = 0;
-  std::uint64_t links = 0;  // RecentLinks::count, when the rules were read
-  std::uint32_t leaf_count = 0;
-  std::uint32_t node_count = 0;
-  std::uint32_t tree_count = 0;
-  std::array<Tree, kMostTrees> trees{};
+  Scoring scoring;
+  Ref log;                     // the table's LinkLog
+  std::uint64_t index_id = 0;  // in any other index the positions are wrong, and rules are found by number
+
+  bool is_large = false;  // for a core's own cache
+
+  host::Word missing = kLost;  // 0, or the count of the log that `applied` must reach before lookups may come
+  Division division;           // never changes
+  alignas(64) std::array<Roots, 2> roots;
+
+  // Lookups read none of the rest, which only the holder of the forest's lock writes.
+  alignas(64) host::Word applied = 0;  // records of the log
+  host::Word used_bytes = 0;
+  host::Word insertions = 0;
+  std::atomic<bool> has_strays = false;  // entries whose rules are gone; anyone may set it
+  std::uint64_t capacity = 0, planned_bytes = 0, planned_rules = 0;
+  // For each tree, the leaf that takes the first entries of empty cells.
+  std::array<std::array<std::uint32_t, kMostTrees>, 2> open_leaves{};
 };
-
-// A forest in the memory of the process that built it.
-struct ForestDraft {
-  std::size_t bytes() const;
-  void copy_to(std::byte* block) const;
-
-  Forest forest;
-  std::vector<Leaf> leaves;
-  std::vector<Node> nodes;
-  std::vector<SlotPosition> positions;
-};
-
-struct PlacedRule {
-  RuleKey key;
-  SlotPosition position;
-};
-
-// Nothing if the rules pass one of Forest's limits, or take too long.
-std::optional<ForestDraft> build_forest(std::vector<PlacedRule> rules);
 
 }  // namespace gracetree::classifier

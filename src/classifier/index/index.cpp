@@ -41,7 +41,10 @@ void Crowds::note(Probe home, std::uint32_t steps) {
 IndexShape IndexShape::for_rules(std::uint64_t rules) {
   constexpr std::uint64_t kFewestBuckets = 128;
   const std::uint64_t buckets = std::min<std::uint64_t>(rules, Table::kMaxCapacity) * 3 / 8 + kFewestBuckets;
-  return {prime_from(buckets), prime_from(buckets * 9 / 20)};
+  // A crowd that is worth an entry has over 600 rules, so these are several times as many entries as crowds.
+  constexpr std::uint64_t kBucketsForCrowds = 1024;
+  return {prime_from(buckets), prime_from(buckets * 9 / 20),
+          static_cast<std::uint32_t>(buckets / kBucketsForCrowds)};
 }
 
 void IndexShape::format(std::byte* block, std::uint32_t seed) const {
@@ -49,6 +52,7 @@ void IndexShape::format(std::byte* block, std::uint32_t seed) const {
   header.seed = seed;
   header.bucket_count = buckets;
   header.number_bucket_count = number_buckets;
+  header.more_crowds = more_crowds;
   for (std::uint32_t tuple = 0; tuple < kMaxTuples; ++tuple) header.tuples[tuple].age_rank = tuple;
 }
 

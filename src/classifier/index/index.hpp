@@ -107,30 +107,16 @@ inline constexpr unsigned kMaxTuples = 8 * sizeof(TupleSet);
 // Stands for the tuple of every wide rule; see wide_shape.hpp.
 inline constexpr unsigned kWideTuple = kMaxTuples;
 
-// The slots that were last given a rule, for lookups through a forest that is older. A writer adds a slot
-// before it fills it, so a lookup finds here every rule of its epoch that the forest lacks, or else an entry
-// that does not fit.
-struct RecentLinks {
-  static constexpr std::uint32_t kSize = 16;
-
-  void add(SlotPosition position) {
-    const auto link = static_cast<std::uint32_t>(count++);
-    entries[link % kSize].store(std::uint64_t{link + 1} << 32 | static_cast<std::uint32_t>(position),
-                                std::memory_order_release);
-  }
-  std::optional<SlotPosition> at(std::uint32_t link) const {
-    const std::uint64_t entry = entries[link % kSize].load(std::memory_order_acquire);
-    return entry >> 32 == link + 1 ? std::optional(static_cast<SlotPosition>(entry)) : std::nullopt;
-  }
-
-  std::atomic<std::uint64_t> count;
-  std::array<std::atomic<std::uint64_t>, kSize> entries;
+// A tuple that lookups search beside a forest, which has the tuple's rules with numbers below the floor.
+struct HashedTuple {
+  std::uint32_t tuple = 0;  // its place in the list
+  std::uint32_t floor = 0;
 };
 
 // For the longest probe sequences, how many buckets from the start have counts that are stuck. A rule that
 // joins or leaves such a crowd has nothing to do there. Counts stay stuck, so an entry is right for good.
 // Lookups read none.
-class Crowds {
+class alignas(64) Crowds {
  public:
   static constexpr std::uint32_t kStride = 64;
 
@@ -140,7 +126,7 @@ class Crowds {
 
  private:
   // The home's bucket 63..35 and fingerprint 34..19, and the strides.
-  std::array<std::atomic<std::uint64_t>, 7> entries_;
+  std::array<std::atomic<std::uint64_t>, 16> entries_;
 };
 
 struct alignas(64) IndexHeader {
@@ -150,26 +136,29 @@ struct alignas(64) IndexHeader {
   std::uint32_t number_bucket_count;
   NumberCosts number_costs;
   WideShapes wide;
-  alignas(64) RecentLinks recent;
+  std::uint32_t more_crowds;                // tables of them, which end the block
+  alignas(64) std::atomic<bool> has_crowd;  // some key has had dozens of rules
   Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
   Sieve sieve;
 };
 
-static_assert(sizeof(RecentLinks) + sizeof(Crowds) == 192,
-              "an earlier release's index has zeros for the crowds");
+static_assert(offsetof(IndexHeader, tuples) == 256, "as in format 3");
 
 // The dimensions of an index.
 struct IndexShape {
   // With 8 rules for 3 buckets, fewer than 1 rule in 200 lies outside its first bucket.
   static IndexShape for_rules(std::uint64_t rules);
 
-  std::size_t bytes() const { return sizeof(IndexHeader) + (std::size_t{buckets} + number_buckets) * 64; }
+  std::size_t bytes() const {
+    return sizeof(IndexHeader) + (std::size_t{buckets} + number_buckets) * 64 + more_crowds * sizeof(Crowds);
+  }
   // Makes zeroed memory an empty index.
   void format(std::byte* block, std::uint32_t seed) const;
 
   std::uint32_t buckets;
   std::uint32_t number_buckets;
+  std::uint32_t more_crowds;
 };
 
 // A bucket's place is its distance from the first in 8-byte words, which x86 can scale within an address.
@@ -214,6 +203,12 @@ struct Index {
   bool lists_more_than(unsigned tuples) const {
     return header->tuples[tuples].packed.load(std::memory_order_relaxed) != 0;
   }
+  // The listed tuples, or 1.
+  unsigned tuples_to_search() const {
+    unsigned count = 1;
+    while (count < kMaxTuples && lists_more_than(count)) ++count;
+    return count;
+  }
   // With no more tuples than this, searching them all is as quick as asking the sieve.
   unsigned few_tuples() const { return is_large() ? 8 : 4; }
   bool sifts() const { return lists_more_than(few_tuples()); }
@@ -221,6 +216,14 @@ struct Index {
   NumberIndex numbers() const {
     return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count,
             header->seed, header->number_costs};
+  }
+
+  IndexShape shape() const { return {bucket_count, header->number_bucket_count, header->more_crowds}; }
+  Crowds& crowds_for(Probe home) const {
+    const std::uint32_t table = home.bucket % (header->more_crowds + 1);
+    return table == 0
+               ? header->crowds
+               : reinterpret_cast<Crowds*>(buckets + bucket_count + header->number_bucket_count)[table - 1];
   }
 
   std::uint32_t seed_of(unsigned tuple) const {
@@ -284,6 +287,11 @@ struct Index {
   }
   Slot& slot(SlotPosition position) const {
     return reinterpret_cast<Slot*>(buckets)[static_cast<std::uint32_t>(position)];
+  }
+
+  // For a position that may be of another index.
+  Ref held_at(SlotPosition position) const {
+    return bucket_of(position) < bucket_count ? slot(position).load() : Ref{};
   }
 
   StoredRule& stored(Ref ref) const { return *reinterpret_cast<StoredRule*>(heap + ref.offset()); }

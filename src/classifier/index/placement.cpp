@@ -8,6 +8,8 @@ namespace {
 
 // A key with this many rules sends the next one to a more specific tuple, if there can be one.
 constexpr unsigned kCrowd = 4;
+// With this many, its packets are better served by a forest.
+constexpr int kSlowCrowd = 24;
 
 struct Choice {
   unsigned number = 0;
@@ -102,7 +104,7 @@ void lower_bound(TupleEntry& entry, std::uint32_t number) {
 }
 
 std::uint32_t stuck_steps(const Index& index, Probe home) {
-  return index.is_stuck(home) ? index.header->crowds.stuck_steps(home) : 0;
+  return index.is_stuck(home) ? index.crowds_for(home).stuck_steps(home) : 0;
 }
 
 // Whether a search that has made so many steps, and come to `probe`, has yet to read the bucket.
@@ -122,6 +124,7 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   const Probe home = choose_home(index, key);
   std::uint32_t steps = stuck_steps(index, home);
   bool all_stuck = true;
+  int passed = 0;  // rules of the same key
   for (Probe probe = steps == 0 ? home : index.after(home, steps);; probe = index.next(probe)) {
     Bucket& bucket = index.buckets[probe.bucket];
     const std::uint32_t others = bucket.slots_with(probe.fingerprint) ^ Bucket::kAllSlots;
@@ -134,7 +137,9 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
     }
     add_to(bucket.overflow(probe.fingerprint), 1);
     all_stuck = all_stuck && index.is_stuck(probe) && ++steps < index.bucket_count;
-    if (all_stuck && steps % Crowds::kStride == 0) index.header->crowds.note(home, steps);
+    if (all_stuck && steps % Crowds::kStride == 0) index.crowds_for(home).note(home, steps);
+    passed += std::popcount(others ^ Bucket::kAllSlots);
+    if (passed >= kSlowCrowd && !index.header->has_crowd) index.header->has_crowd = true;
   }
 }
 
@@ -187,6 +192,11 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
   if (match.is_wide()) return index.wide_home(match);
   const Choice choice = most_specific(index, match);
   return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
+}
+
+[[gnu::flatten]] unsigned tuple_of(const Index& index, Ref held) {
+  const Match& match = index.rule(held)->key.match;
+  return match.is_wide() ? kWideTuple : oldest_with(index, match, held.tag());
 }
 
 Vacancy reserve_slot(const Index& index, const RuleKey& key) {

@@ -14,6 +14,9 @@ Probe choose_home(const Index& index, RuleKey key);
 // The probe that choose_home() most often gives, without reading a bucket.
 std::optional<Probe> likely_home(const Index& index, Match match);
 
+// The tuple of the rule that a slot holds.
+unsigned tuple_of(const Index& index, Ref held);
+
 // For the one writer of a published index: picks an empty slot, and does all but fill it. The block must then
 // be tagged with the fingerprint. release_slot() undoes this, once the slot is empty again.
 struct Vacancy {

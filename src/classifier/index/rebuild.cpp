@@ -1,5 +1,6 @@
 #include "classifier/index/rebuild.hpp"
 
+#include "classifier/forest/follower.hpp"
 #include "classifier/index/placement.hpp"
 
 namespace gracetree::classifier {
@@ -39,7 +40,8 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
   }
   if (index) count_wasted_searches(index);
   const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
-  const bool worn = index && renew && is_worn(index, rules);
+  const bool worn =
+      index && renew && is_worn(index, rules) && !Follower(table_, processor_).is_being_compiled();
   if ((active() || grows || worn) &&
       (state_.credit += edits) >=
           (!active() || is_backed() ? kBucketsInStep / pace_of(index) : kEditsForUnit)) [[unlikely]] {
@@ -64,11 +66,12 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
 
 // An erasure leaves bits in the sieve, and after a long walk perhaps counts that are stuck. With neither in
 // play, it can only leave a bound too low or a tuple empty, so a large table whose matches keep changing is
-// seldom renewed.
+// seldom renewed. Nor is one whose lookups go through a forest.
 void Rebuilder::note_erasure(unsigned passed) const {
   constexpr unsigned kLongWalk = 4;
   const Index index = header_.index_in(heap_);
-  const bool harms = !index.is_large() || index.sifts() || passed > kLongWalk;
+  const bool is_searched = !Follower(table_, processor_).has_trees();
+  const bool harms = is_searched && (!index.is_large() || index.sifts() || passed > kLongWalk);
   std::atomic<std::uint64_t>& wear = turn_.desk().wear;
   wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
 }
@@ -97,7 +100,7 @@ bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
 
 bool Rebuilder::is_backed() const {
   const Index next = Index::at(heap_, state_.index.offset());
-  return state_.backed >= IndexShape{next.bucket_count, next.header->number_bucket_count}.bytes();
+  return state_.backed >= next.shape().bytes();
 }
 
 Slot& Rebuilder::spare() const {
@@ -194,6 +197,7 @@ Status Rebuilder::advance(std::uint64_t edits) {
 // The new epoch tells a replacement that was prepared in the old index.
 Status Rebuilder::finish(const Index& next) {
   sort_tuples(next);
+  Follower(table_, processor_).before_new_index();
   std::atomic<std::uint64_t>& current = root().current;
   for (std::uint64_t seen = current.load();;) {
     if (!turn_.kept()) return Status::conflict;

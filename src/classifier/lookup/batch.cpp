@@ -26,34 +26,21 @@ using Words = std::uint32_t __attribute__((vector_size(16)));
 // It matches every packet, and no rule's number is as low.
 const StoredRule kBlank(Rule{});
 
-// `a <= b ? yes : no`, without the branch that compilers make of it.
-template <typename T>
-T if_at_most(std::uint64_t a, std::uint64_t b, T yes, T no) {
-#ifdef GRACETREE_CLASSIFIER_X86
-  asm("cmp %2, %1; cmova %3, %0" : "+r"(yes) : "r"(a), "re"(b), "r"(no) : "cc");
-  return yes;
-#else
-  return a <= b ? yes : no;
-#endif
-}
-
 // The arrays are left uninitialised: clearing them would cost more than a small batch. kWide is for AVX2.
 template <bool kWide>
 class Batch {
  public:
-  Batch(const Index& index, std::span<const Packet> packets)
+  Batch(const Index& index, std::span<const HashedTuple> only, std::span<const Packet> packets)
       : index_(index), packets_(packets.data()), size_(packets.size()) {
     const auto& entries = index.header->tuples;
-    unsigned tuple = 1;
-    while (tuple < kMaxTuples && entries[tuple].packed.load(std::memory_order_relaxed) != 0) ++tuple;
-    const unsigned listed = tuple;
-    sifting_ = listed > index.few_tuples();
+    const auto listed = only.empty() ? index.tuples_to_search() : static_cast<unsigned>(only.size());
+    sifting_ = only.empty() && listed > index.few_tuples();
     later_tuples_ = ~TupleSet{0} >> (kMaxTuples - listed) & ~TupleSet{1};
     // The sieve knows tuples by their places, but without it they can go in the order of their present
     // bounds.
-    for (tuple = 0; tuple < listed; ++tuple) {
-      const std::uint32_t bound = entries[tuple].bound();
-      unsigned place = tuple;
+    for (unsigned next = 0; next < listed; ++next) {
+      const auto [tuple, bound] = only.empty() ? HashedTuple{next, entries[next].bound()} : only[next];
+      unsigned place = next;
       for (; !sifting_ && place > 0 && floors_[place - 1] > bound; --place) {
         floors_[place] = floors_[place - 1];
         shapes_[place] = shapes_[place - 1];
@@ -63,7 +50,7 @@ class Batch {
       shapes_[place] = {Words{mask[0], mask[1], mask[2], mask[3]}, Words{index.seed_of(tuple)}};
     }
     floors_[listed] = floors_[kMaxTuples] = kNoNumber;
-    for (tuple = listed - 1; tuple-- > 0;) {
+    for (unsigned tuple = listed - 1; tuple-- > 0;) {
       floors_[tuple] = std::min(floors_[tuple], floors_[tuple + 1]);
       if (!sifting_ && floors_[tuple + 1] - floors_[tuple] <= floors_[listed - 1] / 4)
         joined_ |= TupleSet{2} << tuple;
@@ -407,12 +394,13 @@ class Batch {
 
 }  // namespace
 
-void search_batch(const Index& index, std::span<const Packet> packets, const Rule** answers) {
+void search_batch(const Index& index, std::span<const HashedTuple> only, std::span<const Packet> packets,
+                  const Rule** answers) {
 #ifdef GRACETREE_CLASSIFIER_X86
   if (vectors_in_use != Vectors::kBaseline)
-    return with_avx2([&] { Batch<true>(index, packets).run(answers); });
+    return with_avx2([&] { Batch<true>(index, only, packets).run(answers); });
 #endif
-  Batch<false>(index, packets).run(answers);
+  Batch<false>(index, only, packets).run(answers);
 }
 
 }  // namespace gracetree::classifier

@@ -10,6 +10,8 @@ namespace gracetree::classifier {
 inline constexpr std::size_t kBatch = Table::kMaxBurst;
 
 // Finds the winning rule of each of up to kBatch packets, among all that the index holds, visible or not.
-void search_batch(const Index& index, std::span<const Packet> packets, const Rule** answers);
+// It searches `only` those tuples, or all if there are none.
+void search_batch(const Index& index, std::span<const HashedTuple> only, std::span<const Packet> packets,
+                  const Rule** answers);
 
 }  // namespace gracetree::classifier

@@ -33,6 +33,17 @@ template <typename Work>
 }
 #endif
 
+// `a <= b ? yes : no`, without the branch that compilers make of it.
+template <typename T>
+T if_at_most(std::uint64_t a, std::uint64_t b, T yes, T no) {
+#ifdef GRACETREE_CLASSIFIER_X86
+  asm("cmp %2, %1; cmova %3, %0" : "+r"(yes) : "r"(a), "re"(b), "r"(no) : "cc");
+  return yes;
+#else
+  return a <= b ? yes : no;
+#endif
+}
+
 // Runs `work`, compiled with all that it calls for the vectors in use.
 template <typename Work>
 void vectorized(Work work) {

@@ -88,7 +88,7 @@ class TableBuilder::Impl {
     sort_tuples(index_);
     lock.unlock();
     with_root(table_, [this](Processor& processor, Draft& root) {
-      compile_unpublished(table_, index_, *root.as<TableRoot>(), totals_.rules, processor);
+      compile_unpublished(table_, *root.as<TableRoot>(), totals_.rules, processor);
     });
     return totals_;
   }

@@ -107,6 +107,7 @@ Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) 
     header.identity = main.header_->identity >> 32 << 32;
   }
   table.locks_->lanes[0].unlock();
+  table.locks_->forest.unlock();
   back_indexes(table);
   header.occupant = id;
   return table;

@@ -12,12 +12,18 @@
 namespace gracetree::classifier {
 
 struct TableRoot {
+  // Acquire: pairs with the swap that ends a rebuild.
+  Index index_in(std::byte* heap) const {
+    const Ref block = Ref::from_bits(current.load(std::memory_order_acquire));
+    return block ? Index::at(heap, block.offset()) : Index{};
+  }
+
   std::uint32_t zero = 0;  // where a rule has its number; see holds_rule()
   Structure structure{};
   // The bits of a Ref to the index that lookups use, or of a null one. Its tag counts recoveries.
   std::atomic<std::uint64_t> current{0};
   std::array<Slot, 2> indexes;  // that index, and the one that is being built or is to be retired
-  Slot forest;                  // null, or the compiled form of some index; see compiler.cpp
+  Slot forest;                  // null, or a Forest
 };
 
 // The word at which staged changes take effect, and at which the turn is taken from a paused writer
@@ -188,6 +194,7 @@ struct TableLocks {
 
   Mutex upgrade;
   std::array<Mutex, kLanesInTable> lanes;  // and so the desks
+  Mutex forest;                            // see follower.hpp
 };
 
 // A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those.
@@ -235,6 +242,8 @@ struct TableHeader {
   struct Tail {
     Leftover old_index, old_forest;
     std::array<std::atomic<Seat>, kDesks> seats;
+    std::atomic<std::uint64_t> logs_made;  // see LinkLog::id
+    std::atomic<bool> wants_compiling;     // advice for a Compiler, from writers
   };
 
   std::array<Lane, kLanesInTable> lanes;
@@ -281,11 +290,9 @@ struct TableHeader {
     const Ref block = root.load();
     return block ? reinterpret_cast<TableRoot*>(heap + block.offset()) : nullptr;
   }
-  // Acquire: pairs with the swap that ends a rebuild.
   Index index_in(std::byte* heap) const {
     const TableRoot* const table = root_in(heap);
-    const Ref block = Ref::from_bits(table != nullptr ? table->current.load(std::memory_order_acquire) : 0);
-    return block ? Index::at(heap, block.offset()) : Index{};
+    return table != nullptr ? table->index_in(heap) : Index{};
   }
 };
 

@@ -31,10 +31,11 @@ class LongView {
         root_(header.root.load()),
         phase_(header.load_phase()),
         next_(trail.count.load()),
-        index_(header.index_in(heap)),
+        index_(root_ ? root_in(heap).index_in(heap) : Index{}),
         lost_(header.load_phase().epoch() != phase_.epoch()) {}
 
   const Index& index() const { return index_; }
+  const TableRoot& root() const { return root_in(index_.heap); }  // if there is an index
   bool lost() const { return lost_; }
 
   bool was_born(Lifetime life) {
@@ -78,6 +79,10 @@ class LongView {
   }
 
  private:
+  const TableRoot& root_in(std::byte* heap) const {
+    return *reinterpret_cast<TableRoot*>(heap + root_.offset());
+  }
+
   const TableHeader& header_;
   const Trail& trail_;
   const Ref root_;

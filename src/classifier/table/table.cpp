@@ -6,6 +6,7 @@
 #include <random>
 
 #include "classifier/cluster/member_domains.hpp"
+#include "classifier/forest/forest.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/table/long_view.hpp"
 #include "classifier/table/upgrade.hpp"
@@ -336,7 +337,9 @@ Totals Table::totals() const noexcept {
 std::uint64_t TableAccess::other_blocks(const Table& table) {
   const TableRoot* const root = header(table).root_in(table.domain().base());
   if (root == nullptr) return 0;
-  return (root->forest.load() ? 2 : 1) +
+  const Ref forest = root->forest.load();
+  const bool has_trees = forest && table.domain().get<Forest>(forest)->log != forest;
+  return 1 + (forest ? 1 : 0) + (has_trees ? 1 : 0) +
          std::ranges::count_if(root->indexes, [](const Slot& slot) { return !!slot.load(); });
 }
 

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/turn.hpp"
 #include "host/segment/attachment.hpp"
@@ -56,9 +57,19 @@ std::vector<std::pair<std::uint32_t, Slot*>> earlier_slots(const Domain& domain)
       cause));
 }
 
+void drop_earlier_forest(const Table& table, Processor& processor) {
+  const Guard guard(processor);
+  Slot& slot = TableAccess::header(table).root_in(table.domain().base())->forest;
+  const Ref block = slot.load();
+  if (!block || processor.erase(slot, block, local_retirement(table.domain())) == Status::ok) return;
+  // The table must open even at the cap on retired bytes. The block then goes with the table.
+  if (const Status status = processor.erase(slot, block, {.keep_old = true}); status != Status::ok)
+    fail(to_string(status));
+}
+
 // Format 3 has the same header, slots and rules, and another index by number. This needs no memory, and
 // leaves the change of a writer that was killed to the next turn, as usual.
-void upgrade_format_3(const Table& table) {
+void upgrade_format_3(const Table& table, Processor& processor) {
   TableHeader& header = TableAccess::header(table);
   if (const Index index = table.index()) {
     // The next turn then drops an index that is half built.
@@ -66,6 +77,9 @@ void upgrade_format_3(const Table& table) {
     std::memset(static_cast<void*>(index.buckets + index.bucket_count), 0,
                 index.header->number_bucket_count * sizeof(NumberBucket));
     index.header->number_costs.forks = 0;
+    index.header->has_crowd = false;
+    std::memset(static_cast<void*>(&index.header->crowds), 0, sizeof(Crowds));
+    drop_earlier_forest(table, processor);
     for_each_place(index, [&](const Place& place) {
       RuleKey& key = index.stored(place.held).rule.key;
       std::memset(reinterpret_cast<std::byte*>(&key) + sizeof key - 2, 0, 2);  // padding in format 3
@@ -126,7 +140,7 @@ void upgrade(const Table& table) {
   if (!has_format_3() && !has_earlier_table(domain)) return;
   Processor processor(domain, "table-upgrade", Admission::exempt);
   const Held alone(TableAccess::locks(table).upgrade, processor, kForever);
-  if (has_format_3()) upgrade_format_3(table);
+  if (has_format_3()) upgrade_format_3(table, processor);
   if (has_earlier_table(domain)) move_earlier_rules(table, processor);
 }
 

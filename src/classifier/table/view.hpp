@@ -75,9 +75,13 @@ bool confirm(AnyView& view, std::span<const Rule*> answers) {
 class View {
  public:
   View(const TableHeader& header, std::byte* heap)
-      : header_(header), phase_(header.load_phase()), index_(header.index_in(heap)) {}
+      : header_(header),
+        phase_(header.load_phase()),
+        root_(header.root_in(heap)),
+        index_(root_ != nullptr ? root_->index_in(heap) : Index{}) {}
 
   const Index& index() const { return index_; }
+  const TableRoot& root() const { return *root_; }  // if there is an index
   Phase phase() const { return phase_; }
 
   // After a search: whether the index held exactly the view's versions throughout.
@@ -122,6 +126,7 @@ class View {
 
   const TableHeader& header_;
   const Phase phase_;
+  const TableRoot* const root_;
   const Index index_;
   bool lost_ = false;
 };

@@ -7,6 +7,8 @@
 // The totals have two copies. A change writes the spare one beforehand, and turns to it afterwards.
 #include "classifier/write/editor.hpp"
 
+#include "classifier/forest/compiler.hpp"
+#include "classifier/forest/follower.hpp"
 #include "classifier/index/placement.hpp"
 
 namespace gracetree::classifier {
@@ -91,6 +93,7 @@ bool Editor::conclude(bool commit) {
   // This processor's frees may wait behind a gate that opens only once the change is made. So the blocks of a
   // try that failed are left to the next settle(), which another processor can call.
   if (commit || how_.disposal.gate == 0) unlink_dead();
+  Follower(table_, processor_).after_change(after_.rules);
   return true;
 }
 
@@ -196,11 +199,12 @@ Status Editor::link(const Rule& rule, std::uint32_t bytes, const PackedDetails* 
   const Vacancy vacancy = reserve_slot(index_, rule.key);
   draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
   const Ref block = draft.ref();
-  index_.header->recent.add(vacancy.position);
   if (!touch(vacancy.position, block)) return Status::conflict;
   const Status status = processor_.replace(index_.slot(vacancy.position), {}, draft);
-  if (status == Status::ok) rebuilder_.mirror(vacancy.position, {}, block);
-  return status;
+  if (status != Status::ok) return status;
+  rebuilder_.mirror(vacancy.position, {}, block);
+  Follower(table_, processor_).linked(vacancy.position);
+  return Status::ok;
 }
 
 // A version that this change has linked is in the journal already.
@@ -310,6 +314,7 @@ Status Editor::unlink(const Journal::Touch& touch) {
   if (status != Status::ok) return status;
   rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));
   rebuilder_.mirror(touch.position, touch.block, {});
+  Follower(table_, processor_).erased(turn_, index_, {touch.position, touch.block});
   return Status::ok;
 }
 
@@ -335,9 +340,12 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   after_.bytes = contents.bytes;
   rebuilder_.cancel();
   if (!leap()) return result_of(Status::conflict);
+  // A gate may hold the old table for long, and its forest is no part of its room.
+  if (terms.disposal.gate != 0) drop_compiled_form(table_, processor_);
   Result result = result_of(swap(header_.root, header_.root.load(), root));
   leap();  // or else whoever has taken the turn does
   if (result) desk_.wear = desk_.debris = 0;
+  Follower(table_, processor_).after_change(after_.rules);
   result.revision = result ? after_.revision : before_.revision;
   return result;
 }

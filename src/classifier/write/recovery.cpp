@@ -8,6 +8,7 @@
 //    stays so until the index is rebuilt.
 //  - The end of a rebuild: the tag of the root's pointer is changed.
 //  - A switch: the tag of the header's pointer to the root is changed, or an empty root is made.
+#include "classifier/forest/follower.hpp"
 #include "classifier/write/editor.hpp"
 
 namespace gracetree::classifier {
@@ -20,6 +21,7 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
   const bool interrupted = undecided || turn_.has(Desk::kInterrupted);
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
+    Follower(table_, processor_).after_interruption();
     ++desk_.debris;
     if (const Status status = kind == Journal::Kind::kSwap ? decide_swap() : Status::ok; status != Status::ok)
       return status;

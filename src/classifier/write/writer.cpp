@@ -88,12 +88,26 @@ Result Writer::until_decided(bool in_section, Work work) {
   }
 }
 
+// A writer that is made for a few changes would end its compiler's work before that was done.
+void Writer::keep_compiled() {
+  constexpr std::uint64_t kMostRulesOfSmallTable = UINT16_MAX;
+  constexpr unsigned kFewChanges = 8;
+  if (grip_ == Grip::kFirm || !TableAccess::header(table_).tail().wants_compiling) return;
+  if (!compiler_ && ++changes_uncompiled_ % kFewChanges == 0 &&
+      table_.totals().rules > kMostRulesOfSmallTable)
+    compiler_.emplace(table_);
+  if (compiler_) compiler_->notify();
+}
+
 Status Writer::settle() {
   return until_decided(processor_.in_section(), [](Editor&) { return Result{}; }).status;
 }
 
 Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
-  return until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
+  const Result result =
+      until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
+  if (result) keep_compiled();
+  return result;
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
@@ -112,6 +126,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
     const Result result = in_turn(processor_.in_section(), how.keep_old, by_lane, [&](Editor& editor) {
       return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
     });
+    if (result && !how.keep_old) keep_compiled();
     if (result.status != Status::conflict) return result;
   }
 }

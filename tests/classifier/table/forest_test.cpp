@@ -1,121 +1,187 @@
-// The compiled form gives the answers of the rules as they are now, however old it is.
-#include "classifier/forest/forest.hpp"
-
+// The compiled form gives the answers of a linear scan, and goes on serving while its rules change.
+#include <set>
 #include <thread>
 
+#include "classifier/forest/compiler.hpp"
+#include "classifier/write/turn.hpp"
 #include "fixture.hpp"
 #include "gracetree/classifier/compiler.hpp"
+#include "policies.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-// The parameter is the widest vectors to use.
-class Forests : public TableFixture, public testing::WithParamInterface<Vectors> {
+using Kind = Policy::Kind;
+
+class ForestFixture : public TableFixture {
  protected:
-  Forests() { vectors_in_use = std::min(widest_, GetParam()); }
-  ~Forests() override { vectors_in_use = widest_; }
-
-  bool is_compiled() {
-    const Guard guard(processor_);
-    const auto* forest =
-        domain_.get<Forest>(TableAccess::header(table_).root_in(domain_.base())->forest.load());
-    return forest != nullptr && forest->index_id == table_.index().id() &&
-           forest->links == table_.index().header->recent.count;
+  explicit ForestFixture(Kind kind = Kind::kFirewall) : policy_(kind, 7) {}
+  ~ForestFixture() override {
+    vectors_in_use = widest_;
+    most_rules_undivided = undivided_;
   }
 
-  // Like a firewall's: hosts and networks from a few blocks, with well-known ports and a few ranges.
-  Match policy_match() {
-    const auto address = [&] {
-      return static_cast<std::uint32_t>(mix(crowd_.below(6))) ^ crowd_.below(1 << 14);
-    };
-    const auto length = [&] {
-      return std::array<std::uint8_t, 8>{0, 9, 22, 24, 27, 32, 32, 32}[crowd_.below(8)];
-    };
-    Match match = crowd_.flagged_match();
-    match.source = address(), match.destination = address();
-    match.source_length = length(), match.destination_length = length();
-    return match.canonical();
+  void grow_to(std::uint64_t rules) {
+    while (table_.totals().rules < rules) writer_.apply(policy_.insertion(numbers_));
   }
-
-  void apply(const Edit& edit) { ASSERT_EQ(writer_.apply(edit).outcome, model_.apply(edit)); }
-
-  // Packets at the corners of rules, and just outside them.
-  void expect_corners(std::size_t count) {
-    const std::vector<const Rule*> rules = table_.in_order();
-    std::vector<Packet> packets(count);
-    for (Packet& packet : packets) {
-      const Match& match = rules[crowd_.below(rules.size())]->key.match;
-      const Packet other = crowd_.captured_packet();
-      packet = crowd_.below(2) == 0 ? match.first_packet() : match.last_packet();
-      packet.tcp_flags = other.tcp_flags, packet.later_fragment = other.later_fragment;
-      packet.source += crowd_.below(8) == 0 ? 1 : 0;
-      packet.destination_port -= crowd_.below(8) == 0 ? 1 : 0;
+  void edit(int times) {
+    for (; times > 0; --times, processor_.collect()) {
+      const Guard guard(processor_);
+      const Result result = writer_.apply(policy_.change(table_, numbers_));
+      ASSERT_NE(result.outcome, Outcome::kRefused) << describe(result);
     }
-    std::vector<const Rule*> answers(count);
+  }
+  void plan_anew() {
+    drop_compiled_form(table_, processor_);
+    ASSERT_EQ(compile(table_, processor_), Status::ok);
+    ASSERT_TRUE(is_served());
+  }
+  bool is_served() {
     const Guard guard(processor_);
-    table_.lookup(packets, answers);
-    for (std::size_t i = 0; i < count; ++i)
-      ASSERT_EQ(answers[i] != nullptr ? *answers[i] : Rule{}, model_.lookup(packets[i]));
+    return serving_forest(table_) != nullptr;
+  }
+  void expect_scan(std::size_t packets) {
+    const Guard guard(processor_);
+    policy_.expect_answers_of_a_scan(table_, packets);
   }
 
   const Vectors widest_ = vectors_in_use;
-  Crowd crowd_{7};
+  const std::uint64_t undivided_ = most_rules_undivided;
+  Policy policy_;
+  std::uint32_t numbers_ = kMaxRuleNumber;
 };
 
-INSTANTIATE_TEST_SUITE_P(, Forests, testing::Values(Vectors::kBaseline, Vectors::kAvx2),
-                         [](const auto& test) { return std::to_string(128 << test.index); });
+// The parameters are the kind of rules, how many numbers they have, and the widest vectors to use.
+class Forests : public ForestFixture,
+                public testing::WithParamInterface<std::tuple<Kind, std::uint32_t, Vectors>> {
+ protected:
+  Forests() : ForestFixture(std::get<Kind>(GetParam())) {
+    numbers_ = std::get<std::uint32_t>(GetParam());
+    vectors_in_use = std::min(widest_, std::get<Vectors>(GetParam()));
+  }
+};
 
-TEST_P(Forests, AgreeWithAModelAtEverySize) {
+INSTANTIATE_TEST_SUITE_P(, Forests,
+                         testing::Values(std::tuple(Kind::kFirewall, kMaxRuleNumber, Vectors::kAvx512),
+                                         std::tuple(Kind::kFirewall, 300U, Vectors::kAvx2),
+                                         std::tuple(Kind::kFirewall, 3U, Vectors::kBaseline),
+                                         std::tuple(Kind::kNested, kMaxRuleNumber, Vectors::kAvx2),
+                                         std::tuple(Kind::kNested, 1U, Vectors::kAvx512),
+                                         std::tuple(Kind::kIpv6, kMaxRuleNumber, Vectors::kBaseline),
+                                         std::tuple(Kind::kIpv6, 300U, Vectors::kAvx512),
+                                         std::tuple(Kind::kWide, 100U, Vectors::kAvx2)),
+                         [](const auto& test) { return std::to_string(test.index); });
+
+TEST_P(Forests, AgreeWithAScanAtEverySize) {
   for (const std::size_t size : {1, 8, 9, 60, 500, 2000}) {
-    while (model_.rules.size() < size) apply({Operation::kInsert, {1 + crowd_.below(1000), policy_match()}});
-    ASSERT_EQ(compile(table_, processor_), Status::ok);
-    ASSERT_TRUE(is_compiled()) << size;
-    for (const std::size_t count : {1, 33, 2000}) ASSERT_NO_FATAL_FAILURE(expect_corners(count));
+    grow_to(size);
+    ASSERT_NO_FATAL_FAILURE(plan_anew()) << size;
+    for (const std::size_t count : {1, 33, 600}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
   }
   expect_no_leak();
 }
 
-// With so few rules and numbers, new rules often take the slots and the numbers of erased ones.
-TEST_P(Forests, StayRightThroughEdits) {
-  for (int round = 0; round < 150; ++round) {
-    while (model_.rules.size() < 30) apply(model_.random_edit(crowd_, 5, true));
-    while (model_.rules.size() > 50) apply({Operation::kErase, model_.rules.begin()->first});
-    ASSERT_EQ(compile(table_, processor_), Status::ok);
-    ASSERT_TRUE(is_compiled());
-    for (int edit = 0; edit < 30; ++edit) {
-      apply(model_.random_edit(crowd_, 5, true));
-      ASSERT_NO_FATAL_FAILURE(expect_corners(20));
+// With few rules, new ones often take the slots and the lanes of erased ones.
+TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
+  std::uint64_t first_index = 0;
+  for (int round = 0; round < 200; ++round) {
+    grow_to(round < 100 ? 40 : 2 * round + 150);
+    if (round % 100 == 0) {
+      ASSERT_NO_FATAL_FAILURE(plan_anew());
+      first_index = table_.index().id();
     }
+    ASSERT_NO_FATAL_FAILURE(edit(3));
+    ASSERT_TRUE(is_served()) << round;
+    ASSERT_NO_FATAL_FAILURE(expect_scan(20)) << round;
   }
+  EXPECT_NE(table_.index().id(), first_index);
+  EXPECT_FALSE(serving_forest(table_)->has_strays);
   expect_no_leak();
 }
 
-TEST_P(Forests, RulesThatNoCutSeparatesAreLeftToTheHashTables) {
-  for (std::uint16_t i = 0; i < 300; ++i) {
-    const auto length = static_cast<std::uint8_t>(i % 33);
-    apply({Operation::kInsert, {1000U - i, {.destination_ports = {i, 0xFFFF}, .source_length = length}}});
+TEST_P(Forests, AreReplacedBesideAWriter) {
+  grow_to(600);
+  std::atomic<int> plans = 0;
+  const std::jthread planner([&](const std::stop_token& stop) {
+    Processor processor(domain_, "planner");
+    for (; !stop.stop_requested(); (void)processor.barrier()) {
+      if (const Guard guard(processor); Forest* const forest = serving_forest(table_))
+        forest->has_strays = true;
+      plans += compile(table_, processor) == Status::ok ? 1 : 0;
+    }
+  });
+  for (const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(2); plans < 4;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), limit);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));  // a planner must be able to catch up
+    ASSERT_NO_FATAL_FAILURE(edit(4));
+    ASSERT_NO_FATAL_FAILURE(expect_scan(20));
   }
-  ASSERT_EQ(compile(table_, processor_), Status::ok);
-  EXPECT_FALSE(is_compiled());
-  expect_corners(100);
 }
 
-TEST_P(Forests, ALoadIsCompiledAndACompilerKeepsItSo) {
-  while (model_.rules.size() < 500)
-    model_.apply({Operation::kInsert, {1 + crowd_.below(1000), policy_match()}});
-  TableBuilder builder(table_, model_.rules.size());
-  for (const auto& [key, rule] : model_.rules) builder.add(std::array{NewRule{rule}});
-  ASSERT_TRUE(writer_.switch_to(builder));
-  EXPECT_TRUE(is_compiled());
+using OneForest = ForestFixture;
+
+TEST_F(OneForest, LookupsUseTheIndexWhileTheForestsLockIsKept) {
+  grow_to(500);
+  ASSERT_NO_FATAL_FAILURE(plan_anew());
+  {
+    const Held paused(TableAccess::locks(table_).forest, processor_);
+    ASSERT_NO_FATAL_FAILURE(edit(10));
+    EXPECT_FALSE(is_served());
+    ASSERT_NO_FATAL_FAILURE(expect_scan(1000));
+  }
+  grow_to(table_.totals().rules + 1);
+  ASSERT_TRUE(is_served());
+  EXPECT_TRUE(serving_forest(table_)->has_strays);
+  ASSERT_NO_FATAL_FAILURE(expect_scan(1000));
+  ASSERT_EQ(compile(table_, processor_), Status::ok);
+  EXPECT_FALSE(serving_forest(table_)->has_strays);
+}
+
+TEST_F(OneForest, ACompilerReplacesAForestThatIsFull) {
+  grow_to(10);
+  ASSERT_NO_FATAL_FAILURE(plan_anew());
+  while (is_served()) grow_to(table_.totals().rules + 100);
+  ASSERT_NO_FATAL_FAILURE(expect_scan(100));
   Compiler compiler(table_);
-  for (int round = 0; round < 3; ++round) {
-    for (int i = 0; i < 40; ++i) apply({Operation::kInsert, {1 + crowd_.below(1000), policy_match()}});
-    EXPECT_FALSE(is_compiled());
-    compiler.notify();
-    const auto limit = std::chrono::steady_clock::now() + std::chrono::seconds(60);
-    while (!is_compiled() && std::chrono::steady_clock::now() < limit)
-      ASSERT_NO_FATAL_FAILURE(expect_corners(50));
-    EXPECT_TRUE(is_compiled());
+  compiler.notify();
+  const auto limit = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+  while (!is_served() && std::chrono::steady_clock::now() < limit) ASSERT_NO_FATAL_FAILURE(expect_scan(5));
+  EXPECT_TRUE(is_served());
+  expect_scan(100);
+}
+
+TEST_F(OneForest, TheSameRulesInAnyOrderLoadAsTheSameTrees) {
+  std::vector<NewRule> rules;
+  for (std::uint32_t i = 0; i < 2000; ++i) rules.push_back({sealed_rule({1 + i / 4, policy_.match().match})});
+  std::set<std::uint64_t> sizes;
+  for (int load = 0; load < 3; ++load) {
+    std::ranges::rotate(rules, rules.begin() + 777);
+    TableBuilder builder(table_, rules.size());
+    builder.add(rules);
+    ASSERT_TRUE(writer_.switch_to(builder));
+    ASSERT_TRUE(is_served());
+    sizes.insert(serving_forest(table_)->planned_bytes);
+  }
+  EXPECT_EQ(sizes.size(), 1);
+}
+
+class DividedForest : public ForestFixture {
+ protected:
+  DividedForest() : ForestFixture(Kind::kFlows) { most_rules_undivided = 1000; }
+};
+
+TEST_F(DividedForest, ExactRulesAreLeftToHashing) {
+  for (const std::uint64_t size : {2000, 4000}) {
+    grow_to(size);
+    ASSERT_NO_FATAL_FAILURE(expect_scan(200));
+    ASSERT_EQ(compile(table_, processor_), Status::ok);
+    ASSERT_TRUE(is_served());
+    EXPECT_FALSE(serving_forest(table_)->division.hashed().empty());
+    EXPECT_LT(serving_forest(table_)->planned_bytes, size * sizeof(Leaf<kIpv4Words>) / kLeafLanes / 2);
+    for (int round = 0; round < 10; ++round) {
+      ASSERT_NO_FATAL_FAILURE(edit(50));
+      ASSERT_NO_FATAL_FAILURE(expect_scan(100));
+    }
   }
 }
 

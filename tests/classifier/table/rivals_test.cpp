@@ -6,6 +6,8 @@
 
 #include "classifier/support.hpp"
 #include "classifier/write/turn.hpp"
+#include "gracetree/classifier/compiler.hpp"
+#include "policies.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -133,6 +135,68 @@ TEST_F(Rivals, WritersThatAreKilledOrPausedHoldNobodyUp) {
     }
   }
   EXPECT_EQ(table.summary().rules, generator.size() + kKeys);
+  expect_no_leak(table);
+}
+
+class StoppedInAPolicy : public Rivals, public testing::WithParamInterface<Policy::Kind> {
+ protected:
+  ~StoppedInAPolicy() override { most_rules_undivided = undivided_; }
+
+  const std::uint64_t undivided_ =
+      std::exchange(most_rules_undivided, GetParam() == Policy::Kind::kFlows ? 100 : 10'000);
+};
+
+INSTANTIATE_TEST_SUITE_P(, StoppedInAPolicy,
+                         testing::Values(Policy::Kind::kFirewall, Policy::Kind::kNested, Policy::Kind::kFlows,
+                                         Policy::Kind::kIpv6, Policy::Kind::kWide),
+                         [](const auto& test) { return std::to_string(test.index); });
+
+// The writers stop anywhere: in the index, in a tree, with the forest's lock, or while they compile.
+TEST_P(StoppedInAPolicy, WritersLeaveTheAnswersOfAScan) {
+  constexpr std::uint32_t kNumbers = 1000;
+  Policy policy(GetParam(), 1);
+  const Table table = Table::create(domain_);
+  {
+    Processor processor(domain_, "first");
+    while (table.totals().rules < 400) Writer(table, processor).apply(policy.insertion(kNumbers));
+    ASSERT_EQ(compile(table, processor), Status::ok);
+  }
+  const auto start_writer = [&] {
+    return std::make_unique<Child>([&, seed = ++children_] {
+      const Table own = Table::create(open(true));
+      Processor processor(own.domain(), "writer");
+      Writer writer(own, processor);
+      for (Policy drawn(GetParam(), 1 + seed);; processor.collect(), ++progress_) {
+        if (drawn.below(200) == 0) (void)compile(own, processor);
+        const Guard guard(processor);
+        if (own.totals().rules < 400 + 8 * seed) writer.apply(drawn.insertion(kNumbers));
+        writer.apply(drawn.change(own, kNumbers));
+      }
+    });
+  };
+  int served = 0;
+  const auto expect_scan = [&] {
+    Processor processor(domain_, "reader");
+    const Guard guard(processor);
+    served += serving_forest(table) != nullptr ? 1 : 0;
+    policy.expect_answers_of_a_scan(table, 100);
+  };
+  expect_scan();
+  for (int round = 0; round < 30 && !HasFailure(); ++round) {
+    const auto first = start_writer();
+    wait_for_progress();
+    first->pause();
+    const auto second = start_writer();
+    for (const Child* running : {second.get(), first.get(), second.get()}) {
+      running->resume();
+      wait_for_progress();
+      running->pause();
+      expect_scan();
+    }
+  }
+  std::printf("a forest served in %d checks\n", served);
+  EXPECT_GT(served, 0);
+  expect_scan();
   expect_no_leak(table);
 }
 

@@ -5,6 +5,7 @@
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/forest/compiler.hpp"
+#include "classifier/table/directory.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
@@ -21,6 +22,17 @@ std::uint64_t bytes_in_use(const Domain& domain) {
   return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes;
 }
 
+// Compiled forms are no part of the room, so those of all tables give way to the rules of any.
+std::vector<Table> all_tables(const Table& one) {
+  std::vector<Table> tables{one.id() == kMainTable ? one : TableAccess::create(one.domain())};
+  if (const TableDirectory* const directory = TableDirectory::find(one.domain())) {
+    for (const TableSlot& slot : directory->slots) {
+      if (const TableId id = slot.id; id != kMainTable) tables.push_back(TableAccess::in_slot(one, slot, id));
+    }
+  }
+  return tables;
+}
+
 }  // namespace
 
 std::uint64_t HeapRoom::bytes_beside() const {
@@ -31,7 +43,9 @@ std::uint64_t HeapRoom::bytes_beside() const {
 bool HeapRoom::surely_fits(std::uint64_t next) const {
   if (restore_was_short_) return false;
   const Counters counters = table_.domain().counters();
-  return retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
+  std::uint64_t compiled = 0;
+  for (const Table& table : all_tables(table_)) compiled += compiled_form_bytes(table);
+  return compiled + retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
              bytes_beside() <=
          counters.heap_bytes;
 }
@@ -58,7 +72,7 @@ void HeapRoom::await(std::uint64_t next, const LoadContext& load) {
   const Domain& domain = table_.domain();
   {
     Processor processor(domain, kPackerName, Admission::exempt);
-    drop_compiled_form(table_, processor);
+    for (const Table& table : all_tables(table_)) drop_compiled_form(table, processor);
   }
   const auto deadline = std::chrono::steady_clock::now() + 30s;
   while (domain.barrier(kShortWait) != Status::ok &&
@@ -101,7 +115,7 @@ void HeapRoom::give_back(Position position, Status refusal) {
   const std::lock_guard editing(edit_mutex_);
   Processor processor(table_.domain(), kPackerName, Admission::exempt);
   if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
-  drop_compiled_form(table_, processor);
+  for (const Table& table : all_tables(table_)) drop_compiled_form(table, processor);
   if (refusal == Status::heap_full && std::exchange(short_at_, position) == position)
     pack_rules(table_, processor, shared_);
 }

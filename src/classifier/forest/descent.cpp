@@ -1,0 +1,254 @@
+// Keys go down one tree together, a level at a time, so that their cache misses overlap. A key drops out at a
+// edge whose bound is worse than its best entry so far. Keys are kept in sets, so that few branches depend on
+// one.
+#include "classifier/forest/descent.hpp"
+
+#include <numeric>
+
+#ifdef GRACETREE_CLASSIFIER_X86
+#include <immintrin.h>
+#endif
+
+namespace gracetree::classifier {
+namespace {
+
+// The best score among a leaf's entries that hold a key, and a bit for each lane with that score.
+struct LeafResult {
+  Score score;
+  std::uint32_t lanes;
+};
+
+using KeySet = std::uint32_t;
+using PerKey = std::array<std::uint32_t, kKeysAtOnce>;
+
+template <typename Visit>
+void for_each_key(std::uint64_t keys, Visit visit) {
+  for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
+}
+
+struct Portable {
+  static KeySet at_most(const PerKey& values, const PerKey& limits) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] <= limits[key] ? 1U : 0U) << key;
+    return keys;
+  }
+
+  static KeySet odd(const PerKey& values) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] & 1) << key;
+    return keys;
+  }
+
+  static std::uint64_t extract(std::uint64_t word, std::uint64_t mask) { return extract_bits(word, mask); }
+
+  template <std::size_t kWords>
+  static std::uint32_t lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    std::uint32_t lanes = 0;
+    for (unsigned lane = 0; lane < kLeafLanes; ++lane) lanes |= (leaf.holds(lane, key) ? 1U : 0U) << lane;
+    return lanes;
+  }
+
+  template <std::size_t kWords>
+  static LeafResult best(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    LeafResult best{kNoScore, 1};
+    host::for_each_bit(lanes(leaf, key), [&](unsigned lane) {
+      const Score score = leaf.score(lane);
+      if (score <= best.score) best = {score, (score == best.score ? best.lanes : 0) | 1U << lane};
+    });
+    return best;
+  }
+};
+
+#ifdef GRACETREE_CLASSIFIER_X86
+struct Avx2 {
+  [[gnu::target("bmi2")]] static std::uint64_t extract(std::uint64_t word, std::uint64_t mask) {
+    return _pext_u64(word, mask);
+  }
+
+  [[gnu::target("avx2")]] static __m256i load(const void* lanes) {
+    return _mm256_loadu_si256(static_cast<const __m256i*>(lanes));
+  }
+
+  [[gnu::target("avx2")]] static __m256i in_every_lane(const void* key, std::size_t piece) {
+    int half = 0;
+    std::memcpy(&half, static_cast<const std::byte*>(key) + piece * sizeof half, sizeof half);
+    return _mm256_set1_epi32(half);
+  }
+
+  [[gnu::target("avx2")]] static std::uint32_t top_bits(__m256i lanes) {
+    return static_cast<std::uint32_t>(_mm256_movemask_ps(_mm256_castsi256_ps(lanes)));
+  }
+
+  [[gnu::target("avx2")]] static KeySet at_most(const PerKey& values, const PerKey& limits) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; key += 8) {
+      const __m256i some = load(&values[key]);
+      keys |= top_bits(_mm256_cmpeq_epi32(some, _mm256_min_epu32(some, load(&limits[key])))) << key;
+    }
+    return keys;
+  }
+
+  [[gnu::target("avx2")]] static KeySet odd(const PerKey& values) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; key += 8)
+      keys |= top_bits(_mm256_slli_epi32(load(&values[key]), 31)) << key;
+    return keys;
+  }
+
+  // All ones in each lane that holds the key.
+  template <std::size_t kWords>
+  [[gnu::target("avx2")]] static __m256i holding(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    constexpr std::size_t kPieces = Leaf<kWords>::kPieces;
+    const __m256i ports = _mm256_sub_epi16(in_every_lane(&key, kPieces), load(&leaf.first_ports));
+    __m256i differences = _mm256_subs_epu16(ports, load(&leaf.port_widths)) |
+                          (in_every_lane(&key, kPieces + 1) & load(&leaf.forbidden_signs));
+    for (std::size_t piece = 0; piece < kPieces; ++piece) {
+      differences |= _mm256_srlv_epi32(in_every_lane(&key, piece) ^ load(&leaf.addresses[piece]),
+                                       _mm256_cvtepu8_epi32(_mm_loadu_si64(&leaf.free_bits[piece])));
+    }
+    return _mm256_cmpeq_epi32(differences, __m256i{});
+  }
+
+  template <std::size_t kWords>
+  [[gnu::target("avx2")]] static std::uint32_t lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    return top_bits(holding(leaf, key));
+  }
+
+  template <std::size_t kWords>
+  [[gnu::target("avx2")]] static LeafResult best(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    const __m256i scores = load(&leaf.scores) | ~holding(leaf, key);
+    __m256i least = _mm256_min_epu32(scores, _mm256_permute2x128_si256(scores, scores, 1));
+    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0x4E));
+    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0xB1));
+    return {static_cast<Score>(_mm256_cvtsi256_si32(least)), top_bits(_mm256_cmpeq_epi32(scores, least))};
+  }
+};
+#endif
+
+template <std::size_t kWords, typename Machine>
+class Descent {
+ public:
+  Descent(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found)
+      : memory_(forest.memory<kWords>()), keys_(keys), found_(found), is_large_(forest.is_large) {}
+
+  void run(const Forest::Roots& roots) const {
+    found_.scores.fill(Candidates::kNone);
+    found_.positions.fill({});
+    const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
+    alignas(64) PerKey targets{}, bounds{};
+    for (const SharedEdge& shared : roots) {
+      const Edge root = shared.load();
+      if (root.target == 0) return;
+      bounds.fill(root.bound);
+      KeySet wanted = all & Machine::at_most(bounds, found_.scores);
+      if (wanted == 0) continue;
+      if (root.is_leaf()) {
+        targets.fill(root.target);
+      } else {
+        wanted = descend(memory_.node(root.target), wanted, targets, bounds);
+      }
+      while (wanted != 0) wanted = test_leaves(wanted, targets);
+    }
+  }
+
+ private:
+  // Takes the keys from the root to their leaves, and returns those that arrive.
+  KeySet descend(Node<kWords>& root, KeySet wanted, PerKey& targets, PerKey& bounds) const {
+    const auto follow = [&](std::size_t key, const Node<kWords>& node, const SharedEdge* children) {
+      const Edge edge = children[node.template child_for<Machine::extract>(keys_[key])].load();
+      targets[key] = edge.target;
+      bounds[key] = edge.bound;
+    };
+    const Node<kWords> masks = root;  // a copy, which stays in registers
+    for_each_key(wanted, [&](std::size_t key) { follow(key, masks, root.children()); });
+    for (;;) {
+      wanted &= Machine::at_most(bounds, found_.scores);
+      const KeySet at_nodes = wanted & ~Machine::odd(targets);
+      if (at_nodes == 0) return wanted;
+      for_each_key(at_nodes, [&](std::size_t key) {
+        Node<kWords>& node = memory_.node(targets[key]);
+        follow(key, node, node.children());
+      });
+    }
+  }
+
+  // Returns the keys that go on to another leaf.
+  KeySet test_leaves(KeySet wanted, PerKey& targets) const {
+    for_each_key(is_large_ ? wanted : 0, [&](std::size_t key) {
+      for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
+        __builtin_prefetch(memory_.base + targets[key] + line);
+    });
+    KeySet going = 0;
+    for_each_key(wanted, [&](std::size_t key) {
+      const Leaf<kWords>& leaf = memory_.leaf(targets[key]);
+      const auto [score, lanes] = Machine::best(leaf, keys_[key]);
+      const Score before = found_.scores[key];
+      SlotPosition position = leaf.positions[std::countr_zero(lanes)].load(host::kRelaxed);
+      position = if_at_most(lanes & (lanes - 1), 0, position, Candidates::kTied);
+      position = if_at_most(before, score, Candidates::kTied, position);
+      found_.positions[key] = if_at_most(score, before, position, found_.positions[key]);
+      found_.scores[key] = std::min(score, before);
+      if (const Edge next = leaf.next.load(); next.target != 0) [[unlikely]] {
+        targets[key] = next.target;
+        going |= (next.bound <= std::min(score, before) ? 1U : 0U) << key;
+      }
+    });
+    return going;
+  }
+
+  const TreeMemory<kWords> memory_;
+  const std::span<const Key<kWords>> keys_;
+  Candidates& found_;
+  const bool is_large_;
+};
+
+template <std::size_t kWords, typename Machine>
+void descend_alone(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
+  const TreeMemory<kWords> memory = forest.memory<kWords>();
+  Score limit = kWorstScore;
+  for (const SharedEdge& root : forest.roots[Forest::family_of(kWords)]) {
+    Edge edge = root.load();
+    if (edge.target == 0) return;
+    while (edge.bound <= limit && !edge.is_leaf()) {
+      Node<kWords>& node = memory.node(edge.target);
+      edge = node.children()[node.template child_for<Machine::extract>(key)].load();
+    }
+    for (; edge.bound <= limit; edge = memory.leaf(edge.target).next.load()) {
+      const Leaf<kWords>& leaf = memory.leaf(edge.target);
+      host::for_each_bit(Machine::lanes(leaf, key), [&](unsigned lane) {
+        if (const Score score = leaf.score(lane); score <= limit)
+          limit = visit(score, leaf.positions[lane].load(host::kRelaxed));
+      });
+    }
+  }
+}
+
+// Calls `work(machine)`, compiled for the instructions in use.
+template <typename Work>
+void on_this_machine(Work work) {
+#ifdef GRACETREE_CLASSIFIER_X86
+  if (vectors_in_use != Vectors::kBaseline) return with_avx2([&] { work(Avx2{}); });
+#endif
+  work(Portable{});
+}
+
+}  // namespace
+
+template <std::size_t kWords>
+void find_candidates(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found) {
+  on_this_machine([&]<typename Machine>(Machine) {
+    Descent<kWords, Machine>(forest, keys, found).run(forest.roots[Forest::family_of(kWords)]);
+  });
+}
+
+template <std::size_t kWords>
+void for_each_candidate(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
+  on_this_machine([&]<typename Machine>(Machine) { descend_alone<kWords, Machine>(forest, key, visit); });
+}
+
+template void find_candidates(const Forest&, std::span<const Key<kIpv4Words>>, Candidates&);
+template void find_candidates(const Forest&, std::span<const Key<kIpv6Words>>, Candidates&);
+template void for_each_candidate(const Forest&, const Key<kIpv4Words>&, const CandidateVisitor&);
+template void for_each_candidate(const Forest&, const Key<kIpv6Words>&, const CandidateVisitor&);
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,33 @@
+// Finding the entries that hold a key.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "classifier/forest/forest.hpp"
+
+namespace gracetree::classifier {
+
+inline constexpr std::size_t kKeysAtOnce = 32;
+
+// For each key, the best entry that holds it.
+struct alignas(64) Candidates {
+  static constexpr Score kNone = kNoScore - 1;
+  static constexpr SlotPosition kTied{UINT32_MAX};  // several entries have the best score
+
+  std::array<Score, kKeysAtOnce> scores;
+  std::array<SlotPosition, kKeysAtOnce> positions;
+};
+
+template <std::size_t kWords>
+void find_candidates(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found);
+
+// Is given an entry, and returns the score of the best rule so far. Made from std::ref(), it allocates
+// nothing.
+using CandidateVisitor = std::function<Score(Score, SlotPosition)>;
+
+// Visits each entry that holds the key and is no worse than the best rule so far.
+template <std::size_t kWords>
+void for_each_candidate(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit);
+
+}  // namespace gracetree::classifier

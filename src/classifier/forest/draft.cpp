@@ -1,0 +1,95 @@
+#include "classifier/forest/draft.hpp"
+
+#include "classifier/forest/tree_editor.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr std::uint64_t kCachedBytes = 512 << 10;
+
+// Where rules share numbers, narrowness gets the bits that nearly all numbers leave free, less a few for
+// higher numbers to come.
+Scoring scoring_for(std::span<const RuleKey> keys) {
+  constexpr int kSpareBits = 3;
+  std::vector<std::uint32_t> numbers(keys.size());
+  std::ranges::transform(keys, numbers.begin(), &RuleKey::number);
+  std::ranges::sort(numbers);
+  if (std::ranges::adjacent_find(numbers) == numbers.end()) return {};
+  const std::uint32_t high =
+      numbers[numbers.size() - 1 - std::min<std::size_t>(numbers.size() / 2, kLeafLanes)];
+  return {static_cast<unsigned>(std::max(std::countl_zero(high) - kSpareBits, 0))};
+}
+
+}  // namespace
+
+// Each size of block takes a span of the heap, so small forests have few sizes.
+std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const {
+  constexpr std::uint64_t kBytesForChange = 1024;  // the next plan comes several times as late
+  const std::uint64_t wanted =
+      bytes_ + std::max({bytes_ / 2, std::min<std::uint64_t>(8 * bytes_, kExtentUnitBytes),
+                         std::min(4 * bytes_, changes_while_planning * kBytesForChange)});
+  if (wanted > kMaxBlockBytes) return (wanted + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
+  return wanted > kMaxBlockBytes / 4 ? kMaxBlockBytes : kMaxBlockBytes / 4;
+}
+
+void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
+  const auto copy = [&](const Place& place) {
+    ++rules_;
+    if (division_.is_hashed(index, place.held)) return;
+    for_each_entry(index.stored(place.held), static_cast<Score>(keys_.size()), place.position,
+                   [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
+    keys_.push_back(index.rule(place.held)->key);
+  };
+  for_each_place(index, copy, part, parts);
+}
+
+void ForestDraft::plan(const KeepGoing& keep_going) {
+  scoring_ = scoring_for(keys_);
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
+    for (Entry<kWords>& entry : family.copied) entry.score = scoring_.of(keys_[entry.score]);
+    if (!keep_going()) return;
+    // The position is compared last, so the same rules give the same trees in any index.
+    std::ranges::sort(family.by_score = family.copied);
+    family.plans = plan_trees<kWords>(family.by_score, keep_going);
+    for (const TreePlan<kWords>& tree : family.plans) tree.lay_out(family.by_score, nullptr, bytes_);
+  });
+  keys_ = std::vector<RuleKey>();
+}
+
+Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
+  Forest& forest = *new (block) Forest{.scoring = scoring_, .index_id = index_id_, .division = division_};
+  std::uint64_t used = sizeof forest;
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
+    std::vector<Edge> roots;
+    for (const TreePlan<kWords>& tree : family.plans)
+      roots.push_back(tree.lay_out(family.by_score, block, used));
+    for (std::size_t tree = 0; tree < roots.size(); ++tree)
+      forest.roots[Forest::family_of(kWords)][tree].store(roots[tree]);
+  });
+  forest.used_bytes = forest.planned_bytes = used;
+  forest.capacity = capacity;
+  forest.is_large = used > kCachedBytes;
+  forest.planned_rules = rules_;
+  return forest;
+}
+
+bool ForestDraft::update(Forest& forest, const Index& index, SlotPosition position) {
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
+    const auto below = [](SlotPosition limit) {
+      return [limit](const Entry<kWords>& entry) { return entry.position < limit; };
+    };
+    for (auto entry = std::ranges::partition_point(family.copied, below(position));
+         entry != family.copied.end() && entry->position == position; ++entry)
+      erase_entry(forest, *entry, Identity::kWithPosition);
+    while (const auto node = family.added.extract(position))
+      erase_entry(forest, node.mapped(), Identity::kWithPosition);
+  });
+  bool fits = true;
+  forest.for_each_entry_of(index, {position, index.held_at(position)}, [&](const auto& entry) {
+    family_of(entry).added.emplace(position, entry);
+    fits = fits && insert_entry(forest, entry, Identity::kWithPosition);
+  });
+  return fits;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,55 @@
+// A forest in the making: a private copy of a table's rules, and then the plans of its trees.
+#pragma once
+
+#include <map>
+
+#include "classifier/forest/forest.hpp"
+#include "classifier/forest/plan.hpp"
+
+namespace gracetree::classifier {
+
+class ForestDraft {
+ public:
+  ForestDraft(const Index& index, const Division& division) : index_id_(index.id()), division_(division) {}
+
+  std::uint64_t index_id() const { return index_id_; }
+
+  // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
+  void copy_part(const Index& index, unsigned part, unsigned parts);
+  // If the work is ended, the draft is of no use.
+  void plan(const KeepGoing& keep_going);
+  // The size of the forest's block, with room for edits.
+  std::uint64_t capacity(std::uint64_t changes_while_planning) const;
+  // The forest is marked as lost, and has no log.
+  Forest& write(std::byte* block, std::uint64_t capacity);
+  // Gives the written forest the rule that the slot has now, in place of any that was copied from there.
+  // False if the forest is full. The caller is in a read section.
+  bool update(Forest& forest, const Index& index, SlotPosition position);
+
+ private:
+  template <std::size_t kWords>
+  struct Family {
+    std::vector<Entry<kWords>> copied;  // by position
+    std::vector<Entry<kWords>> by_score;
+    std::vector<TreePlan<kWords>> plans;
+    std::multimap<SlotPosition, Entry<kWords>> added;
+  };
+
+  template <typename Work>
+  void for_each_family(Work work) {
+    std::apply([&](auto&... family) { (work(family), ...); }, families_);
+  }
+  template <std::size_t kWords>
+  Family<kWords>& family_of(const Entry<kWords>& /*entry*/) {
+    return std::get<Family<kWords>>(families_);
+  }
+
+  const std::uint64_t index_id_;
+  const Division division_;
+  Scoring scoring_;
+  std::vector<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here
+  std::tuple<Family<kIpv4Words>, Family<kIpv6Words>> families_;
+  std::uint64_t rules_ = 0, bytes_ = sizeof(Forest);
+};
+
+}  // namespace gracetree::classifier

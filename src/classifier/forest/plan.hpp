@@ -1,0 +1,39 @@
+// Choosing the shape of trees in private memory, and then writing them into a forest's block.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "classifier/forest/tree.hpp"
+
+namespace gracetree::classifier {
+
+template <std::size_t kWords>
+struct TreePlan {
+  // With a mask, a node whose children are listed from `first` on. With none, a tip with `count` entries.
+  struct Vertex {
+    Node<kWords> node{};
+    std::uint32_t first = 0, count = 0;
+  };
+
+  // Writes the tree at offset `used` of the block, and advances that. With no block it only advances.
+  Edge lay_out(std::span<const Entry<kWords>> entries, std::byte* block, std::uint64_t& used) const;
+
+  std::uint32_t root = 0;
+  std::vector<Vertex> vertices{1};   // the first is an empty tip
+  std::vector<std::uint32_t> lists;  // of vertices and of entries
+};
+
+// Is called often during long work, which it ends by returning false.
+using KeepGoing = std::function<bool()>;
+
+// `entries` are in order of score. Equal lists give equal plans. If the work was ended, the plans lack
+// entries.
+template <std::size_t kWords>
+std::vector<TreePlan<kWords>> plan_trees(std::span<const Entry<kWords>> entries, const KeepGoing& keep_going);
+// One tree for a cell that all the entries touch.
+template <std::size_t kWords>
+TreePlan<kWords> plan_subtree(std::span<const Entry<kWords>> entries, const Pattern<kWords>& cell);
+
+}  // namespace gracetree::classifier
