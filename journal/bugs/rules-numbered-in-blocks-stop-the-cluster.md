@@ -8,7 +8,7 @@ bucket had two successors, whoever had filled it. A search by number follows bot
 
 **Fix.** Homes are hashed with the index's seed, in runs of 64 numbers. A full bucket has one successor for each key, as in any hash table. The rules of a shared
 number form a tree of groups of six, and each group is a key of its own. A group has children only if a 28-bit entry for that very group says so.
-A number whose tree has lost most of its rules is slow to search, so those searches count as wear and pay for a new index.
+[Erasures prune the tree](drained-number-stops-the-cluster.md).
 
 **Rejected.** Marking children with counts in the bucket needs no entry, but at the highest load a false mark has a chance of over a half, and searches spread again.
 A list through the slots takes 24 bytes a rule, which the room that stored records are judged by does not have.

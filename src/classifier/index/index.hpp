@@ -138,6 +138,7 @@ struct alignas(64) IndexHeader {
   WideShapes wide;
   std::uint32_t more_crowds;                // tables of them, which end the block
   alignas(64) std::atomic<bool> has_crowd;  // some key has had dozens of rules
+  std::atomic<std::uint32_t> doomed_fork;   // see NumberIndex::prune()
   Crowds crowds;
   alignas(64) std::array<TupleEntry, kMaxTuples> tuples;  // in the order of search
   Sieve sieve;
@@ -215,7 +216,7 @@ struct Index {
 
   NumberIndex numbers() const {
     return {reinterpret_cast<NumberBucket*>(buckets + bucket_count), header->number_bucket_count,
-            header->seed, header->number_costs};
+            header->seed, header->number_costs, header->doomed_fork};
   }
 
   IndexShape shape() const { return {bucket_count, header->number_bucket_count, header->more_crowds}; }

@@ -5,6 +5,11 @@
 #include "classifier/index/tuple.hpp"
 
 namespace gracetree::classifier {
+namespace {
+
+constexpr auto kCountOnly = [](SlotPosition) { return false; };
+
+}  // namespace
 
 std::uint64_t hash_of(const RuleKey& key) {
   std::uint64_t hash = mix(
@@ -27,22 +32,50 @@ std::uint32_t NumberIndex::bucket_after(std::uint32_t bucket, const Group& group
 }
 
 void NumberIndex::add(const RuleKey& key, SlotPosition position) const {
-  const auto count_only = [](SlotPosition) { return false; };
+  const std::uint32_t doomed = doomed_fork_.load();  // before any fork is counted
   for (Group group = root_of(key.number);; group = child_for(group, key)) {
-    const Census census = search(group, count_only);
-    if (census.forked) continue;
-    if (census.rules < kRulesInGroup || group.depth == kMostDepth)
+    const Census census = search(group, kCountOnly);
+    if (census.forks > (group.fork() == doomed ? 1U : 0U)) continue;
+    if (census.forks == 0 && (census.rules < kRulesInGroup || group.depth == kMostDepth))
       return put(group, static_cast<std::uint32_t>(position) + 1);
     ++costs_.forks;
     put(group, group.fork());
   }
 }
 
-void NumberIndex::remove(const RuleKey& key, SlotPosition position) const {
-  const auto count_only = [](SlotPosition) { return false; };
+bool NumberIndex::remove(const RuleKey& key, SlotPosition position) const {
   Group group = root_of(key.number);
-  while (!take(group, static_cast<std::uint32_t>(position) + 1) && search(group, count_only).forked)
+  while (!take(group, static_cast<std::uint32_t>(position) + 1) && search(group, kCountOnly).forks != 0)
     group = child_for(group, key);
+  return group.depth != 0;
+}
+
+void NumberIndex::prune(const RuleKey& key, const KeyAt& key_at,
+                        const std::function<bool()>& is_only_adder) const {
+  std::array<Group, kMostDepth + 1> way{root_of(key.number)};
+  std::size_t depth = 0;
+  for (; search(way[depth], kCountOnly).forks != 0; ++depth) way[depth + 1] = child_for(way[depth], key);
+  while (depth-- > 0 && is_empty(child_of(way[depth], 0), key_at) &&
+         is_empty(child_of(way[depth], 1), key_at)) {
+    doomed_fork_ = way[depth].fork();
+    // Threads that added at once may each have made one.
+    while (is_only_adder() && take(way[depth], way[depth].fork())) --costs_.forks;
+    doomed_fork_ = 0;
+  }
+}
+
+// One or two entries with the group's tag may be those of other groups, which their keys tell.
+bool NumberIndex::is_empty(const Group& group, const KeyAt& key_at) const {
+  if (const Census census = search(group, kCountOnly); census.forks != 0 || census.rules > 2) return false;
+  const auto belongs = [&](SlotPosition position) {
+    const RuleKey* const key = key_at(position);
+    if (key == nullptr) return false;
+    Group passed = root_of(key->number);
+    while (passed.hash != group.hash && search(passed, kCountOnly).forks != 0)
+      passed = child_for(passed, *key);
+    return passed.hash == group.hash;
+  };
+  return !search(group, belongs).stopped;
 }
 
 // The index has more entries than rules and forks, so the walk ends.

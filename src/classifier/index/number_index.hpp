@@ -4,14 +4,16 @@
 // Any number of rules may share a number. They form a binary tree of small groups, and the hash of a rule's
 // whole key picks its way down. Each group is a key of its own in one hash table, with its own probe
 // sequence, so no numbering crowds a part of the table. A group has children only if an entry, its fork, says
-// so. A search therefore never strays into the tree of another number.
+// so. A search therefore stays in the tree of its own number.
 //
-// Forks stay until the index is rebuilt, so a writer may stop anywhere.
+// A fork is pruned once both its children are empty. The children follow from the fork's bits alone, so that
+// is right even for two groups that happen to share one.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <bit>
+#include <functional>
 #include <optional>
 
 #include "classifier/hash.hpp"
@@ -69,14 +71,16 @@ static_assert(sizeof(NumberBucket) == 64);
 // What shared numbers cost an index. Rebuilder reads it.
 struct NumberCosts {
   std::atomic<std::uint32_t> forks;
-  std::atomic<std::uint32_t> empty_groups_searched;  // in trees that have lost most of their rules
+  std::atomic<std::uint32_t>
+      empty_groups_searched;  // in trees that a paused writer has kept from being pruned
 };
 
 class NumberIndex {
  public:
   // `count` is a prime.
-  NumberIndex(NumberBucket* buckets, std::uint32_t count, std::uint32_t seed, NumberCosts& costs)
-      : buckets_(buckets), count_(count), seed_(seed), costs_(costs) {}
+  NumberIndex(NumberBucket* buckets, std::uint32_t count, std::uint32_t seed, NumberCosts& costs,
+              std::atomic<std::uint32_t>& doomed_fork)
+      : buckets_(buckets), count_(count), seed_(seed), costs_(costs), doomed_fork_(doomed_fork) {}
 
   NumberBucket& home(std::uint32_t number) const { return buckets_[root_of(number).bucket]; }
   // The position that most likely has the number's rule, from the first bucket alone.
@@ -92,14 +96,22 @@ class NumberIndex {
 
   // Threads may add at once. Of two that add one key, at least one then finds both entries on its path.
   void add(const RuleKey& key, SlotPosition position) const;
-  void remove(const RuleKey& key, SlotPosition position) const;
+  // Returns whether the entry was below a fork.
+  bool remove(const RuleKey& key, SlotPosition position) const;
+
+  // Gives the key of the rule in a slot, or null.
+  using KeyAt = std::function<const RuleKey*(SlotPosition)>;
+  // Takes back the forks on the key's way that lead to no rule. One thread at a time may prune. It names each
+  // fork, and then checks that nobody else has begun to add. So if it is paused, later adders know to make
+  // a second one.
+  void prune(const RuleKey& key, const KeyAt& key_at, const std::function<bool()>& is_only_adder) const;
 
   // Calls `visit(position)` for each entry that may be of this key, until it returns true.
   template <typename Visit>
   bool any_for_key(const RuleKey& key, Visit visit) const {
     for (Group group = root_of(key.number);; group = child_for(group, key)) {
       const Census census = search(group, visit);
-      if (census.stopped || !census.forked) return census.stopped;
+      if (census.stopped || census.forks == 0) return census.stopped;
     }
   }
 
@@ -108,7 +120,7 @@ class NumberIndex {
   bool any_for_number(std::uint32_t number, Visit visit) const {
     const Group root = root_of(number);
     const Census census = search(root, visit);
-    return census.stopped || (census.forked && any_below(root, visit));
+    return census.stopped || (census.forks != 0 && any_below(root, visit));
   }
 
  private:
@@ -126,7 +138,7 @@ class NumberIndex {
   };
   struct Census {
     unsigned rules = 0;  // with those of other groups that have the same tag
-    bool forked = false;
+    unsigned forks = 0;
     bool stopped = false;  // by the visitor
   };
 
@@ -141,7 +153,7 @@ class NumberIndex {
     return {run + number % kRun * 0x9E37'79B9'7F4A'7C15, bucket < count_ ? bucket : bucket % count_, 0};
   }
   Group child_of(const Group& parent, unsigned side) const {
-    const std::uint64_t hash = mix(parent.hash + side);
+    const std::uint64_t hash = mix(mix(std::uint64_t{seed_} << 32 | parent.fork() | side) + parent.tag());
     return {hash, multiply_high(static_cast<std::uint32_t>(hash >> 32), count_), parent.depth + 1};
   }
   Group child_for(const Group& parent, const RuleKey& key) const;
@@ -153,7 +165,7 @@ class NumberIndex {
     for (std::uint32_t bucket = group.bucket, steps = 1;; bucket = bucket_after(bucket, group), ++steps) {
       census.stopped = buckets_[bucket].any_with(group.tag(), [&](std::uint32_t entry) {
         if (is_fork(entry)) [[unlikely]] {
-          census.forked |= entry == group.fork() && group.depth < kMostDepth;
+          census.forks += entry == group.fork() && group.depth < kMostDepth ? 1 : 0;
           return false;
         }
         ++census.rules;
@@ -175,12 +187,13 @@ class NumberIndex {
       census = search(group, visit);
       rules += census.rules;
       empty += census.rules == 0 ? 1 : 0;
-      for (unsigned side = 0; census.forked && side < 2; ++side) open[left++] = child_of(group, side);
+      for (unsigned side = 0; census.forks != 0 && side < 2; ++side) open[left++] = child_of(group, side);
     }
     if (empty > kFewEmpty + 2 * rules) costs_.empty_groups_searched += empty;
     return census.stopped;
   }
 
+  bool is_empty(const Group& group, const KeyAt& key_at) const;
   void put(const Group& group, std::uint32_t entry) const;
   bool take(const Group& group, std::uint32_t entry) const;
 
@@ -188,6 +201,7 @@ class NumberIndex {
   std::uint32_t count_;
   std::uint32_t seed_;
   NumberCosts& costs_;
+  std::atomic<std::uint32_t>& doomed_fork_;  // that prune() may yet take, or 0
 };
 
 // Of all the fields of a key.

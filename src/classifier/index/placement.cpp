@@ -203,18 +203,27 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
   return occupy(index, key, [](Slot&, Fingerprint) { return true; });
 }
 
-[[gnu::flatten]] unsigned release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
-  index.numbers().remove(key, vacancy.position);
+[[gnu::flatten]] Release release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
+  const bool may_prune = index.numbers().remove(key, vacancy.position);
   const std::uint32_t bucket = Index::bucket_of(vacancy.position);
   Probe probe = key.match.is_wide()
                     ? index.wide_home(key.match)
                     : home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
   unsigned passed = stuck_steps(index, probe);
-  if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket)) return passed;
+  if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket))
+    return {passed, may_prune};
   for (; probe.bucket != bucket; probe = index.next(probe), ++passed) {
     add_to(index.buckets[probe.bucket].overflow(probe.fingerprint), -1);
   }
-  return passed;
+  return {passed, may_prune};
+}
+
+void prune_number(const Index& index, const RuleKey& key, const std::function<bool()>& is_only_adder) {
+  const auto key_at = [&index](SlotPosition position) {
+    const Ref held = index.slot(position).load();
+    return is_block(held) ? &index.rule(held)->key : nullptr;
+  };
+  index.numbers().prune(key, key_at, is_only_adder);
 }
 
 // Prefetches have loops of their own for the reason that batch.cpp gives.
@@ -247,7 +256,8 @@ void displace(const Index& index, Ref block, Ref next) {
   if (!found) return;
   word_of(index.slot(found->position))
       .store(next ? next.with_tag(found->held.tag()).bits() : 0, std::memory_order_release);
-  if (!next) release_slot(index, version.rule.key, {found->position, found->held.tag()});
+  if (!next && release_slot(index, version.rule.key, {found->position, found->held.tag()}).may_prune)
+    prune_number(index, version.rule.key, [] { return true; });
 }
 
 void sort_tuples(const Index& index) {

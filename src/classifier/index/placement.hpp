@@ -24,8 +24,13 @@ struct Vacancy {
   Fingerprint fingerprint;
 };
 Vacancy reserve_slot(const Index& index, const RuleKey& key);
-// Returns how many full buckets the rule had passed.
-unsigned release_slot(const Index& index, RuleKey key, Vacancy vacancy);
+struct Release {
+  unsigned buckets_passed;  // by the rule, because they were full
+  bool may_prune;           // the rule shared its number with many
+};
+Release release_slot(const Index& index, RuleKey key, Vacancy vacancy);
+// See NumberIndex::prune().
+void prune_number(const Index& index, const RuleKey& key, const std::function<bool()>& is_only_adder);
 
 // These are for an index that no lookup reads yet, whose slots are changed without the heap's knowledge.
 // Threads may call place() at once.

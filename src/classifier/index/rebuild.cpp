@@ -67,9 +67,14 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
 // An erasure leaves bits in the sieve, and after a long walk perhaps counts that are stuck. With neither in
 // play, it can only leave a bound too low or a tuple empty, so a large table whose matches keep changing is
 // seldom renewed. Nor is one whose lookups go through a forest.
-void Rebuilder::note_erasure(unsigned passed) const {
+void Rebuilder::release(const Index& index, const Place& place) const {
   constexpr unsigned kLongWalk = 4;
-  const Index index = header_.index_in(heap_);
+  const RuleKey& key = index.rule(place.held)->key;
+  const auto [passed, may_prune] = release_slot(index, key, {place.position, place.held.tag()});
+  if (may_prune) [[unlikely]] {
+    if (const Held lock(TableAccess::locks(table_).pruning, processor_); lock)
+      prune_number(index, key, [this] { return turn_.kept(); });
+  }
   const bool is_searched = !Follower(table_, processor_).has_trees();
   const bool harms = is_searched && (!index.is_large() || index.sifts() || passed > kLongWalk);
   std::atomic<std::uint64_t>& wear = turn_.desk().wear;

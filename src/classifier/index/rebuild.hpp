@@ -7,6 +7,7 @@
 // dropped.
 #pragma once
 
+#include "classifier/index/search.hpp"
 #include "classifier/write/turn.hpp"
 
 namespace gracetree::classifier {
@@ -37,8 +38,8 @@ class Rebuilder {
       repeat(before, after);
   }
 
-  // Counts what the erasure of a version that had passed so many full buckets may have left behind.
-  void note_erasure(unsigned passed) const;
+  // Follows the erasure of what a slot of the current index held, and counts the traces that are left.
+  void release(const Index& index, const Place& place) const;
 
   // For a table that has none.
   Status make_root();

@@ -108,6 +108,7 @@ Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) 
   }
   table.locks_->lanes[0].unlock();
   table.locks_->forest.unlock();
+  table.locks_->pruning.unlock();
   back_indexes(table);
   header.occupant = id;
   return table;

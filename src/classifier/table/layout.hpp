@@ -195,6 +195,7 @@ struct TableLocks {
   Mutex upgrade;
   std::array<Mutex, kLanesInTable> lanes;  // and so the desks
   Mutex forest;                            // see follower.hpp
+  Mutex pruning;                           // see NumberIndex::prune()
 };
 
 // A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those.

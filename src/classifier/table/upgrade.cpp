@@ -77,6 +77,7 @@ void upgrade_format_3(const Table& table, Processor& processor) {
     std::memset(static_cast<void*>(index.buckets + index.bucket_count), 0,
                 index.header->number_bucket_count * sizeof(NumberBucket));
     index.header->number_costs.forks = 0;
+    index.header->doomed_fork = 0;
     index.header->has_crowd = false;
     std::memset(static_cast<void*>(&index.header->crowds), 0, sizeof(Crowds));
     drop_earlier_forest(table, processor);

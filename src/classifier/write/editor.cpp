@@ -312,7 +312,7 @@ Status Editor::unlink(const Journal::Touch& touch) {
   }
   const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
   if (status != Status::ok) return status;
-  rebuilder_.note_erasure(release_slot(index_, version.rule.key, {touch.position, touch.block.tag()}));
+  rebuilder_.release(index_, {touch.position, touch.block});
   rebuilder_.mirror(touch.position, touch.block, {});
   Follower(table_, processor_).erased(turn_, index_, {touch.position, touch.block});
   return Status::ok;

@@ -1,6 +1,7 @@
 // No numbering makes a search of the index by number read many entries.
 #include "classifier/index/search.hpp"
 #include "classifier/table/fixture.hpp"
+#include "classifier/write/turn.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -62,11 +63,12 @@ TEST_F(Numbering, SharedNumbersSlowNoOther) {
   }
 }
 
-// A fork stays, and with it the counts of the buckets that it has passed. These numbers need none.
+// These numbers need no fork.
 TEST(NumberIndex, RemovalsTakeBackTheirOverflowCounts) {
   std::array<NumberBucket, 61> buckets{};
   NumberCosts costs{};
-  const NumberIndex index(buckets.data(), buckets.size(), 1, costs);
+  std::atomic<std::uint32_t> doomed_fork = 0;
+  const NumberIndex index(buckets.data(), buckets.size(), 1, costs, doomed_fork);
   const auto overflows = [&] {
     int sum = 0;
     for (const NumberBucket& bucket : buckets) {
@@ -84,9 +86,47 @@ TEST(NumberIndex, RemovalsTakeBackTheirOverflowCounts) {
   }
 }
 
+// The pruner is paused after its last check, and another writer adds below the fork.
+TEST(NumberIndex, ALatePruningHidesNoRule) {
+  std::array<NumberBucket, 61> buckets{};
+  NumberCosts costs{};
+  std::atomic<std::uint32_t> doomed_fork = 0;
+  const NumberIndex index(buckets.data(), buckets.size(), 1, costs, doomed_fork);
+  const auto key_of = [](std::uint32_t i) { return RuleKey{5, {.source = i}}; };
+  std::uint32_t last = 0;
+  for (; index.add(key_of(last), Index::position_of(last, 0)), costs.forks == 0;) ++last;
+  ASSERT_TRUE(index.remove(key_of(last), Index::position_of(last, 0)));
+  int checks = 0;
+  index.prune(
+      key_of(last), [](SlotPosition) { return nullptr; },
+      [&] {
+        if (checks++ == 0) index.add(key_of(99), Index::position_of(99, 0));
+        return checks == 1;
+      });
+  EXPECT_EQ(checks, 2);
+  EXPECT_TRUE(index.any_for_number(5, [](SlotPosition found) { return found == Index::position_of(99, 0); }));
+}
+
+TEST_F(Numbering, ErasuresTakeBackTheForksOfASharedNumber) {
+  constexpr std::uint32_t kCrowd = kRules / 10;
+  load([](std::uint32_t i) { return i < kCrowd ? 1 : i; });
+  for (std::uint32_t i = 0; i < kCrowd; ++i) {
+    if (i % 100 == 99) {
+      const Guard guard(processor_);
+      std::vector<const Rule*> found;
+      table_.find_numbered(1, found);
+      ASSERT_EQ(found.size(), kCrowd - i);
+    }
+    ASSERT_TRUE(writer_.apply({Operation::kErase, key_of(1, i * 7 % kCrowd)}));
+  }
+  EXPECT_LT(table_.index().header->number_costs.forks,
+            40U);  // of about 300; tags that collide may keep a few
+}
+
 TEST_F(Numbering, ANumberThatHasLostItsCrowdBecomesQuickAgain) {
   constexpr std::uint32_t kCrowd = kRules / 10;
   load([](std::uint32_t i) { return i < kCrowd ? 1 : i; });
+  const Held paused_pruner(TableAccess::locks(table_).pruning, processor_);
   for (std::uint32_t i = 1; i < kCrowd; ++i) ASSERT_TRUE(writer_.apply({Operation::kErase, key_of(1, i)}));
   const Edit edit{.operation = Operation::kReissue, .key = {1}, .target = Target::kNumber};
   for (int i = 0; i < 50; ++i) ASSERT_TRUE(writer_.apply({&edit, 1}));
