@@ -31,3 +31,14 @@ configure_file(${PROJECT_SOURCE_DIR}/packaging/liburcu.pc.in liburcu.pc @ONLY)
 foreach(flavour "" -memb -mb -signal -bp -qsbr)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/liburcu.pc DESTINATION ${stand_in_dir} RENAME liburcu${flavour}.pc)
 endforeach()
+
+# DPDK's rte_rcu_qsbr. It is a library of its own, since its symbols take the place of librte_rcu's.
+add_library(gracetree_dpdk_calls OBJECT dpdk/calls.cpp dpdk/defer_queue.cpp dpdk/lender.cpp dpdk/variable.cpp)
+gracetree_configure(gracetree_dpdk_calls)
+target_link_libraries(gracetree_dpdk_calls PUBLIC gracetree_shared)
+target_compile_options(gracetree_dpdk_calls PRIVATE -fno-semantic-interposition)
+gracetree_add_shared(gracetree_dpdk OF gracetree_dpdk_calls NAME gracetree_dpdk)
+target_include_directories(gracetree_dpdk INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include/gracetree/dpdk>
+                                                    $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/gracetree/dpdk>)
+target_link_libraries(gracetree_dpdk PUBLIC gracetree_shared)
+add_library(gracetree::dpdk ALIAS gracetree_dpdk)

@@ -73,11 +73,12 @@ void guard_busy_count_against_fork() noexcept {
   pthread_once(&once, [] { pthread_atfork(nullptr, nullptr, forget_inherited); });
 }
 
-CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown)
-    : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id) {}
+CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown, bool lent)
+    : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id), lent_(lent) {}
 
 // The clock is first read at a safe point, so that going busy stays cheap.
 void CoreSharing::arrive() noexcept {
+  if (lent_) return;
   if (!std::exchange(busy_, true)) ++busy_in_thread;
   countdown_ = stride_ = 0;
 }

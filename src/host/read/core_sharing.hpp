@@ -18,7 +18,7 @@ namespace gracetree::host {
 class CoreSharing {
  public:
   // The processor counts `countdown` down at each safe point, and calls should_pause() when it runs out.
-  CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown);
+  CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown, bool lent);
 
   // Sets the countdown again, unless it returns true. pause() must then follow.
   bool should_pause(unsigned core) noexcept { return countdown_ <= 0 && look(core); }
@@ -69,6 +69,7 @@ class CoreSharing {
   std::int64_t& countdown_;
   Sharing policy_;
   ActorId id_;
+  const bool lent_;  // so it belongs to no thread's count
   bool busy_ = false;
   Pause pause_ = Pause::turn;
   Duration yielded_{};

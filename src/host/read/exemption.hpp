@@ -10,4 +10,8 @@ void exempt_this_thread() noexcept;
 // read with no interrupt of their own, since it is outside every section then.
 void block_signals_in_pauses() noexcept;
 
+// From now on, any one thread at a time may use a processor that the calling thread makes, in a domain with
+// Sharing::never_yield. The maker still destroys it, and only the maker's end counts as its death.
+void lend_this_threads_processors() noexcept;
+
 }  // namespace gracetree::host

@@ -12,11 +12,13 @@ constexpr Duration kSoonAfter = 4us;
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local bool thread_is_exempt = false;
+thread_local bool thread_lends = false;
 thread_local bool pauses_block_signals = false;
 
 }  // namespace
 
 void exempt_this_thread() noexcept { thread_is_exempt = true; }
+void lend_this_threads_processors() noexcept { thread_lends = true; }
 void block_signals_in_pauses() noexcept { pauses_block_signals = true; }
 
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
@@ -26,9 +28,12 @@ Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointW
       state_(record_.section),
       actor_(tracker.roster.actor(id)),
       watch_(watch),
-      sharing_(tracker, id, watch.countdown) {
+      sharing_(tracker, id, watch.countdown, thread_lends) {
   record_.admission = thread_is_exempt ? Admission::exempt : admission;
-  watch.started = &tracker.tree.copy_for(id).word();
+  // A lent processor may report once and then wait while it is busy. A copy can lag, and it would then wait
+  // for itself.
+  watch.started =
+      &(thread_lends ? tracker.segment.tracking.header->started : tracker.tree.copy_for(id)).word();
   watch.countdown = 0;
   watch.section = reinterpret_cast<Word*>(&state_);
   watch.usable = tracker.segment.usable_flag();

@@ -134,7 +134,8 @@ std::optional<Place> Roster::dead(ActorId id, bool closely) noexcept {
 
 bool Roster::vanished(ActorId id) const noexcept {
   const Identity who = actor(id).identity.load();
-  return (id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, who.thread})) ||
+  const std::int32_t holder = segment_.presences[index_of(id)].thread.load();  // a lent place shows its user
+  return (id_space_ != 0 && who.id_space == id_space_ && thread_is_gone({who.process, holder})) ||
          lock_.has_ended(ProcessToken{segment_.tracking.places[index_of(id)].process.load()});
 }
 

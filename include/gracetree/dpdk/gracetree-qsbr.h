@@ -1,0 +1,101 @@
+/* The types and calls of <rte_rcu_qsbr.h>, which programs include in place of this header.
+ *
+ * A variable is a domain, and a registered reader id is a processor in it: busy while the id is online. Calls
+ * that return an int, but for rte_rcu_qsbr_check(), give 0, or else 1 with rte_errno set. */
+#ifndef GRACETREE_DPDK_QSBR_H
+#define GRACETREE_DPDK_QSBR_H
+
+#include <stdio.h>
+
+#include "../watch.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define RTE_QSBR_THRID_INVALID 0xffffffff
+#define RTE_RCU_QSBR_DQ_MT_UNSAFE 1
+
+/* The fields are the library's. A gracetree_dpdk_reader for each id follows. */
+struct rte_rcu_qsbr {
+  uint64_t unused[2]; /* read by code that was compiled with DPDK's header */
+  uint64_t magic;
+  uint64_t identity; /* new at each rte_rcu_qsbr_init() */
+  uint64_t maker;    /* the gracetree_dpdk_process in which `handle` means something */
+  void* handle;
+  uint32_t max_threads;
+  char domain_name[64];
+} __attribute__((aligned(64)));
+
+struct gracetree_dpdk_reader {
+  uint64_t unused[2]; /* written by code that was compiled with DPDK's header */
+  uint64_t placed_in; /* the gracetree_dpdk_process in which `watch` means something, or 0 */
+  uint64_t online_in; /* the same while the id is online, or else 0 */
+  struct gracetree_watch* watch;
+  const void* last_thread; /* tells when another thread has taken the id */
+  bool registered;
+} __attribute__((aligned(64)));
+
+/* For the inlined calls alone. The number is random, and never 0. */
+extern uint64_t gracetree_dpdk_process;
+void gracetree_dpdk_pass_safe_point(struct rte_rcu_qsbr* v, unsigned int thread_id);
+
+/* Variables. The size is 1 if there can be no such variable. */
+size_t rte_rcu_qsbr_get_memsize(uint32_t max_threads);
+int rte_rcu_qsbr_init(struct rte_rcu_qsbr* v, uint32_t max_threads);
+int rte_rcu_qsbr_dump(FILE* f, struct rte_rcu_qsbr* v);
+
+/* Readers. One thread at a time uses an id, and any thread may. The first call has a symbol of its own, so
+ * that the library can tell a reader that was compiled with DPDK's header, which nothing would protect. */
+int rte_rcu_qsbr_thread_register(struct rte_rcu_qsbr* v,
+                                 unsigned int thread_id) __asm__("gracetree_dpdk_register");
+int rte_rcu_qsbr_thread_unregister(struct rte_rcu_qsbr* v, unsigned int thread_id);
+void rte_rcu_qsbr_thread_online(struct rte_rcu_qsbr* v, unsigned int thread_id);
+void rte_rcu_qsbr_thread_offline(struct rte_rcu_qsbr* v, unsigned int thread_id);
+
+static __inline__ void rte_rcu_qsbr_quiescent(struct rte_rcu_qsbr* v, unsigned int thread_id) {
+  const struct gracetree_dpdk_reader* reader = (const struct gracetree_dpdk_reader*)(v + 1) + thread_id;
+  if (__builtin_expect(reader->online_in != gracetree_dpdk_process, 0) || gracetree_watch_due(reader->watch))
+    gracetree_dpdk_pass_safe_point(v, thread_id);
+}
+
+static __inline__ void rte_rcu_qsbr_lock(struct rte_rcu_qsbr* v, unsigned int thread_id) {
+  (void)v, (void)thread_id;
+}
+static __inline__ void rte_rcu_qsbr_unlock(struct rte_rcu_qsbr* v, unsigned int thread_id) {
+  (void)v, (void)thread_id;
+}
+
+/* Writers. The check gives 1 once the token's grace period is over, and until then waits or gives 0. */
+uint64_t rte_rcu_qsbr_start(struct rte_rcu_qsbr* v);
+int rte_rcu_qsbr_check(struct rte_rcu_qsbr* v, uint64_t token, bool wait);
+void rte_rcu_qsbr_synchronize(struct rte_rcu_qsbr* v, unsigned int thread_id);
+
+/* Defer queues */
+struct rte_rcu_qsbr_dq;
+typedef void (*rte_rcu_qsbr_free_resource_t)(void* p, void* e, unsigned int n);
+
+/* DPDK's compiled tables fill this in, which fixes the order of the fields. */
+struct rte_rcu_qsbr_dq_parameters {
+  const char* name;
+  uint32_t flags;
+  uint32_t size;                  /* in entries */
+  uint32_t esize;                 /* the bytes of one, a multiple of 4 */
+  uint32_t trigger_reclaim_limit; /* with more than this many waiting, an enqueue first frees ... */
+  uint32_t max_reclaim_size;      /* ... up to this many */
+  rte_rcu_qsbr_free_resource_t free_fn;
+  void* p;
+  struct rte_rcu_qsbr* v;
+};
+
+struct rte_rcu_qsbr_dq* rte_rcu_qsbr_dq_create(const struct rte_rcu_qsbr_dq_parameters* params);
+int rte_rcu_qsbr_dq_enqueue(struct rte_rcu_qsbr_dq* dq, void* e);
+int rte_rcu_qsbr_dq_reclaim(struct rte_rcu_qsbr_dq* dq, unsigned int n, unsigned int* freed,
+                            unsigned int* pending, unsigned int* available);
+int rte_rcu_qsbr_dq_delete(struct rte_rcu_qsbr_dq* dq);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
