@@ -313,15 +313,19 @@ void prepare_own_for_handlers() noexcept {
 }
 
 // Whether the caller has interrupted something that may be changing the processor's section.
-bool section_in_flux() noexcept { return thread_regions.in_call && (!own.only_waits || own.interrupts != 0); }
+// A wait does so only while it has a processor that lingers report.
+bool section_in_flux() noexcept {
+  return thread_regions.in_call && (!own.only_waits || own.interrupts != 0 ||
+                                    (!own.busy && own.processor != nullptr && own.processor->in_section()));
+}
 
 // The caller has blocked signals. A handler that goes online leaves the processor alone if it must.
 void set_own_mode(Mode mode) noexcept {
   if (std::exchange(own.online_in_fallback, false)) {
     tiers::close_watched_section();
-    if (mode == Mode::idle) return;
+    if (mode == Mode::idle && (!own.busy || section_in_flux())) return;
   }
-  if (mode == Mode::busy && section_in_flux() && own.processor != nullptr && !own.busy) {
+  if (mode == Mode::busy && section_in_flux() && own.processor != nullptr) {
     own.online_in_fallback = true;
     return tiers::open_watched_section(
         "it went online in a signal handler, and has not gone offline or quiescent");
@@ -373,6 +377,30 @@ void show_own_helpers(const Helpers& shown) {
 [[gnu::destructor(101)]] void stop_threads() { tiers::stop_idle_threads(); }
 
 }  // namespace
+
+// A handler that lands here and goes online finds the mark, and takes a fallback section. One that returns in
+// another state than it found leaves the rest to set_own_mode().
+bool try_setting_mode(Mode mode, Mode& shown) noexcept {
+  if (thread_regions.in_call) return false;
+  {
+    const InCall marked;
+    Processor* const processor = thread_regions.processor;
+    if (processor == nullptr || own.online_in_fallback) return false;
+    if (mode == Mode::busy) {
+      if (shown == Mode::offline) host::block_signals_in_pauses();
+      processor->busy();
+      own.busy = true;
+      handler_fence();
+      shown = mode;
+    } else {
+      shown = mode;
+      handler_fence();
+      own.busy = false;
+      mode == Mode::idle ? processor->idle() : processor->offline();
+    }
+  }
+  return !own.online_in_fallback && shown == mode;
+}
 
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{
     .open_region = open_own_region,

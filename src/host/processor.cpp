@@ -101,9 +101,9 @@ Mode Processor::mode() const noexcept { return member_->sections.mode(); }
 void Processor::pass_safe_point() noexcept {
   const std::uint32_t detour = watch_.detour.load(host::kRelaxed);
   if (--watch_.countdown <= 0 || watch_.guards != SafePointWatch::kBusy ||
-      (detour & ~host::Sections::kUnclimbed) != 0 || !*watch_.usable) [[unlikely]]
+      (detour & ~host::Sections::kUnclimbed) != host::Sections::kLeaveAtEnd || !*watch_.usable) [[unlikely]]
     return member_->sections.pass_safe_point();
-  host::report_newest(*tree_, watch_, detour);
+  host::report_newest(*tree_, watch_, detour & host::Sections::kUnclimbed);
 }
 
 std::chrono::nanoseconds Processor::time_yielded() const noexcept { return member_->sections.time_yielded(); }

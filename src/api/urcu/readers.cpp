@@ -13,35 +13,42 @@ static_assert(offsetof(gracetree_urcu_regions, watch) == offsetof(compat::Thread
               offsetof(gracetree_urcu_regions, open) == offsetof(compat::ThreadRegions, open) &&
               offsetof(gracetree_urcu_regions, in_call) == offsetof(compat::ThreadRegions, in_call));
 
-struct QsbrState {
-  bool registered = false;
-  bool online = false;
-};
-constinit thread_local QsbrState own;
+// Of the qsbr flavour: busy is online, idle is registered and offline, and offline is not registered.
+constinit thread_local Mode own_mode = Mode::offline;
 constinit thread_local bool runs_deferred = false;
 
-// Those of the process's first copy of the library, which need not be this one.
-compat::ThreadRegions& regions() noexcept {
-  return *reinterpret_cast<compat::ThreadRegions*>(gracetree_urcu_self.regions);
+// Sends every inlined call to the library.
+constinit thread_local compat::ThreadRegions no_regions;
+
+// The inlined calls work on the processor itself only if that is this copy's. The process's first copy of the
+// library may be of another release.
+bool has_own_processor() noexcept {
+  return static_cast<void*>(gracetree_urcu_self.regions) == &compat::thread_regions;
 }
 
-// The only writer of `own`. A signal handler reads if `own` says so, with no call to the library, and may
-// itself go online for a moment. So none may run while `own` and the processor's mode differ.
-void change_mode(Mode mode) noexcept {
+// A signal handler reads if `own_mode` says so, with no call to the library, and may itself go online for a
+// moment. So none may run while `own_mode` and the processor's mode differ.
+[[gnu::noinline]] void change_mode_with_signals_blocked(Mode mode) noexcept {
   const host::SignalsBlocked blocked;
   // First, or a wrapper of malloc() might come back here while the thread takes its place.
-  own = {.registered = mode != Mode::offline, .online = mode == Mode::busy};
+  own_mode = mode;
   compat::default_domain().set_mode(mode);
   if (gracetree_urcu_self.regions == nullptr) join();
+}
+
+void change_mode(Mode mode) noexcept {
+  if (!has_own_processor() || !compat::try_setting_mode(mode, own_mode))
+    change_mode_with_signals_blocked(mode);
 }
 
 }  // namespace
 
 void join() noexcept {
   const compat::DefaultDomain& domain = compat::default_domain();
-  gracetree_urcu_self.regions = reinterpret_cast<gracetree_urcu_regions*>(&domain.regions());
+  gracetree_urcu_self.regions = reinterpret_cast<gracetree_urcu_regions*>(
+      &domain == &compat::gracetree_own_default_domain ? &compat::thread_regions : &no_regions);
   domain.prepare_for_handlers();
-  if (Processor* processor = regions().processor;
+  if (Processor* processor = domain.regions().processor;
       processor != nullptr && static_cast<void*>(&processor->watch()) != processor)
     host::die("a Processor must begin with its watch");
 }
@@ -57,8 +64,10 @@ extern "C" void gracetree_urcu_read_unlock() {
   compat::default_domain().close_region();
 }
 
-extern "C" void gracetree_urcu_finish_lock(bool swapped) { regions().processor->finish_lock(swapped); }
-extern "C" void gracetree_urcu_finish_unlock() { regions().processor->finish_unlock(); }
+extern "C" void gracetree_urcu_finish_lock(bool swapped) {
+  compat::thread_regions.processor->finish_lock(swapped);
+}
+extern "C" void gracetree_urcu_finish_unlock() { compat::thread_regions.processor->finish_unlock(); }
 
 bool is_locked() noexcept { return gracetree_urcu_self.locks != 0; }
 
@@ -71,7 +80,7 @@ void set_registered(Flavour flavour, bool registered) noexcept {
     if (registered) join();
   } else if (registered) {
     set_online(true);
-  } else if (own.registered) {
+  } else if (own_mode != Mode::offline) {
     gracetree_urcu_self.online_at_lock = runs_deferred;
     change_mode(Mode::offline);
   }
@@ -81,7 +90,7 @@ extern "C" void gracetree_urcu_begin_reading() { set_online(true); }
 
 void set_online(bool online) noexcept {
   gracetree_urcu_self.online_at_lock = runs_deferred && !online;
-  if (own.online != online) change_mode(online ? Mode::busy : Mode::idle);
+  if (is_online() != online) change_mode(online ? Mode::busy : Mode::idle);
 }
 
 void set_runs_deferred(bool runs) noexcept {
@@ -89,12 +98,12 @@ void set_runs_deferred(bool runs) noexcept {
   set_online(false);
 }
 
-bool is_online() noexcept { return own.online; }
+bool is_online() noexcept { return own_mode == Mode::busy; }
 
 // As in liburcu, it brings a registered thread that is offline back.
 extern "C" void gracetree_urcu_quiescent_state() {
-  if (own.online) return compat::default_domain().quiescent();
-  if (own.registered && !regions().in_call) set_online(true);
+  if (is_online()) return compat::default_domain().quiescent();
+  if (own_mode == Mode::idle && !compat::default_domain().regions().in_call) set_online(true);
 }
 
 void require_no_section(Flavour flavour) noexcept {

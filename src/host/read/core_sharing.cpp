@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "host/os/core_set.hpp"
+#include "host/read/exemption.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -29,12 +30,19 @@ constexpr Duration kContentionWindow = 60ms;  // three preemptions in this time 
 constexpr Duration kContentionLasts = 100ms;
 constexpr Duration kLongestWaitForTick = 30us;
 
+// All of a process's readers block their signals for the same tick, under one lock of the kernel's.
+constexpr Duration kTimeToBlockSignals = 12us;
+
 constexpr Duration kHurryLasts = 3ms;
 constexpr Duration kNap = 30us;
 constexpr Duration kOfferEvery = 200us;
 
 // The thread's own policy, while it has the long slice in its place.
 thread_local std::optional<Policy> own_policy;
+
+thread_local bool pauses_block_signals = false;
+
+Duration time_to_pause() noexcept { return pauses_block_signals ? kTimeToBlockSignals : 0ns; }
 
 void restore_policy() noexcept {
   if (const std::optional<Policy> earlier = std::exchange(own_policy, {})) drop_long_slice(*earlier);
@@ -72,6 +80,9 @@ void guard_busy_count_against_fork() noexcept {
   static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
   pthread_once(&once, [] { pthread_atfork(nullptr, nullptr, forget_inherited); });
 }
+
+void block_signals_in_pauses() noexcept { pauses_block_signals = true; }
+bool CoreSharing::blocks_signals() noexcept { return pauses_block_signals; }
 
 CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown, bool lent)
     : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id), lent_(lent) {}
@@ -211,7 +222,8 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
   }
   if (contended()) {
     if (last_look_ > tick_) tick_ = ticks_.after(last_look_);
-    if (tick_ - last_look_ < std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick))
+    if (tick_ - last_look_ - time_to_pause() <
+        std::min(Ticks::kEarliest + section_ * 3 / 2, kLongestWaitForTick))
       return Pause::tick;
   }
   if (hurried(core) && (crowded() || contended())) return Pause::nap;
@@ -222,7 +234,7 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
 // Goes halfway to a tick each time, since sections vary in length.
 void CoreSharing::count_down() noexcept {
   Duration span = kLookEvery;
-  if (contended()) span = std::min(span, (tick_ - Ticks::kEarliest - last_look_) / 2);
+  if (contended()) span = std::min(span, (tick_ - Ticks::kEarliest - time_to_pause() - last_look_) / 2);
   countdown_ = stride_ = std::clamp<std::int64_t>(span / section_, 1, kLongestStride);
 }
 

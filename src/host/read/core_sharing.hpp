@@ -24,6 +24,8 @@ class CoreSharing {
   bool should_pause(unsigned core) noexcept { return countdown_ <= 0 && look(core); }
   // Called outside every section of the thread.
   void pause() noexcept;
+  // Whether the calling thread must block its signals around a pause.
+  static bool blocks_signals() noexcept;
   // In place of pause(), if another processor of the thread is in a section.
   void skip_pause() noexcept;
   // On going busy, and on ceasing to be. Neither waits.

@@ -6,20 +6,15 @@
 namespace gracetree::host {
 namespace {
 
-// A processor whose guards are no further apart reports a new number about as soon as a sampler could visit
-// it.
-constexpr Duration kSoonAfter = 4us;
 constexpr std::int64_t kCarriedStride = 16384;  // safe points
 
 thread_local bool thread_is_exempt = false;
 thread_local bool thread_lends = false;
-thread_local bool pauses_block_signals = false;
 
 }  // namespace
 
 void exempt_this_thread() noexcept { thread_is_exempt = true; }
 void lend_this_threads_processors() noexcept { thread_lends = true; }
-void block_signals_in_pauses() noexcept { pauses_block_signals = true; }
 
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
@@ -46,10 +41,14 @@ void Sections::set_detour(std::uint32_t bits, bool on) noexcept {
   on ? watch_.detour.fetch_or(bits) : watch_.detour.fetch_and(~bits);
 }
 
+// A busy processor is counted even in a pause. This is the word that is counted, and not `mode_`, since a
+// handler may land between the stores of the two.
 bool Sections::admitted() noexcept {
-  // A busy processor is counted even in a pause. This is the word that is counted, and not `mode_`, since a
-  // handler may land between the stores of the two.
-  if (tracker_.door.open() || actor_.mode.load(kRelaxed) == Mode::busy) return true;
+  return admitted_while_idle() || actor_.mode.load(kRelaxed) == Mode::busy;
+}
+
+bool Sections::admitted_while_idle() noexcept {
+  if (tracker_.door.open()) return true;
   if (thread_is_exempt) record_.admission = Admission::exempt;
   return record_.admission == Admission::exempt;
 }
@@ -93,7 +92,11 @@ bool Sections::resume() noexcept {
 // False if the door has closed, and the processor has left the tree.
 bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   step("enter.changing");
-  if (stay == Stay::if_frequent) stay = now() - last_exit_ < kSoonAfter ? Stay::always : Stay::never;
+  if (stay == Stay::if_frequent) {
+    const std::int64_t missed = Ticket{watch_.started->load(kRelaxed)} - Ticket{watch_.seen};
+    const std::uint64_t processors = tracker_.segment.tracking.header->used_processors.load(kRelaxed);
+    stay = lingering_.pays(now(), missed, processors) ? Stay::always : Stay::never;
+  }
   const std::uint64_t flags =
       (stay == Stay::always ? ChildWord::kSampled : 0) | (stay == Stay::for_turn ? kUnclimbed : 0);
   set_detour(kLeaveAtEnd, stay == Stay::never);
@@ -103,6 +106,7 @@ bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   tracker_.tree.link(id_);
   watch_.seen = ChildWord{watch_.word->load()}.passed().near(Ticket{watch_.started->load()}).number();
   report_newest(tracker_.tree, watch_, flags);
+  lingering_.begin_spell(Ticket{watch_.seen});
   if (!admitted()) {  // after the number, which a closer raises: so no later guard misses both
     leave_tree();
     return false;
@@ -137,12 +141,12 @@ void Sections::release() noexcept {
   if ((watch_.detour.load(kRelaxed) & kLeaveAtEnd) == 0) {
     report_newest(tracker_.tree, watch_, ChildWord::kSampled);
     step("guard.ending");
-    if (admitted()) {
+    if (admitted_while_idle()) {
       state_.store(SectionState::kReady, kRelease);  // pairs with the load in a Descent
       return;
     }
   }
-  last_exit_ = now();
+  lingering_.leave(now(), Ticket{watch_.seen});
   leave_tree();
 }
 
@@ -213,17 +217,19 @@ void Sections::abandon() noexcept {
 void Sections::begin_busy() noexcept {
   sharing_.arrive();
   // An Interrupt keeps its section, which its exit ends, or hands on if the processor is still busy.
-  if (trampolines_.load(kRelaxed) == 0) hold(0, Stay::never);
-  set_detour(kLeaveAtEnd, false);
+  if (trampolines_.load(kRelaxed) == 0) hold(0, Stay::if_frequent);
+  lingering_.begin_spell(Ticket{watch_.seen});
   watch_.guards |= SafePointWatch::kBusy;
 }
 
-void Sections::end_busy() noexcept {
+void Sections::end_busy(Stay stay) noexcept {
   watch_.guards = guards();
-  if (!in_scope()) {
-    if (state_.load(kRelaxed) != SectionState::kOut) leave_tree();
-  } else if (mode_ == Mode::busy) {
-    set_detour(kLeaveAtEnd, true);
+  if (in_scope()) {
+    if (mode_ == Mode::busy) set_detour(kLeaveAtEnd, true);
+  } else if (stay != Stay::never) {
+    release();
+  } else if (state_.load(kRelaxed) != SectionState::kOut) {
+    leave_tree();
   }
   watch_.countdown = 0;  // so that each safe point repairs
 }
@@ -233,7 +239,7 @@ void Sections::set_mode(Mode mode) noexcept {
   if (!usable()) return;
   if (!in_scope()) repair();
   if (mode != Mode::busy) {
-    end_busy();
+    end_busy(mode == Mode::idle && mode_ == Mode::busy ? Stay::if_frequent : Stay::never);
     mode == Mode::offline ? sharing_.reset() : sharing_.depart();
   } else if (mode_ != Mode::busy) {
     begin_busy();
@@ -243,7 +249,7 @@ void Sections::set_mode(Mode mode) noexcept {
 
 void Sections::begin_wait() noexcept {
   repair();
-  end_busy();
+  end_busy(Stay::if_frequent);
   sharing_.depart();
 }
 
@@ -257,7 +263,10 @@ void Sections::pass_safe_point() noexcept {
   repair();
   if (mode_ != Mode::busy) return;
   note_done();
-  report_newest(tracker_.tree, watch_, watch_.detour.load(kRelaxed) & kUnclimbed);
+  if (lingering_.spell_is_long(Ticket{watch_.started->load(kRelaxed)})) set_detour(kLeaveAtEnd, true);
+  const std::uint32_t detour = watch_.detour.load(kRelaxed);
+  report_newest(tracker_.tree, watch_,
+                (detour & kLeaveAtEnd) != 0 ? detour & kUnclimbed : ChildWord::kSampled);
   if (watch_.countdown > 0) return;
   const unsigned core = tracker_.cores.current();
   if (core != record_.core.load(kRelaxed)) record_.core.store(core, kRelaxed);
@@ -272,12 +281,11 @@ void Sections::pass_safe_point() noexcept {
     sharing_.skip_pause();
   } else {
     std::optional<SignalsBlocked> blocked;
-    if (pauses_block_signals) blocked.emplace();
+    if (CoreSharing::blocks_signals()) blocked.emplace();
     leave_tree();
     sharing_.pause();
     const bool gathered = sharing_.has_turn() && tracker_.header.shape.cores <= Tree::kMostGathered;
     hold(0, gathered ? Stay::for_turn : Stay::never);
-    set_detour(kLeaveAtEnd, false);
   }
 }
 

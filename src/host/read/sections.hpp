@@ -15,13 +15,14 @@
 // Every entry lowers a level that is above its own, so that no later handler takes a lost exit's section for
 // its own.
 //
-// A guard that comes soon after another stays in the tree when it ends, so that the next costs one swap of a
-// line that nobody else reads. It reports new numbers itself, and is evicted if it stops. Any other leaves as
-// it ends.
+// When a guard, an interrupt or a busy spell ends, the processor either leaves the tree or lingers in it, as
+// Lingering chose at its entry. While it lingers, its next section costs one swap of a line of its own. It
+// reports new numbers as sections begin and end, and a sampler evicts it if it stays away.
 #pragma once
 
 #include "gracetree/processor.hpp"
 #include "host/read/core_sharing.hpp"
+#include "host/read/lingering.hpp"
 #include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
@@ -32,13 +33,17 @@ inline void report_newest(const Tree& tree, SafePointWatch& watch, std::uint64_t
   const std::uint64_t newest = watch.started->load(kAcquire);
   touch(watch.started, Access::read);
   if (Ticket{watch.seen} >= Ticket{newest}) return;
-  watch.seen = newest;
+  const Ticket before{std::exchange(watch.seen, newest)};
+  const Ticket asking = reinterpret_cast<const Copy*>(watch.started)->asks_for_samples.load();
   tree.report(*watch.word, Ticket{newest}, flags);
+  if (before < asking && Ticket{newest} >= asking) [[unlikely]]
+    sample_neighbours(tree, *watch.word, Ticket{asking.number() - 1});
 }
 
 class Sections {
  public:
-  // The bit of SafePointWatch::detour that has a busy processor report without climbing.
+  // Bits of SafePointWatch::detour: the processor will not linger; it is busy, and reports without climbing.
+  static constexpr std::uint32_t kLeaveAtEnd = 1;
   static constexpr std::uint32_t kUnclimbed = ChildWord::kUnclimbed;
 
   Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch);
@@ -59,7 +64,7 @@ class Sections {
   Mode mode() const noexcept { return mode_; }
   void set_mode(Mode mode) noexcept;
   void pass_safe_point() noexcept;
-  // A busy processor leaves the tree for the length of a wait. It stays busy, so the door does not stop it.
+  // A busy processor ends its section for the length of a wait. It stays busy, so the door does not stop it.
   void begin_wait() noexcept;
   void end_wait() noexcept;
   // Leaves the tree, whatever is open.
@@ -86,6 +91,8 @@ class Sections {
     if (watch_.started->load(kRelaxed) != watch_.seen && state_.load(kRelaxed) == SectionState::kReady)
       report_between_guards();
   }
+  // The same for each of the calling thread's processors in that tree.
+  static void catch_up_all(const Tree& tree) noexcept;
 
   bool in_section() const noexcept { return may_be_reading(state_.load(kRelaxed)); }
   // Under a guard or an Interrupt.
@@ -103,7 +110,6 @@ class Sections {
  private:
   static constexpr unsigned kTokenDepthBits = 24;
   // The other bits of SafePointWatch::detour.
-  static constexpr std::uint32_t kLeaveAtEnd = 1;
   static constexpr std::uint32_t kInterrupted = SafePointWatch::kInterrupted;
   static constexpr std::uint32_t kDetectingRaces = 4;  // each section's end is noted for ThreadSanitizer
 
@@ -118,10 +124,11 @@ class Sections {
   }
   void set_detour(std::uint32_t bits, bool on) noexcept;
   bool admitted() noexcept;
+  bool admitted_while_idle() noexcept;
   bool thread_has_another_section() const noexcept;
 
   void begin_busy() noexcept;
-  void end_busy() noexcept;
+  void end_busy(Stay stay) noexcept;
   void begin_guard(bool swapped, Stay stay) noexcept;
   void end_guard() noexcept;
   void report_between_guards() noexcept;
@@ -145,7 +152,7 @@ class Sections {
   std::atomic<SectionState>& state_;
   Actor& actor_;
   SafePointWatch& watch_;
-  Instant last_exit_{};  // from the tree, after a guard or an interrupt
+  Lingering lingering_;
   Sections* next_in_thread_ = nullptr;
   CoreSharing sharing_;
 

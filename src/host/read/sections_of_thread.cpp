@@ -48,6 +48,12 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
          !another_copy_says(&LibraryCopy::bars_wait, tracker.segment);
 }
 
+void Sections::catch_up_all(const Tree& tree) noexcept {
+  for (Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
+    if (&own->tracker_.tree == &tree) own->catch_up();
+  }
+}
+
 void Sections::begin_running_frees(const Tracker& tracker) noexcept {
   served_file = tracker.segment.file_id();
 }

@@ -64,7 +64,11 @@ std::uint32_t Roster::home_of(unsigned core) const noexcept {
 
 bool Roster::try_join(ActorId id, const Name& name) noexcept {
   Presence& presence = segment_.presences[index_of(id)];
-  if (life(id).phase() != Life::Phase::vacant || !pass(id)) return false;
+  if (life(id).phase() != Life::Phase::vacant) return false;
+  const std::uint64_t own = bit(index_of(id));
+  const std::uint64_t used = segment_.tracking.used_places[index_of(id) / 64].fetch_or(own);
+  if ((used & own) == 0 && is_processor(id)) segment_.tracking.header->used_processors.fetch_add(1, kRelaxed);
+  if (!pass(id)) return false;
   const int locked = pthread_mutex_trylock(&presence.mutex);
   if (locked == EOWNERDEAD) {
     pthread_mutex_consistent(&presence.mutex);

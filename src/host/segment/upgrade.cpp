@@ -197,7 +197,11 @@ void Segment::convert_records(const std::filesystem::path& path, std::optional<O
   if (needs_identity) require(commit_contents());
   judge_old_intents(*this);  // a root's offset is still that in the old header
   for (Presence& presence : presences) presence.turnstile.store(0);
+  std::ranges::fill(tracking.bytes, std::byte{0});
   tracking.initialise(newest_grace_period(*this), old_membership(*this, directory));
+  for (std::size_t place = 0; place < presences.size(); ++place) {
+    if (presences[place].life.load() != 0) set_bit(tracking.used_places[place / 64], place);
+  }
   if (needs_identity) take_identity();
   const bool switched =
       run_as_only_opener(file_.get(), [&] { std::atomic_ref(front_->shape.version).store(kSegmentVersion); });

@@ -50,6 +50,7 @@ class Walk {
       step("descent.evicting");
       tree_.evict(id, word);
       descent_.changed = true;
+      ++descent_.evicted;
     } else if (descent_.on_late) {
       descent_.on_late({id, word, record});
     }
@@ -67,6 +68,17 @@ void Descent::run(const Tree& tree) noexcept {
   std::uint32_t each = 1;
   for (std::size_t level = 0; level < top; ++level) each *= tree.fanout();
   Walk(tree, *this).visit(top, 0, each);
+}
+
+void sample_neighbours(const Tree& tree, Word& own, Ticket ticket) noexcept {
+  constexpr unsigned kNeighbours = 16;
+  const std::size_t level = std::min<std::size_t>(tree.levels().size() - 1, 1);
+  const std::uint32_t each = level == 0 ? 1 : tree.fanout();
+  const std::uint32_t place = index_of(tree.place_of(own));
+  Descent descent{.ticket = ticket, .budget = kNeighbours, .from = place, .only_sampled = true};
+  // From its own place on, so that processors under one node begin apart, and then from the node's first.
+  for (int pass = 0; pass < 2 && descent.budget != 0; ++pass)
+    Walk(tree, descent).visit(level, place / each / tree.fanout(), each);
 }
 
 }  // namespace gracetree::host

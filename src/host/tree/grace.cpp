@@ -11,6 +11,7 @@ constexpr Duration kLongestGap = 50ms;
 constexpr Duration kPollerLateAfter = 1ms;
 constexpr unsigned kPlacesAtATime = 16;
 constexpr unsigned kPlacesForAWriter = 384;  // in one grace period
+constexpr unsigned kEvictedAlone = 24;       // likewise, before the processors are asked to help
 constexpr Duration kRollCallOverdue = 250ms;
 
 constexpr Duration kFirstHurryGap = 1ms;
@@ -55,7 +56,7 @@ Ticket Grace::advance(Waiter& waiter, Instant time) noexcept {
     waiter.open_ = top.completed.next();
     waiter.sampling_ = {waiter.quiet_until_, kResampleAfter};
     waiter.mending_ = {time + kLateAfter, kLateAfter};
-    waiter.places_read_ = 0;
+    waiter.places_read_ = waiter.evicted_ = 0;
   }
   if (leaves_the_rest(waiter, time)) return top.completed;
   if (time >= waiter.mending_.due) {
@@ -82,6 +83,8 @@ void Grace::descend(Waiter& waiter, Waiter::Round& round, Descent& descent, Inst
   round.from = descent.from;
   if (!descent.changed) round.due = time + std::exchange(round.gap, std::min(2 * round.gap, kLongestGap));
   waiter.places_read_ += kPlacesAtATime - descent.budget;
+  const unsigned before = std::exchange(waiter.evicted_, waiter.evicted_ + descent.evicted);
+  if (before < kEvictedAlone && waiter.evicted_ >= kEvictedAlone) tree_.ask_for_samples();
   if (!leaves_the_rest(waiter, time)) return;
   header_.reaping.summon_now(time);
   futex_signal(header_.tracking_call, kEveryone);
@@ -134,9 +137,11 @@ bool Grace::poll(Ticket ticket) noexcept {
   return completed >= ticket;
 }
 
-Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit) noexcept {
+Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit,
+                   void (*once_started)(const Tree&) noexcept) noexcept {
   if (tree_.started().next() < ticket) return Status::invalid;
   const bool started = tree_.start(ticket);
+  if (once_started != nullptr) once_started(tree_);
   if (tree_.completed() >= ticket) return Status::ok;
   const Instant begin = now();
   Waiter waiter;

@@ -40,6 +40,7 @@ class Waiter {
   Round sampling_;
   Round mending_;
   unsigned places_read_ = 0;
+  unsigned evicted_ = 0;
 };
 
 class Grace {
@@ -68,7 +69,9 @@ class Grace {
   void hurry(const LateReader& late, Instant time) noexcept;
 
   bool poll(Ticket ticket) noexcept;
-  Status wait(Ticket ticket, Urgency urgency, Duration limit) noexcept;
+  // `once_started` has the caller's own processors report, which spares sampling them.
+  Status wait(Ticket ticket, Urgency urgency, Duration limit,
+              void (*once_started)(const Tree&) noexcept = nullptr) noexcept;
 
  private:
   bool leaves_the_rest(const Waiter& waiter, Instant time) const noexcept;

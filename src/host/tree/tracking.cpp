@@ -31,6 +31,7 @@ std::size_t Tracking::lay_out(std::byte* base, const Shape& shape) {
   place(copies, std::min(kMostCopies, widths[0]));
   place(nodes, std::accumulate(widths.begin(), widths.end(), std::size_t{0}));
   place(places, actors);
+  place(used_places, (actors + 63) / 64);
   place(crashes, actors);
   place(miscounts, actors);
   header = reinterpret_cast<TrackingHeader*>(base);
@@ -42,11 +43,14 @@ std::size_t Tracking::lay_out(std::byte* base, const Shape& shape) {
 }
 
 void Tracking::initialise(Ticket newest, Membership membership) const {
-  std::ranges::fill(bytes, std::byte{0});
   header->membership = Door::encode(membership);
   header->started.store(newest);
   header->completed.store(newest);
-  for (Copy& copy : copies) copy.started.store(newest);
+  header->asks_for_samples.store(newest);
+  for (Copy& copy : copies) {
+    copy.started.store(newest);
+    copy.asks_for_samples.store(newest);
+  }
 
   const std::vector<std::uint32_t> widths = tree_widths(shape_);
   const std::uint32_t fanout = tree_fanout(shape_);

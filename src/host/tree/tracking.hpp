@@ -34,6 +34,7 @@ struct alignas(128) Node {
 // The newest number, for the processors of one range of places.
 struct alignas(128) Copy {
   Watermark started;
+  Watermark asks_for_samples;  // advice: a processor that reports this number samples its neighbours
 };
 
 enum class Cause : std::uint32_t { crash, unmatched_exit, lost_exit };
@@ -56,15 +57,16 @@ struct alignas(128) EventRing {
   Word delivered;  // as far as some process has passed events on to its callbacks and its log
 };
 
-struct TrackingHeader {
+// Its own Copy is the original, which no other is ever ahead of.
+struct TrackingHeader : Copy {
   alignas(128) Word membership;  // see Door
   Futex membership_changed;
-  alignas(128) Watermark started;    // the newest grace period. No copy is ever ahead of it
   alignas(128) Watermark completed;  // by whoever reads the top, so that it never seems to go back
   alignas(128) std::atomic<Instant> polled_until;  // some writer lately saw its own frees through
   alignas(128) Word processes;                     // that have ever taken a ProcessLock
-  alignas(128) Word granted_bytes;                 // the sum of all allowances ever asked for; see Queues
-  Word grantable_bytes;                            // how far that sum may go with no queue looked at
+  Word used_processors;             // advice: how many of Tracking::used_places are processors'
+  alignas(128) Word granted_bytes;  // the sum of all allowances ever asked for; see Queues
+  Word grantable_bytes;             // how far that sum may go with no queue looked at
   EventRing crashes;
   EventRing miscounts;
 };
@@ -96,7 +98,7 @@ std::vector<std::uint32_t> tree_widths(const Shape& shape);
 struct Tracking {
   // Points the arrays into the range that starts at `base`, unless that is null. Returns the range's size.
   std::size_t lay_out(std::byte* base, const Shape& shape);
-  // Overwrites whatever the range held. Every grace period up to `newest` counts as over, so a migration
+  // The range must be zeroed. Every grace period up to `newest` counts as over, so a migration
   // passes a number that no queued free's ticket is ahead of by more than one.
   void initialise(Ticket newest, Membership membership) const;
 
@@ -105,6 +107,7 @@ struct Tracking {
   std::span<Copy> copies;
   std::span<Node> nodes;
   std::span<PlaceRecord> places;
+  std::span<Word> used_places;  // a bit for each that anybody has ever tried to take
   std::span<EventRecord> crashes;
   std::span<EventRecord> miscounts;
 

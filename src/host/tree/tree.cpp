@@ -129,6 +129,13 @@ void Tree::pass_down(Ticket started) const noexcept {
     touch(&copy, copy.started.raise_to(started) ? Access::write : Access::read);
 }
 
+void Tree::ask_for_samples() const noexcept {
+  const Ticket ticket = started().next();
+  tracking_.header->asks_for_samples.store(ticket);
+  for (Copy& copy : tracking_.copies) copy.asks_for_samples.store(ticket);
+  start(ticket);
+}
+
 // A number past `mark`, which has started.
 Ticket Tree::start_after(Mark mark) const noexcept {
   const Ticket newest = started();

@@ -66,10 +66,16 @@ class Tree {
   bool start(Ticket ticket) const noexcept;
   // Finishes the start of a thread that was paused or killed.
   void pass_down(Ticket started) const noexcept;
+  // Starts a grace period that has each processor sample its neighbours as it reports.
+  void ask_for_samples() const noexcept;
 
   // The processor's side. All async-signal-safe.
   Word& word_of(ActorId id) const noexcept {
     return levels_[0][index_of(id) / fanout_].children[index_of(id) % fanout_];
+  }
+  ActorId place_of(Word& word) const noexcept {
+    const Node& leaf = node_of(word);
+    return static_cast<ActorId>((&leaf - levels_[0].data()) * fanout_ + (&word - leaf.children.data()));
   }
   const Watermark& copy_for(ActorId id) const noexcept;
   PlaceRecord& record_of(ActorId id) const noexcept { return tracking_.places[index_of(id)]; }
