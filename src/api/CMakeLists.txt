@@ -3,7 +3,7 @@ target_sources(gracetree PRIVATE c_api.cpp c_inlined_calls.cpp default_domain.cp
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 
 # Only the shared library has liburcu's calls, so that a process has one set of helpers and of threads' states.
-add_library(gracetree_urcu_calls OBJECT urcu/callbacks.cpp urcu/calls.cpp urcu/helpers.cpp urcu/readers.cpp)
+add_library(gracetree_urcu_calls OBJECT urcu/callbacks.cpp urcu/calls.cpp urcu/deferred.cpp urcu/helpers.cpp urcu/readers.cpp)
 gracetree_configure(gracetree_urcu_calls)
 target_link_libraries(gracetree_urcu_calls PUBLIC gracetree)
 target_compile_options(gracetree_urcu_calls PRIVATE -fno-semantic-interposition)

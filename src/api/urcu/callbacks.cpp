@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "api/default_domain.hpp"
+#include "api/urcu/deferred.hpp"
 #include "api/urcu/helpers.hpp"
 #include "api/urcu/readers.hpp"
 #include "host/os/cancellation.hpp"
@@ -24,8 +25,12 @@ constinit thread_local const Callbacks* served = nullptr;
 
 }  // namespace
 
+unsigned Callbacks::weight_of(const rcu_head* head) const noexcept {
+  return takes_runs() ? capacity_of_run(head) : 1;
+}
+
 bool Callbacks::add(rcu_head* head, void (*function)(rcu_head*), unsigned sharers) noexcept {
-  const std::uint64_t pending = pending_.fetch_add(1, std::memory_order_relaxed);
+  const std::uint64_t pending = pending_.fetch_add(weight_of(head), std::memory_order_relaxed);
   head->func = function;
   host::note_release(&queued_);
   rcu_head* newest = queued_.load(std::memory_order_relaxed);
@@ -165,7 +170,7 @@ void Callbacks::forget_thread(bool paused) noexcept {
   if (!paused) queued_ = taken_ = nullptr;
   std::uint64_t pending = 0;
   for (const rcu_head* list : {queued_.load(), taken_}) {
-    for (; list != nullptr; list = list->next) ++pending;
+    for (; list != nullptr; list = list->next) pending += weight_of(list);
   }
   pending_ = pending;
   if (pending != 0) requested_ = begun_ + 1;
@@ -254,6 +259,7 @@ void Callbacks::take_queued() noexcept {
   rcu_head* head = queued_.exchange(nullptr);
   host::note_acquire(&queued_);
   while (head != nullptr) {
+    if (takes_runs()) seal_run(head);
     rcu_head* older = std::exchange(head->next, *end);
     *end = std::exchange(head, older);
   }
@@ -263,14 +269,11 @@ void Callbacks::run_taken() noexcept {
   const auto lock = begin_work();
   if (taken_ == nullptr) return;
   std::uint64_t count = 0;
-  for (; taken_ != nullptr; ++count) {
-    if (flavour_ == Flavour::qsbr && is_for_defer_rcu(*this)) {
-      // As in liburcu, grace periods do not wait for a deferred function. One that reads says so.
-      set_runs_deferred(true);
-    } else if (flavour_ == Flavour::qsbr) {
+  while (taken_ != nullptr) {
+    if (flavour_ == Flavour::qsbr && !takes_runs())
       is_online() ? gracetree_urcu_quiescent() : set_online(true);  // it may read
-    }
     rcu_head* head = std::exchange(taken_, taken_->next);
+    count += weight_of(head);
     head->func(head);
   }
   set_runs_deferred(false);

@@ -6,7 +6,7 @@
 //   - A round's number is given out before it takes its callbacks. So whatever was queued or unlinked
 //     before a call of request_round() is covered by the round that the call names.
 //   - At most one thread serves, and only between rounds is it dismissed. New work starts another.
-//     While no thread can be had, the work stays queued, and later calls and the housekeeper try again.
+//     While no thread can be had, the work stays queued, and later calls and the stall detector try again.
 //   - While `working` is free, each pending callback is in `queued_` or `taken_`, and none is running. So the
 //     child of a fork() that was made under pause() can run them all.
 #pragma once
@@ -31,9 +31,13 @@ enum class Flavour : std::uint8_t { locked, qsbr };
 // Never destroyed, like the default domain.
 class Callbacks {
  public:
-  Callbacks(Flavour flavour, int core) noexcept : flavour_(flavour), core_(core) {}
+  enum class Takes : std::uint8_t { callbacks, runs };  // of call_rcu(), or of defer_rcu()
+
+  Callbacks(Flavour flavour, int core, Takes takes) noexcept
+      : flavour_(flavour), takes_(takes), core_(core) {}
 
   Flavour flavour() const noexcept { return flavour_; }
+  bool takes_runs() const noexcept { return takes_ == Takes::runs; }
 
   // Accepts the callback. False if the queue is past its part of the cap, which `sharers` queues divide.
   bool add(rcu_head* head, void (*function)(rcu_head*), unsigned sharers) noexcept;
@@ -78,6 +82,7 @@ class Callbacks {
     std::condition_variable finished;
   };
 
+  unsigned weight_of(const rcu_head* head) const noexcept;
   std::uint64_t request_round_locked() noexcept;
   void wake_locked() noexcept;
   bool start_thread_locked() noexcept;
@@ -96,6 +101,7 @@ class Callbacks {
   std::atomic<host::Instant> next_start_{};  // set only while the thread is needed and cannot be had
 
   alignas(64) const Flavour flavour_;
+  const Takes takes_;
   Waits waits_;
   rcu_head* taken_ = nullptr;  // oldest first
   std::atomic<std::uint64_t> past_grace_period_{0};

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/urcu/deferred.hpp"
 #include "api/urcu/readers.hpp"
 #include "host/os/errors.hpp"
 #include "host/os/race_detector.hpp"
@@ -50,16 +51,18 @@ Listed* all_helpers() noexcept {
   return list;
 }
 
-Callbacks& new_helper(Flavour flavour, int core) {
-  auto* listed = new Listed{{flavour, core}, newest.load()};
+Callbacks& new_helper(Flavour flavour, int core, Callbacks::Takes takes = Callbacks::Takes::callbacks) {
+  auto* listed = new Listed{{flavour, core, takes}, newest.load()};
   host::note_release(&newest);
   while (!newest.compare_exchange_weak(listed->older, listed)) continue;
   return listed->helper;
 }
 
 Choices& choices(Flavour flavour) {
-  static auto* const locked = new Choices{new_helper(Flavour::locked, -1), new_helper(Flavour::locked, -1)};
-  static auto* const qsbr = new Choices{new_helper(Flavour::qsbr, -1), new_helper(Flavour::qsbr, -1)};
+  static auto* const locked =
+      new Choices{new_helper(Flavour::locked, -1), new_helper(Flavour::locked, -1, Callbacks::Takes::runs)};
+  static auto* const qsbr =
+      new Choices{new_helper(Flavour::qsbr, -1), new_helper(Flavour::qsbr, -1, Callbacks::Takes::runs)};
   return flavour == Flavour::qsbr ? *qsbr : *locked;
 }
 
@@ -70,6 +73,7 @@ std::atomic<Callbacks*>* choice_of(Flavour flavour, int core) noexcept {
 }
 
 void forget_threads() {
+  forget_own_runs();
   bool paused = false;
   for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
     paused = paused || listed == own_pause.helpers;
@@ -115,7 +119,7 @@ void add_to(Callbacks& helper, rcu_head* head, void (*function)(rcu_head*)) {
   if (!helper.add(head, function, sharers) && !in_any_section()) helper.hold_at_cap();
 }
 
-// The housekeeper asks at each patrol, which is also when a helper with no thread tries again.
+// The stall detector asks at each patrol, which is also when a helper with no thread tries again.
 std::uint64_t pending_callbacks() noexcept {
   std::uint64_t count = 0;
   for (Listed* listed = all_helpers(); listed != nullptr; listed = listed->older) {
@@ -158,13 +162,9 @@ void free_helper(Callbacks* helper) noexcept {
   if (helper != &own.fallback && helper != &own.deferred && helper->release()) --own.in_use;
 }
 
-bool is_for_defer_rcu(const Callbacks& helper) noexcept {
-  return &helper == &choices(helper.flavour()).deferred;
-}
-
 void begin_serving(Callbacks& helper) noexcept {
   compat::default_domain().become_helper();
-  if (!is_for_defer_rcu(helper)) thread_helper(helper.flavour()) = &helper;
+  if (!helper.takes_runs()) thread_helper(helper.flavour()) = &helper;
 }
 
 Callbacks*& thread_helper(Flavour flavour) noexcept { return of_thread[static_cast<std::size_t>(flavour)]; }
@@ -202,16 +202,9 @@ void call(Flavour flavour, rcu_head* head, void (*function)(rcu_head*)) noexcept
 
 // Always to one helper, so that a thread's deferred calls stay in order.
 void defer(Flavour flavour, void (*function)(void*), void* argument) noexcept {
-  struct Deferred : rcu_head {
-    void (*function)(void*);
-    void* argument;
-  };
-  auto* const entry = new (std::nothrow) Deferred{{}, function, argument};
-  if (entry == nullptr) host::die("defer_rcu is out of memory");
-  add_to(choices(flavour).deferred, entry, [](rcu_head* head) {
-    const std::unique_ptr<Deferred> deferred(static_cast<Deferred*>(head));
-    deferred->function(deferred->argument);
-  });
+  if (append_to_run(flavour, {function, argument})) return;
+  rcu_head* const run = begin_run(flavour, {function, argument});
+  add_to(choices(flavour).deferred, run, run->func);
 }
 
 // Asks every helper before it waits for any, so that they share a grace period. A deferred function waits

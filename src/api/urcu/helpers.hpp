@@ -15,8 +15,6 @@ Callbacks& create_helper(Flavour flavour, int core) noexcept;
 // Does nothing to null, or to a helper that is not the program's.
 void free_helper(Callbacks* helper) noexcept;
 
-bool is_for_defer_rcu(const Callbacks& helper) noexcept;
-
 // For the thread that serves a helper: the callbacks that it queues stay there, as in liburcu.
 void begin_serving(Callbacks& helper) noexcept;
 Callbacks*& thread_helper(Flavour flavour) noexcept;

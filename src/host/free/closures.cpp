@@ -16,39 +16,85 @@ constexpr Duration kEagerWait = 500us;  // for a grace period, before the wait g
 constexpr Duration kLongestNap = 20ms;
 constexpr Duration kExitingNap = 1ms;
 constexpr Duration kOtherSectionsNap = 1ms;
+// After a round of several closures, so that a stream of them shares grace periods and wakeups.
+constexpr Duration kGathering = 100us;
+// Closures in a row must take far less time than makes the pool call in another thread.
+constexpr unsigned kMostInARow = 128;
+constexpr Duration kQuickRow = 50us;
+
+// How many bytes a shard is charged ahead, and a worker gives back late.
+constexpr std::uint64_t slack_of(std::uint64_t limit) {
+  return std::min<std::uint64_t>(limit / 4096, 64 << 10);
+}
+
+unsigned number_of_this_thread() noexcept {
+  static constinit std::atomic<unsigned> threads{0};
+  static constinit thread_local unsigned own = 0;
+  if (own == 0) [[unlikely]] {
+    own = ++threads;
+    watch_first_thread();
+  }
+  return own;
+}
 
 }  // namespace
 
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner) {
   if (!closure) return Status::invalid;
-  watch_first_thread();
+  const std::size_t index = number_of_this_thread() % shards_.size();
+  Shard& shard = shards_[index];
   const Ticket ticket = tracker_.grace.ticket();
-  std::unique_lock lock(callers_mutex_);
-  if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
-  incoming_.push_back({nullptr, 0, ticket});  // all that can throw comes before the charge
-  const Status status = charge(bytes) ? Status::ok : Status::over_limit;
+  std::unique_lock lock(shard.mutex);
+  const bool is_first = shard.closures.empty();
+  std::unique_lock listing(callers_mutex_, std::defer_lock);
+  if (is_first || lacks_pool_.load(kRelaxed)) {
+    listing.lock();
+    if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
+  }
+  Closure& entry = shard.closures.emplace_back();  // all that can throw comes before the charge
+  const Status status = charge(shard, bytes) ? Status::ok : Status::over_limit;
   if (status != Status::ok) {
     tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
     if (refusal == Refusal::allowed) {
-      incoming_.pop_back();
+      shard.closures.pop_back();
       return status;
     }
     bytes = 0;
   }
-  incoming_.back() = {std::move(closure), bytes, ticket};
-  tally_.accepted.store(tally_.accepted.load(kRelaxed) + 1, kRelease);
+  entry.run.swap(closure);
+  entry.bytes = bytes;
+  entry.ticket = ticket;
+  shard.added.store(shard.added.load(kRelaxed) + 1, kRelaxed);
+  if (!is_first) return status;
+
+  const bool begins_round = std::exchange(listed_, listed_ | bit(index)) == 0;
+  if (begins_round) tally_.accepted.store(tally_.accepted.load(kRelaxed) + 1, kRelease);
   if (!owner_) owner_ = owner.shared_from_this();
-  const std::shared_ptr<WorkerPool> asleep = incoming_.size() == 1 ? pool_ : nullptr;
+  const std::shared_ptr<WorkerPool> asleep = begins_round ? pool_ : nullptr;
+  listing.unlock();
   lock.unlock();
   if (asleep) asleep->call();
   return status;
 }
 
-// Counts the bytes against the process's cap, unless they do not fit. Each handle adds its own before it
-// reads the others', so of two that do so at once, one sees the other.
-bool Closures::charge(std::size_t bytes) noexcept {
-  const std::uint64_t limit = tracker_.segment.shape().retired_limit;
-  if (bytes == 0 || bytes > limit) return bytes == 0;
+// Counts the bytes against the process's cap, unless they do not fit. Near the cap nothing is charged ahead.
+bool Closures::charge(Shard& shard, std::size_t bytes) noexcept {
+  if (bytes > shard.allowance) {
+    const std::uint64_t limit = tracker_.segment.shape().retired_limit;
+    if (bytes > limit) return false;
+    const std::uint64_t lacking = bytes - shard.allowance;
+    const bool ahead = bytes < slack_of(limit) && charge_within(lacking + slack_of(limit), limit / 2);
+    if (!ahead && !charge_within(lacking, limit)) return false;
+    shard.allowance = bytes + (ahead ? slack_of(limit) : 0);
+  }
+  shard.allowance -= bytes;
+  return true;
+}
+
+// Each handle adds its own bytes before it reads the others', so of two that do so at once, one sees the
+// other.
+bool Closures::charge_within(std::uint64_t bytes, std::uint64_t limit) noexcept {
+  const std::uint64_t seen = ran_bytes_seen_.load();
   std::uint64_t total = tally_.accepted_bytes += bytes;
   if (record_ != nullptr) {
     record_->for_each_other([&](const ClosureTally& other) {
@@ -56,8 +102,9 @@ bool Closures::charge(std::size_t bytes) noexcept {
       total += other.accepted_bytes.load() - ran;
     });
   }
-  if (total - ran_bytes_seen_ > limit) ran_bytes_seen_ = tally_.ran_bytes.load();
-  if (total - ran_bytes_seen_ <= limit) return true;
+  if (total - seen <= limit) return true;
+  const std::uint64_t ran = ran_bytes_seen_ = tally_.ran_bytes.load();
+  if (total - std::min(total, ran) <= limit) return true;
   tally_.accepted_bytes -= bytes;
   return false;
 }
@@ -67,8 +114,9 @@ void Closures::start_pool() {
   pool_ = std::make_shared<WorkerPool>("gracetree-defer", tracker_.segment.service_cores(), call_,
                                        [this](const auto& work) {
                                          Sections::begin_running_frees(tracker_);
-                                         work([this, thread = gettid()] { return run_one(thread); });
+                                         work([this, thread = gettid()] { return run_some(thread); });
                                        });
+  lacks_pool_ = false;
 }
 
 // Each later add(), barrier and patrol tries again.
@@ -76,30 +124,67 @@ void Closures::try_starting_pool() noexcept {
   try {
     start_pool();
   } catch (const Error&) {
-    return;
+    lacks_pool_ = true;
   }
 }
 
 void Closures::start_late_pool() noexcept {
   const std::unique_lock lock(callers_mutex_, std::try_to_lock);
-  if (lock && !pool_ && !incoming_.empty()) try_starting_pool();
+  if (lock && !pool_ && listed_ != 0) try_starting_pool();
 }
 
-// False if no closure is waiting.
-bool Closures::refill() {
-  if (next_ < batch_.size()) return true;
-  batch_.clear();
-  next_ = 0;
-  const std::lock_guard lock(callers_mutex_);
-  batch_.swap(incoming_);
-  if (batch_.empty() && running_.empty()) owner_.reset();
-  return !batch_.empty();
+void Closures::take_round() {
+  std::unique_lock listing(callers_mutex_);
+  const std::uint64_t listed = std::exchange(listed_, 0);
+  listing.unlock();
+  if (listed == 0) return;
+  ++rounds_;
+  std::size_t count = 0;
+  for_each_bit(listed, [&](unsigned index) {
+    Batch& batch = batches_.emplace_back();
+    Shard& shard = shards_[index];
+    const std::lock_guard lock(shard.mutex);
+    batch.closures.swap(shard.closures);
+    tally_.ran_bytes += std::exchange(shard.allowance, 0);
+    count += batch.closures.size();
+  });
+  if (count > 1) gather_until_ = now() + kGathering;
 }
 
-Duration Closures::run_one(int thread) noexcept {
+// The batch whose next closure is due first, if any has one, and that closure's ticket.
+std::pair<Closures::Batch*, Ticket> Closures::earliest_batch() noexcept {
+  std::pair<Batch*, Ticket> earliest{};
+  for (Batch& batch : batches_) {
+    const std::size_t next = batch.next.load(kRelaxed);
+    if (next == batch.closures.size()) continue;
+    if (earliest.first == nullptr || batch.closures[next].ticket < earliest.second)
+      earliest = {&batch, batch.closures[next].ticket};
+  }
+  return earliest;
+}
+
+Closures::Closure* Closures::Batch::claim(Ticket completed) noexcept {
+  for (std::size_t index = next.load(kRelaxed);
+       index < closures.size() && completed >= closures[index].ticket;) {
+    if (next.compare_exchange_weak(index, index + 1, kRelaxed)) return &closures[index];
+  }
+  return nullptr;
+}
+
+Duration Closures::run_some(int thread) noexcept {
   std::unique_lock lock(workers_mutex_);
-  if (!refill()) return WorkerPool::kWhenCalled;
-  if (const Ticket ticket = batch_[next_].ticket; tracker_.tree.completed() < ticket) {
+  if (earliest_batch().first == nullptr) {
+    if (const Duration left = gather_until_ - now(); left > 0ns && tally_.barriers.load() == 0) {
+      lock.unlock();
+      nap(left);  // which no caller has to end
+      return WorkerPool::kNow;
+    }
+    take_round();
+  }
+  const auto [batch, ticket] = earliest_batch();
+  if (batch == nullptr) return WorkerPool::kWhenCalled;
+  const Ticket completed = tracker_.tree.completed();
+  if (completed < ticket) {
     lock.unlock();
     return await(ticket);
   }
@@ -107,21 +192,55 @@ Duration Closures::run_one(int thread) noexcept {
     if (*other_sections_ != 0) return kOtherSectionsNap;
     note_acquire(other_sections_);
   }
+  Running running{.round = rounds_ - 1, .thread = thread};
   const ExitPass pass;
-  if (!pass.valid() && (tally_.barriers.load() == 0 || taken_ >= tally_.awaited.load())) return kExitingNap;
-  Closure closure = std::move(batch_[next_++]);
-  const std::uint64_t number = running_.emplace_back(Running{taken_++, thread}).number;
+  if (!pass.valid() && (tally_.barriers.load() == 0 || running.round >= tally_.awaited.load()))
+    return kExitingNap;
+  running_.push_back(&running);
+  ++batch->workers;
+  const unsigned most = in_a_row_;
   lock.unlock();
-  closure.run();
-  closure.run = nullptr;
-  tracker_.segment.end_forked_child();
+  const Instant begin = now();
+  run_from(*batch, completed, most, running);
+  const bool quick = now() - begin < kQuickRow;
   lock.lock();
-  std::erase_if(running_, [&](const Running& other) { return other.number == number; });
-  finished_.store(finished_.load(kRelaxed) + 1, kRelease);  // pairs with the load in pending()
-  tally_.ran_bytes.fetch_add(closure.bytes);
-  refill();  // lets go of the owner before a barrier can return
-  tally_.ran.store(running_.empty() ? taken_ : running_.front().number, kRelease);  // pairs with ran_all()
+  in_a_row_ = quick ? std::min(2 * most, kMostInARow) : 1;
+  --batch->workers;
+  std::erase(running_, &running);
+  settle();
   return WorkerPool::kNow;
+}
+
+// Claims them one by one, so that another worker can go on past a slow one.
+void Closures::run_from(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept {
+  const std::uint64_t slack = slack_of(tracker_.segment.shape().retired_limit);
+  std::uint64_t bytes = 0;
+  for (unsigned count = 1; count <= most; ++count) {
+    Closure* const closure = batch.claim(completed);
+    if (closure == nullptr) break;
+    closure->run();
+    closure->run = nullptr;
+    tracker_.segment.end_forked_child();
+    bytes += closure->bytes;
+    if (bytes > slack) tally_.ran_bytes += std::exchange(bytes, 0);
+    running.finished.store(count, kRelaxed);
+    finished_.fetch_add(1, kRelease);  // pairs with the load in pending()
+    if (exit_has_begun()) break;
+  }
+  tally_.ran_bytes += bytes;
+}
+
+// Drops the batches that are done, and tells barriers. The owner is let go before one can return.
+void Closures::settle() noexcept {
+  std::erase_if(batches_,
+                [](const Batch& batch) { return batch.workers == 0 && batch.next == batch.closures.size(); });
+  if (batches_.empty()) {
+    const std::lock_guard listing(callers_mutex_);
+    if (listed_ == 0) owner_.reset();
+  }
+  std::uint64_t ran = earliest_batch().first == nullptr ? rounds_ : rounds_ - 1;
+  if (!running_.empty()) ran = running_.front()->round;
+  tally_.ran.store(ran, kRelease);  // pairs with ran_all()
 }
 
 // Behind a long section, naps for an eighth of the time that it has waited.
@@ -138,8 +257,14 @@ std::optional<Report> Closures::find_stuck(Instant time) {
   const std::unique_lock lock(workers_mutex_, std::try_to_lock);  // the stall detector waits for nobody
   if (!lock) return std::nullopt;
   start_late_pool();
-  for (Running& running : running_) running.first_seen = running.first_seen.value_or(time);
-  for (Running& running : running_) {
+  for (Running* const each : running_) {
+    Running& running = *each;
+    const unsigned finished = running.finished.load(kRelaxed);
+    if (!running.first_seen || finished != running.finished_when_seen) {
+      running.finished_when_seen = finished;
+      running.first_seen = time;
+      running.reported = false;
+    }
     const Duration age = time - running.first_seen.value_or(time);
     if (age < tracker_.options.stall_after || std::exchange(running.reported, true)) continue;
     return Report{.kind = ReportKind::stuck_free,
@@ -176,7 +301,9 @@ Closures::Demand::~Demand() {
 
 std::uint64_t Closures::pending() const noexcept {
   const std::uint64_t finished = finished_.load(kAcquire);
-  return tally_.accepted.load(kRelaxed) - finished;
+  std::uint64_t added = 0;
+  for (const Shard& shard : shards_) added += shard.added.load(kRelaxed);
+  return added - finished;
 }
 
 bool Closures::stop_if_idle() noexcept {

@@ -1,7 +1,13 @@
 // Deferred closures over this process's own memory. They cannot outlive the process, and a stop or a kill
 // strikes all its threads, so ordinary mutexes guard them. One thread stalled in add() delays the others'
 // closures.
+//
+// Each thread adds to a shard, so that callers seldom meet. The workers take all the shards that hold
+// anything as one round, and barriers count rounds. A shard is listed for the next round by its first
+// closure.
 #pragma once
+
+#include <list>
 
 #include "host/free/worker_pool.hpp"
 #include "host/segment/tracker.hpp"
@@ -50,20 +56,44 @@ class Closures {
     Ticket ticket;
   };
 
+  struct alignas(128) Shard {
+    std::mutex mutex;  // guards the rest. Taken before callers_mutex_
+    std::vector<Closure> closures;
+    std::uint64_t allowance = 0;  // bytes that are charged, and not yet any closure's
+    Word added{0};
+  };
+
+  // One shard's part of a round.
+  struct Batch {
+    std::vector<Closure> closures;
+    std::atomic<std::size_t> next{0};  // a worker claims a closure by raising this
+    unsigned workers = 0;              // that are running its closures
+
+    Closure* claim(Ticket completed) noexcept;
+  };
+
+  // A worker that is running some closures of a batch in a row.
   struct Running {
-    std::uint64_t number;
+    std::uint64_t round;
     int thread;
-    std::optional<Instant> first_seen;  // by find_stuck()
+    std::atomic<unsigned> finished{0};
+    // By find_stuck():
+    unsigned finished_when_seen = 0;
+    std::optional<Instant> first_seen;
     bool reported = false;
   };
 
-  bool charge(std::size_t bytes) noexcept;
+  bool charge(Shard& shard, std::size_t bytes) noexcept;
+  bool charge_within(std::uint64_t bytes, std::uint64_t limit) noexcept;
   void start_pool();
   void try_starting_pool() noexcept;
   void start_late_pool() noexcept;
-  Duration run_one(int thread) noexcept;
+  Duration run_some(int thread) noexcept;
+  void run_from(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept;
   Duration await(Ticket ticket) noexcept;
-  bool refill();
+  void take_round();
+  std::pair<Batch*, Ticket> earliest_batch() noexcept;
+  void settle() noexcept;
 
   Tracker& tracker_;
   std::atomic<unsigned>* other_sections_ = nullptr;
@@ -71,18 +101,21 @@ class Closures {
   ClosureTally unlisted_{};  // for an anonymous domain
   ClosureTally& tally_ = record_ != nullptr ? record_->tally() : unlisted_;
 
-  // Callers and workers have a mutex each, and meet only when the workers take a batch.
-  alignas(128) std::mutex callers_mutex_;  // guards this group, and the making of pool_
-  std::vector<Closure> incoming_;
-  std::uint64_t ran_bytes_seen_ = tally_.ran_bytes;  // spares most calls a look at the workers' line
-  std::shared_ptr<Attachment> owner_;
+  std::array<Shard, 16> shards_;
 
-  alignas(128) std::mutex workers_mutex_;  // guards this group. Taken before callers_mutex_
-  std::vector<Closure> batch_;
-  std::size_t next_ = 0;                   // in batch_
-  std::uint64_t taken_ = tally_.accepted;  // closures are numbered as they are accepted
-  Word finished_{taken_};
-  std::vector<Running> running_;
+  alignas(128) std::mutex callers_mutex_;  // guards the next two, and the making of pool_
+  std::uint64_t listed_ = 0;               // a bit for each shard of the next round
+  std::shared_ptr<Attachment> owner_;
+  Word ran_bytes_seen_{tally_.ran_bytes.load()};      // spares most charges a look at the workers' line
+  alignas(128) std::atomic<bool> lacks_pool_{false};  // since no thread could be had
+
+  alignas(128) std::mutex workers_mutex_;   // guards this group. Taken before the others
+  std::list<Batch> batches_;                // only the newest round's have closures to claim
+  std::uint64_t rounds_ = tally_.accepted;  // that have been taken
+  std::vector<Running*> running_;
+  unsigned in_a_row_ = 1;  // how many closures a worker runs next
+  Instant gather_until_{};
+  Word finished_{0};
 
   // Advice, for pacing the wait for a grace period.
   std::atomic<Ticket> awaited_{Ticket{}};

@@ -66,6 +66,8 @@ void watch_exit() noexcept {
   if (!watched.exchange(true) && std::atexit(close_gate) != 0) watched = false;
 }
 
+bool exit_has_begun() noexcept { return closed; }
+
 ExitPass::ExitPass() noexcept {
   ++own_passes;
   ++passes;

@@ -13,6 +13,7 @@ void watch_exit() noexcept;
 // Does nothing on any other thread. It is needed if another loaded the library, and until then the first
 // counts as any other.
 void watch_first_thread() noexcept;
+bool exit_has_begun() noexcept;
 
 // One thread's passage, for as long as it lives.
 class ExitPass {

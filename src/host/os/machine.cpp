@@ -3,9 +3,11 @@
 #include <hwloc.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <mutex>
+#include <numeric>
 
 #include "host/os/errors.hpp"
 #include "host/os/files.hpp"
@@ -23,6 +25,13 @@ constinit const std::vector<unsigned>* topology_order =
 
 constinit pthread_once_t guard_once = PTHREAD_ONCE_INIT;
 
+std::vector<unsigned> with_allowed_cores(std::vector<unsigned> cores) {
+  for (const unsigned core : allowed_cores()) {
+    if (std::ranges::find(cores, core) == cores.end()) cores.push_back(core);
+  }
+  return cores;
+}
+
 // The order affects only speed. So if hwloc fails, as with no descriptor to be had, the cores' numbers serve.
 std::vector<unsigned> read_topology() {
   std::vector<unsigned> cores;
@@ -36,10 +45,7 @@ std::vector<unsigned> read_topology() {
     }
     hwloc_topology_destroy(topology);
   }
-  for (const unsigned core : allowed_cores()) {
-    if (std::ranges::find(cores, core) == cores.end()) cores.push_back(core);
-  }
-  return cores;
+  return with_allowed_cores(std::move(cores));
 }
 
 }  // namespace
@@ -76,6 +82,15 @@ const std::vector<unsigned>& cores_in_topology_order() {
   const std::lock_guard lock(topology_mutex);
   if (topology_order == nullptr) topology_order = new std::vector(read_topology());
   return *topology_order;
+}
+
+std::vector<unsigned> cores_in_cheap_order() {
+  constexpr int kSmallMachine = 64;
+  const int count = get_nprocs_conf();
+  if (count > kSmallMachine) return cores_in_topology_order();
+  std::vector<unsigned> cores(static_cast<std::size_t>(count));
+  std::iota(cores.begin(), cores.end(), 0U);
+  return with_allowed_cores(std::move(cores));
 }
 
 }  // namespace gracetree::host

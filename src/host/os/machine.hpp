@@ -14,6 +14,9 @@ BootId boot_id();
 std::vector<unsigned> allowed_cores();
 // The system's cores, with those that share a cache or a memory node next to each other.
 const std::vector<unsigned>& cores_in_topology_order();
+// The same on a large machine. A small one's are in the order of their numbers, which spares reading a
+// thousand files.
+std::vector<unsigned> cores_in_cheap_order();
 // Runs at load time. A fork handler that needs the topology in the child must be registered after a call of
 // it.
 void guard_topology_against_fork() noexcept;

@@ -21,9 +21,9 @@ struct FileId {
 
 // Running totals of one handle's closures. The next handle in its place goes on from them.
 struct ClosureTally {
-  alignas(128) Word accepted;
+  alignas(128) Word accepted;  // rounds of closures
   Word accepted_bytes;
-  alignas(128) Word ran;  // every closure with a lower number has returned
+  alignas(128) Word ran;  // every round with a lower number has returned
   Word ran_bytes;
   // While barriers wait, those with a lower number than they have asked for run even during exit().
   mutable Word barriers;

@@ -23,7 +23,7 @@ void require(bool holds, const char* message) {
   if (!holds) throw Error(message);
 }
 
-Shape shape_for(const Options& options, bool anonymous) {
+Shape shape_for(const Options& options, bool anonymous, std::size_t cores) {
   require(options.max_processors >= 1 && options.max_processors <= kMaxProcessors,
           "max_processors must be from 1 to 65,536");
   require(options.fanout >= 2 && options.fanout <= 32, "fanout must be from 2 to 32");
@@ -35,7 +35,7 @@ Shape shape_for(const Options& options, bool anonymous) {
           .retired_limit = options.retired_limit,
           .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
           .processors = options.max_processors,
-          .cores = static_cast<std::uint32_t>(cores_in_topology_order().size()),
+          .cores = static_cast<std::uint32_t>(cores),
           .fanout = options.fanout};
 }
 
@@ -141,7 +141,11 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
 
 // False if another process linked its segment into place first.
 bool Segment::create(const std::filesystem::path& path, const Options& options, Purpose purpose) {
-  Shape shape = shape_for(options, path.empty());
+  // A domain with no heap is made inside a program's first section. Its pages are anonymous, and so need no
+  // committing.
+  const bool lean = path.empty() && options.heap_bytes == 0;
+  const std::vector<unsigned> cores = lean ? cores_in_cheap_order() : cores_in_topology_order();
+  Shape shape = shape_for(options, path.empty(), cores.size());
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
@@ -151,8 +155,8 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
     file_.resize(lay_out(shape) + kHoleBytes);
   }
   map(shape);
-  if (!commit_records()) throw_errno(what, errno);
-  initialise(shape, options);
+  if (!lean && !commit_records()) throw_errno(what, errno);
+  initialise(shape, options, cores);
   holdings.header->purpose = purpose;
   if (path.empty()) return true;
   mark_in_use();
@@ -273,10 +277,10 @@ void Segment::stop_locking_early(const Shape& shape) noexcept {
   madvise(base_ + round_up(unused, kPageBytes), kPageBytes, kMadviseGuardInstall);
 }
 
-void Segment::initialise(const Shape& shape, const Options& options) {
+void Segment::initialise(const Shape& shape, const Options& options, std::span<const unsigned> cores) {
   front_->shape = header->shape = shape;
   std::uint16_t rank = 0;
-  for (const unsigned core : cores_in_topology_order()) header->core_ranks[core % kCoreTableSize] = rank++;
+  for (const unsigned core : cores) header->core_ranks[core % kCoreTableSize] = rank++;
 
   tracking.initialise(options.first_ticket, options.membership);
   take_identity();

@@ -137,7 +137,7 @@ class Segment {
   void stop_locking_early(const Shape& shape) noexcept;
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
-  void initialise(const Shape& shape, const Options& options);
+  void initialise(const Shape& shape, const Options& options, std::span<const unsigned> cores);
   void mark_in_use() const;
 
   // upgrade.cpp and old_copies.cpp
