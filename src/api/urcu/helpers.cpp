@@ -164,6 +164,7 @@ void free_helper(Callbacks* helper) noexcept {
 
 void begin_serving(Callbacks& helper) noexcept {
   compat::default_domain().become_helper();
+  host::back_off_patiently();
   if (!helper.takes_runs()) thread_helper(helper.flavour()) = &helper;
 }
 

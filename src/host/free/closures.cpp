@@ -13,7 +13,7 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kEagerWait = 500us;  // for a grace period, before the wait goes over to naps
-constexpr Duration kLongestNap = 20ms;
+constexpr Duration kLongestNap = 200ms;
 constexpr Duration kExitingNap = 1ms;
 constexpr Duration kOtherSectionsNap = 1ms;
 // After a round of several closures, so that a stream of them shares grace periods and wakeups.
@@ -316,6 +316,7 @@ bool Closures::stop_if_idle() noexcept {
 
 bool Closures::ran_all(const Accepted& accepted) {
   start_late_pool();
+  if (!accepted.empty()) futex_wake(call_, ~0U);  // ends a nap behind a long section
   return std::ranges::all_of(accepted,
                              [](const auto& one) { return one.first->ran.load(kAcquire) >= one.second; });
 }

@@ -6,7 +6,8 @@
 namespace gracetree::host {
 namespace {
 
-constexpr Duration kLookEvery = 1s;  // for empty spans
+constexpr Duration kLookEvery = 2s;  // for empty spans
+constexpr Duration kTurn = 250ms;    // for which other processes' sweepers keep away
 constexpr Duration kEmptyFor = 2s;   // before a span's memory is given back
 // Empty spans that keep their memory, so that a writer's next burst takes no page faults: this many, and one
 // for each kKeptShare that are in use.
@@ -27,23 +28,38 @@ Sweeper::Sweeper(Tracker& tracker)
 
 Sweeper::~Sweeper() {
   futex_signal(stopping_, kEveryone);
+  futex_signal(call_, kEveryone);
   thread_.join();
+}
+
+void Sweeper::wake_if_needed(Instant time) {
+  const Instant turn_ended = tracker_.segment.holdings.header->next_sweep.load(kRelaxed);
+  if (time >= turn_ended + kLookEvery || (time >= turn_ended && !tracker_.structures.ended().empty()))
+    futex_signal(call_, 1);
 }
 
 void Sweeper::run() {
   CpuMeter meter(tracker_.header);
   std::atomic<Instant>& next_sweep = tracker_.segment.holdings.header->next_sweep;
-  for (; stopping_ == 0; futex_wait(stopping_, 0, kPatrolEvery)) {
-    if (now() < next_sweep.load(kRelaxed) || !keep_turn()) continue;
-    sweep_structures(tracker_, [this] { return keep_turn(); });
-    if (now() >= next_look_) give_back_memory();
-    meter.update();
+  Instant own_turn_ended{};
+  bool called = false;
+  for (std::uint32_t seen = call_; stopping_ == 0; seen = call_) {
+    const Instant turn_ended = next_sweep.load(kRelaxed);
+    const bool has_turn = turn_ended == own_turn_ended || now() >= turn_ended + (called ? 0s : kLookEvery);
+    if (has_turn && keep_turn()) {
+      sweep_structures(tracker_, [this] { return keep_turn(); });
+      if (now() >= next_look_) give_back_memory();
+      meter.update();
+      own_turn_ended = next_sweep.load(kRelaxed);
+    }
+    futex_wait(call_, seen, has_turn ? std::max(next_look_ - now(), 0ns) : kUnaidedLookEvery);
+    called = call_ != seen;
   }
 }
 
 // Keeps other processes' sweepers asleep for a little longer. False if this one should stop.
 bool Sweeper::keep_turn() {
-  tracker_.segment.holdings.header->next_sweep.store(now() + kPatrolEvery, kRelaxed);
+  tracker_.segment.holdings.header->next_sweep.store(now() + kTurn, kRelaxed);
   return stopping_ == 0;
 }
 
@@ -66,6 +82,7 @@ void Sweeper::give_back_memory() {
       idle.push_back(span);
     }
   }
+  if (idle.empty()) return;
   const std::size_t kept = tracker_.segment.free_bytes() < kLowOnRoom ? 0 : kKeptSpans + in_use / kKeptShare;
   if (idle.size() <= kept) return;
   const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("sweeper", "a name"));
@@ -74,7 +91,7 @@ void Sweeper::give_back_memory() {
   for (; idle.size() > kept && now() < next_look_ && keep_turn(); idle.pop_back()) {
     const Instant begin = now();
     if (!heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0])) continue;
-    futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kPatrolEvery));
+    futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kTurn));
   }
   tracker_.roster.leave(*place);
 }

@@ -11,6 +11,10 @@ class Sweeper {
   explicit Sweeper(Tracker& tracker);
   ~Sweeper();
 
+  // Only the sweeper that looked last has a timer. Another is woken if that one is overdue, or a structure
+  // waits.
+  void wake_if_needed(Instant time);
+
  private:
   struct SpanNote {
     std::uint32_t last_in_use = 0;  // a block that was in use
@@ -25,6 +29,7 @@ class Sweeper {
   std::vector<SpanNote> notes_;  // by span
   Instant next_look_{};
   Futex stopping_{0};
+  Futex call_{0};
   OwnThread thread_;
 };
 

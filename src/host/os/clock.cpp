@@ -14,6 +14,8 @@
 namespace gracetree::host {
 namespace {
 
+constinit thread_local Duration longest_back_off = 10ms;
+
 timespec to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
@@ -53,6 +55,10 @@ int futex_signal(Futex& futex, int count, std::uint32_t channels) noexcept {
   return static_cast<int>(syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, count, nullptr, nullptr, channels));
 }
 
+void futex_wake(Futex& futex, std::uint32_t channels) noexcept {
+  syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, kEveryone, nullptr, nullptr, channels);
+}
+
 void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept {
   const timespec timeout =
       to_timespec(deadline.time_since_epoch() + clock_offset.load(std::memory_order_relaxed));
@@ -70,8 +76,10 @@ void sleep_for(Duration length) noexcept {
 }
 
 void back_off(Duration waited, Duration remaining) noexcept {
-  nap(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, 10ms)));
+  nap(std::min(remaining, std::clamp<Duration>(waited / 8, 10us, longest_back_off)));
 }
+
+void back_off_patiently() noexcept { longest_back_off = 125ms; }
 
 Duration tick_period() noexcept {
   timespec period{};

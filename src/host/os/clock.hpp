@@ -28,6 +28,9 @@ void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;
 int futex_signal(Futex& futex, int count, std::uint32_t channels = ~0U) noexcept;
 // Sleeps as futex_wait() does, but only a signal on one of the 32 channels that are named wakes it.
 void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept;
+// Wakes the sleepers on those channels, and leaves the futex as it is. One that is about to sleep misses
+// this.
+void futex_wake(Futex& futex, std::uint32_t channels) noexcept;
 inline constexpr int kEveryone = 0x7fffffff;
 
 // May return early.
@@ -38,6 +41,8 @@ void sleep_for(Duration length) noexcept;
 // Sleeps for an eighth of the time already waited, within bounds, so that a wait costs little CPU and
 // ends soon after its cause without anybody having to wake it.
 void back_off(Duration waited, Duration remaining) noexcept;
+// Raises the upper bound for the calling thread, whose waits are background work.
+void back_off_patiently() noexcept;
 
 inline void relax() noexcept {
 #if defined(__x86_64__)

@@ -1,5 +1,7 @@
 #include "host/recovery/housekeeper.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <future>
 
@@ -16,16 +18,33 @@ constexpr Duration kFastestTick = 30us;
 constexpr Duration kFastestSharedTick = 400us;  // on a core where each tick preempts a reader
 constexpr Duration kBackstopTick = 1ms;         // while writers run most of their own frees
 constexpr Duration kSlowestTick = 8ms;          // while they run all, or nothing moves
+constexpr Duration kStalledTick = 100ms;        // once a few readers have held everything up for long
 constexpr Duration kSpin = 10us;                // for a grace period that the housekeeper has just started
 constexpr Duration kMeterEvery = 10ms;
 constexpr Duration kLateNotStalled = 50ms;
 constexpr unsigned kLateAtATime = 64;  // places; each may cost two system calls
-// The roll is called a part at a time, by whichever housekeeper comes first.
+// The roll of the places that have been used is called a part at a time, by whichever housekeeper comes
+// first.
 constexpr std::uint32_t kRollAtATime = 384;
 constexpr Duration kWholeRoll = 500ms;
+constexpr Duration kRollOverdue = 20ms;
 constexpr unsigned kRollsToLookClosely = 16;
 // A housekeeper keeps its place while it sleeps only if that is among the first so many service places.
 constexpr unsigned kKeptPlaces = 768;
+
+Futex& standby(Tracker& tracker) noexcept {
+  return tracker.options.runs_frees ? tracker.header.reaping.standby() : tracker.header.tracking_call;
+}
+
+// Housekeepers share the futex. A channel wakes this process's, and few others.
+std::uint32_t own_channel() noexcept { return 1U << getpid() % 31; }
+
+bool frees_waiting(Tracker& tracker) noexcept {
+  bool waiting = false;
+  tracker.queues.for_each_pending(
+      [&](const Queue& queue) { waiting = waiting || tracker.queues.open_front(queue); });
+  return waiting;
+}
 
 }  // namespace
 
@@ -60,22 +79,23 @@ class Housekeeper::Shift {
   }
 
   void run() {
-    for (std::uint32_t seen = owner_.standby(); !owner_.stopping_; seen = owner_.standby()) {
+    for (std::uint32_t seen = standby(tracker_); !owner_.stopping_; seen = standby(tracker_)) {
       const Instant time = now();
+      next_metering_ = time;
       Duration rest = patrol(time);
       JobLease::Token lease = 0;
       if (tracker_.options.runs_frees && job_.take(lease, time) && take_place()) {
         serve(lease);
         continue;
       }
-      if (job_.vacant() && frees_waiting()) job_.summon(time);
+      if (job_.vacant() && frees_waiting(tracker_)) job_.summon(time);
       if (!tracker_.options.runs_frees && answer_call(seen, time)) rest = std::min(rest, kBackstopTick);
       // Perhaps no housekeeper ticks. Stall detectors' probes still end grace periods, and handlers need only
       // this call.
-      if (!tracker_.options.runs_frees && frees_waiting())
+      if (!tracker_.options.runs_frees && frees_waiting(tracker_))
         futex_signal(tracker_.header.handler_call, kEveryone);
       leave_borrowed_place();
-      futex_wait(owner_.standby(), seen, rest);
+      futex_wait_until(standby(tracker_), seen, time + rest, own_channel());
     }
   }
 
@@ -110,15 +130,17 @@ class Housekeeper::Shift {
   // Returns how long the thread may sleep. The one that called the last part of the roll wakes for the next.
   Duration patrol(Instant time) {
     touch(this, Access::rest);
-    const auto places = static_cast<std::uint32_t>(tracker_.segment.presences.size());
-    const std::uint32_t parts = (places + kRollAtATime - 1) / kRollAtATime;
     Instant due = tracker_.header.next_roll_call.load(kRelaxed);
-    if (time >= due && take_place() &&
-        tracker_.header.next_roll_call.compare_exchange_strong(due, time + kWholeRoll / parts, kRelaxed)) {
-      due = called_until_ = time + kWholeRoll / parts;
-      const std::uint64_t call = tracker_.header.roll_calls.fetch_add(1, kRelaxed);
-      const auto first = static_cast<std::uint32_t>(call % parts) * kRollAtATime;
-      call_roll(first, std::min(first + kRollAtATime, places), call / parts % kRollsToLookClosely);
+    if (time >= due && take_place()) {
+      std::uint32_t places = 0;
+      for (const Word& word : tracker_.segment.tracking.used_places)
+        places += std::popcount(word.load(kRelaxed));
+      const std::uint32_t parts = (places + kRollAtATime - 1) / kRollAtATime;
+      if (tracker_.header.next_roll_call.compare_exchange_strong(due, time + kWholeRoll / parts, kRelaxed)) {
+        due = called_until_ = time + kWholeRoll / parts;
+        const std::uint64_t call = tracker_.header.roll_calls.fetch_add(1, kRelaxed);
+        call_roll(call % parts, call / parts % kRollsToLookClosely);
+      }
     }
     if (worker_ && time >= next_metering_) {
       Actor& actor = tracker_.roster.actor(worker_->place.id);
@@ -126,16 +148,18 @@ class Housekeeper::Shift {
       actor.pending_callbacks.store(owner_.count_callbacks_(), kRelaxed);
       next_metering_ = time + kMeterEvery;
     }
-    return due == called_until_ ? due - time : kPatrolEvery;
+    return due == called_until_ ? due - time : kUnaidedLookEvery;
   }
 
   // Also restores any pending mark that a stopped housekeeper left cleared.
-  void call_roll(std::uint32_t first, std::uint32_t end, std::uint64_t turn) {
-    for (std::uint32_t place = first; place < end; ++place) {
+  void call_roll(std::uint64_t part, std::uint64_t turn) {
+    std::uint32_t counted = 0;
+    for_each_in_bitmap(tracker_.segment.tracking.used_places, [&](std::size_t place) {
+      if (counted++ / kRollAtATime != part) return;
       touch(&tracker_.segment.presences[place], Access::sample);
-      worker_->adopter.adopt_if_dead(ActorId{place}, place % kRollsToLookClosely == turn);
-    }
-    if (first != 0) return;
+      worker_->adopter.adopt_if_dead(static_cast<ActorId>(place), place % kRollsToLookClosely == turn);
+    });
+    if (part != 0) return;
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
   }
 
@@ -151,19 +175,14 @@ class Housekeeper::Shift {
     return tracker_.tree.completed() < earlier_;
   }
 
-  bool frees_waiting() const {
-    bool waiting = false;
-    tracker_.queues.for_each_pending(
-        [&](const Queue& queue) { waiting = waiting || tracker_.queues.open_front(queue); });
-    return waiting;
-  }
-
-  Duration next_pause(Duration last, const Work& work) const {
+  Duration next_pause(Duration last, const Work& work, Instant time) const {
     if (work.ran_many_frees())
       return std::max(std::min(last, kBackstopTick) / 4,
                       tracker_.cores.displaces_reader() ? kFastestSharedTick : kFastestTick);
     const bool needed = work.freed > 0 || work.handlers_due || (work.late && work.appended > 0);
-    return std::min(2 * last, needed ? std::max(last / 2, kBackstopTick) : kSlowestTick);
+    if (needed) return std::min({2 * last, std::max(last / 2, kBackstopTick), kSlowestTick});
+    const Duration stalled = work.appended == 0 && !many_late_ ? time - moved_ : 0ns;
+    return std::min(2 * last, std::clamp(stalled / 12, kSlowestTick, kStalledTick));
   }
 
   void serve(JobLease::Token lease) {
@@ -177,13 +196,13 @@ class Housekeeper::Shift {
           time >= tracker_.segment.tracking.header->polled_until.load(kRelaxed))
         break;
       if (work.ran_many_frees()) tracker_.cores.make_room(time);
-      pause = next_pause(pause, work);
+      pause = next_pause(pause, work, time);
       if (!job_.renew(lease, now() + pause)) return;
       step("housekeeper.ticked");
       if (!work.more) futex_wait(job_.pause(), seen, pause);
     }
     job_.resign(lease);
-    if (frees_waiting()) job_.summon(now());
+    if (frees_waiting(tracker_)) job_.summon(now());
   }
 
   Work tick(Instant time) {
@@ -229,6 +248,7 @@ class Housekeeper::Shift {
       adopted = true;
     };
     descent.run(tracker_.tree);
+    many_late_ = next_late_ != 0 || descent.from != 0;
     next_late_ = descent.from;
     return adopted || descent.changed;
   }
@@ -262,6 +282,7 @@ class Housekeeper::Shift {
   Instant moved_{};  // when grace periods were last seen to move
   Waiter waiter_;
   std::uint32_t next_late_ = 0;  // the place where the search for the dead goes on
+  bool many_late_ = false;       // so that search takes several ticks
   std::uint32_t calls_ = 0;      // Header::tracking_call, as last answered
   Instant called_until_{};
   Instant next_metering_{};
@@ -282,9 +303,19 @@ Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_
   result.wait();
 }
 
+void Housekeeper::wake(Tracker& tracker) noexcept { futex_wake(standby(tracker), own_channel()); }
+
+void Housekeeper::wake_if_needed(Tracker& tracker, Instant time) noexcept {
+  const JobLease& job = tracker.header.reaping;
+  const bool unattended = job.vacant() || job.wanted(time);
+  if (time >= tracker.header.next_roll_call.load(kRelaxed) + kRollOverdue ||
+      (tracker.options.runs_frees && job.wanted(time)) || (unattended && frees_waiting(tracker)))
+    wake(tracker);
+}
+
 Housekeeper::~Housekeeper() {
   stopping_ = true;
-  futex_signal(standby(), kEveryone);
+  futex_signal(standby(tracker_), kEveryone);
   futex_signal(tracker_.header.reaping.pause(), kEveryone);
   thread_.join();
 }

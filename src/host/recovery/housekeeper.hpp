@@ -16,12 +16,12 @@ class Housekeeper {
   Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks);
   ~Housekeeper();
 
+  // Wakes this handle's housekeeper, if it has one, when other processes' have left work undone.
+  static void wake_if_needed(Tracker& tracker, Instant time) noexcept;
+  static void wake(Tracker& tracker) noexcept;
+
  private:
   class Shift;
-
-  Futex& standby() noexcept {
-    return tracker_.options.runs_frees ? tracker_.header.reaping.standby() : tracker_.header.tracking_call;
-  }
 
   Tracker& tracker_;
   std::function<std::uint64_t()> count_callbacks_;

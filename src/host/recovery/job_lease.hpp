@@ -43,11 +43,13 @@ class JobLease {
       futex_signal(standby_, 1);
   }
 
-  // Takes the job if it has been summoned or its holder is overdue.
+  // Whether the job has been summoned, or its holder is overdue.
+  bool wanted(Instant time) const noexcept { return is_wanted(lease_.load(), time); }
+
+  // Takes the job if it is wanted.
   bool take(Token& mine, Instant time) noexcept {
     mine = lease_.load();
-    const bool wanted = (mine & kSummoned) != 0 || (mine != 0 && mine < stamp(time));
-    return wanted && renew(mine, time);
+    return is_wanted(mine, time) && renew(mine, time);
   }
 
   // Promises to do the job again by `next`. False if another has taken over.
@@ -70,6 +72,9 @@ class JobLease {
   static constexpr Token kSummoned = 1;
   static Token stamp(Instant time) noexcept {
     return static_cast<Token>(time.time_since_epoch().count()) << 1;
+  }
+  static bool is_wanted(Token lease, Instant time) noexcept {
+    return (lease & kSummoned) != 0 || (lease != 0 && lease < stamp(time));
   }
 
   Word lease_;

@@ -5,8 +5,10 @@
 
 namespace gracetree::host {
 
-// How often a sleeping housekeeper, and a stall detector, looks around.
-inline constexpr Duration kPatrolEvery = 250ms;
+// The stall detector's patrol is the only frequent timer that every process has, since any one process may
+// have to name the others' readers. It wakes the process's other threads when they are needed. Should a
+// report's callback block it, they still look around this often.
+inline constexpr Duration kUnaidedLookEvery = 15s;
 
 // Adds the calling thread's CPU time to the domain's total.
 class CpuMeter {

@@ -8,6 +8,11 @@
 namespace gracetree::host {
 namespace {
 
+// A stall is named at most one period after it has lasted for `stall_after`. A listener may have to pass the
+// report on, so it gets more of the 2 s. Both shrink with a `stall_after` of less than a second.
+constexpr Duration kPatrolEvery = 550ms;
+constexpr Duration kPatrolForListenerEvery = 350ms;
+
 // A search of many late readers is made in parts, and gives up the core between them.
 constexpr unsigned kLateAtATime = 512;
 constexpr Duration kBetweenParts = 500us;
@@ -54,6 +59,13 @@ void StallDetector::Lasting::forget_unseen(Instant time) {
   std::erase_if(sightings_, [&](const auto& entry) { return entry.second.last != time; });
 }
 
+Instant StallDetector::Lasting::next_due(Duration limit, Instant latest) const {
+  for (const auto& [where, sighting] : sightings_) {
+    if (!sighting.reported && latest - sighting.since > limit) latest = sighting.since + limit;
+  }
+  return latest;
+}
+
 StallDetector::StallDetector(Tracker& tracker)
     : tracker_(tracker),
       probe_(tracker.tree.completed()),
@@ -74,13 +86,16 @@ void StallDetector::start() {
   if (thread_.joinable()) return;
   thread_ = start_service("gracetree-warn", tracker_.segment.service_cores(), [this] {
     CpuMeter meter(tracker_.header);
-    const Duration period = std::clamp<Duration>(tracker_.options.stall_after / 4, 1ms, kPatrolEvery);
+    const Duration limit = tracker_.options.stall_after;
+    const std::int64_t thousandths = std::clamp<Duration>(limit, 3ms, 1s) / 1ms;
     tracker_.shelter.enter();
     for (std::uint32_t seen = bell_; !stopping_; seen = bell_) {
       tracker_.shelter.move();
       patrol();
       meter.update();
-      futex_wait(bell_, seen, period);
+      const Duration period = (has_listener() ? kPatrolForListenerEvery : kPatrolEvery) * thousandths / 1000;
+      const Instant time = now();
+      futex_wait(bell_, seen, std::max(lasting_.next_due(limit, time + period) - time, period / 8));
     }
     tracker_.shelter.leave();
     find_events();  // a short program's last miscount is named too
@@ -105,6 +120,11 @@ void StallDetector::watch(Watch watch) {
   watches_.push_back(std::move(watch));
 }
 
+bool StallDetector::has_listener() {
+  const std::lock_guard lock(mutex_);
+  return tracker_.options.on_report || !callbacks_.empty();
+}
+
 void StallDetector::patrol() {
   const Instant time = now();
   find_stalls(time);
@@ -119,8 +139,8 @@ void StallDetector::patrol() {
   }
   lasting_.forget_unseen(time);
   probe_ = tracker_.grace.ticket();
-  probe_time_ = time;
   tracker_.tree.start(probe_);
+  probe_time_ = now();
   deliver();
 }
 
@@ -269,7 +289,7 @@ void StallDetector::deliver() {
       tracker_.segment.end_forked_child();
     }
   }
-  if (!tracker_.options.log_reports && !tracker_.options.on_report && callbacks_.empty()) return;
+  if (!tracker_.options.log_reports && !has_listener()) return;
   crashes_.delivered();
   miscounts_.delivered();
 }

@@ -29,7 +29,7 @@ class StallDetector {
   // When it returns, the callback is not running on another thread.
   void unsubscribe(std::uint64_t subscription);
   // For a fault that only this process can see. Asked at each patrol until it gives nothing, so it must give
-  // each report once.
+  // each report once. It may also just use the patrol as its timer.
   void watch(Watch watch);
 
  private:
@@ -40,6 +40,8 @@ class StallDetector {
     std::optional<Duration> seen(const void* where, std::uint64_t key, Instant time, Duration head_start,
                                  Duration limit);
     void forget_unseen(Instant time);
+    // When the next condition will have lasted for `limit`, or `latest` if that is sooner.
+    Instant next_due(Duration limit, Instant latest) const;
 
    private:
     struct Sighting {
@@ -58,6 +60,7 @@ class StallDetector {
     std::optional<std::uint64_t> id_space;  // of the report's ids, unless they are this process's
   };
 
+  bool has_listener();
   void patrol();
   void find_stalls(Instant time);
   void find_events();

@@ -41,17 +41,36 @@ Domain Attachment::open_named(std::string_view name, const Options& options, Pur
 
 Attachment::Attachment(const std::filesystem::path& path, Options options, Purpose purpose)
     : tracker(path, std::move(options), purpose) {
-  stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });
   if (tracker.options.housekeeping) start_housekeeper();
   if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);
+  stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });
+  stall_detector.watch([this](Instant time) {
+    wake_needed_threads(time);
+    return std::nullopt;
+  });
   if (tracker.options.housekeeping || tracker.options.on_report) stall_detector.start();
 }
 
+// The housekeeper ends first, so that the stall detector still names what it has found.
+Attachment::~Attachment() {
+  housekeeper_.reset();
+  stall_detector.stop();
+}
+
+std::uint64_t Attachment::pending_callbacks() const noexcept {
+  const auto count = count_callbacks.load();
+  return closures.pending() + (count != nullptr ? count() : 0);
+}
+
 void Attachment::start_housekeeper() {
-  housekeeper_.emplace(tracker, [this] {
-    const auto count = count_callbacks.load();
-    return closures.pending() + (count != nullptr ? count() : 0);
-  });
+  housekeeper_.emplace(tracker, [this] { return pending_callbacks(); });
+}
+
+void Attachment::wake_needed_threads(Instant time) {
+  if (sweeper_) sweeper_->wake_if_needed(time);
+  const std::uint64_t callbacks = pending_callbacks();
+  const bool to_publish = std::exchange(callbacks_at_last_patrol_, callbacks) != callbacks;
+  to_publish ? Housekeeper::wake(tracker) : Housekeeper::wake_if_needed(tracker, time);
 }
 
 void Attachment::try_keeping_house() noexcept {

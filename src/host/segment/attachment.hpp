@@ -22,6 +22,7 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
     return Domain(open({}, std::move(options)));
   }
   static Attachment& of(const Domain& domain) noexcept { return *domain.attachment_; }
+  ~Attachment();
 
   // Throws Error in the child of a fork().
   Attachment& usable();
@@ -43,12 +44,15 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
 
  private:
   Attachment(const std::filesystem::path& path, Options options, Purpose purpose);
+  std::uint64_t pending_callbacks() const noexcept;
   void start_housekeeper();
+  void wake_needed_threads(Instant time);
 
   enum class House : std::uint8_t { unkept, changing, kept };  // whoever makes it `changing` owns the threads
   std::atomic<House> house_{House::unkept};
   std::optional<Housekeeper> housekeeper_;
   std::optional<Sweeper> sweeper_;
+  std::uint64_t callbacks_at_last_patrol_ = 0;
 };
 
 }  // namespace gracetree::host
