@@ -1,4 +1,4 @@
-gracetree_add_test(host_tree_test SOURCES climb_test.cpp guard_test.cpp LIBRARIES gracetree_instrumented PROCESSORS 2)
+gracetree_add_test(host_tree_test SOURCES climb_test.cpp guard_test.cpp lingering_test.cpp LIBRARIES gracetree_instrumented PROCESSORS 2)
 gracetree_add_test(host_many_guards_test SOURCES many_guards_test.cpp LIBRARIES gracetree_instrumented LABELS no-tsan)
 gracetree_add_test(host_foreign_reports_test SOURCES foreign_reports_test.cpp LIBRARIES gracetree PROCESSORS 2)
 gracetree_add_test(host_grace_test SOURCES grace_test.cpp LIBRARIES gracetree PROCESSORS 2)

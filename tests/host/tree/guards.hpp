@@ -16,4 +16,11 @@ inline void guard_until_it_stays(Processor& self) {
     const Guard guard(self);
 }
 
+inline void idle_until_it_lingers(Processor& self) {
+  for (int tries = 0; tries < 100'000 && *self.watch().section != SafePointWatch::kReady; ++tries) {
+    self.busy();
+    self.idle();
+  }
+}
+
 }  // namespace gracetree::test
