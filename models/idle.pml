@@ -12,12 +12,8 @@ proctype guards(byte p) {
   LOCALS;
   byte left = 3;
   do
-  :: atomic {
-       left > 0 -> left--;
-       changed = section[p] == READY;
-       section[p] = (changed -> IN : CHANGING)
-     };
-     if :: !changed -> enter(p); section[p] = IN :: else -> changed = false fi;
+  :: atomic { left > 0 -> left-- };
+     resume_or_enter(p);
      report(p);
      read();
      report(p);
@@ -26,25 +22,10 @@ proctype guards(byte p) {
   od
 }
 
-#define BEHIND(p) ((word[p] & ACTIVE) && PASSED(word[p]) < started)
 proctype sampler(byte p) {
   LOCALS;
 end:
-  do
-  :: atomic { BEHIND(p) && section[p] <= READY -> seen = word[p] };
-     d_step { changed = section[p] <= READY; section[p] = (changed -> OUT : section[p]) };
-#ifdef WITHOUT_WORD_FIRST
-     seen = word[p];
-#endif
-     atomic {
-       if
-       :: changed && word[p] == seen -> word[p] = seen & ~ACTIVE; was = PASSED(seen); known = was
-       :: else -> changed = false
-       fi;
-       seen = 0
-     };
-     if :: changed -> climb(p) :: else fi
-  od
+  do :: sample(p) od
 }
 
 init {

@@ -230,6 +230,32 @@ inline enter(p) {
   known = 0
 }
 
+inline resume_or_enter(p) {
+  d_step { changed = section[p] == READY; section[p] = (changed -> IN : CHANGING) };
+  if :: !changed -> enter(p); section[p] = IN :: else -> changed = false fi
+}
+
+/* Waits until the processor lingers behind the newest number, and tries to evict it. */
+inline sample(p) {
+  atomic { (word[p] & ACTIVE) && PASSED(word[p]) < started && section[p] <= READY -> seen = word[p] };
+#ifdef WITHOUT_STATE_SWAP
+  changed = section[p] <= READY;
+#else
+  d_step { changed = section[p] <= READY; section[p] = (changed -> OUT : section[p]) };
+#endif
+#ifdef WITHOUT_WORD_FIRST
+  seen = word[p];
+#endif
+  atomic {
+    if
+    :: changed && word[p] == seen -> word[p] = seen & ~ACTIVE; was = PASSED(seen); known = was
+    :: else -> changed = false
+    fi;
+    seen = 0
+  };
+  if :: changed -> climb(p) :: else fi
+}
+
 inline read() {
   mine = started;
   d_step { assert((word[TOP] & ACTIVE) && PASSED(word[TOP]) <= mine); mine = 0 }

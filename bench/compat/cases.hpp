@@ -7,6 +7,7 @@
 
 #include <benchmark/benchmark.h>
 
+#include <chrono>
 #include <cstdint>
 #include <cstdlib>
 #include <latch>
@@ -57,6 +58,20 @@ void section(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) checked_section(self);
 }
 
+// As a server takes them. The time includes one reading of the clock.
+template <class Interface>
+void spaced_section(benchmark::State& state) {
+  using Clock = std::chrono::steady_clock;
+  Interface self;
+  for ([[maybe_unused]] auto iteration : state) {
+    Clock::time_point begin = Clock::now();
+    for (const Clock::time_point due = begin + std::chrono::microseconds{10}; begin < due;)
+      begin = Clock::now();
+    checked_section(self);
+    state.SetIterationTime(std::chrono::duration<double>(Clock::now() - begin).count());
+  }
+}
+
 // The frees are inside the timing, or a backlog would count as speed.
 template <class Interface>
 void replace(benchmark::State& state) {
@@ -82,11 +97,27 @@ template <class Interface>
 void add_cases(const std::string& name) {
   Interface().replace(0);
   benchmark::RegisterBenchmark(("section/" + name).c_str(), section<Interface>)->Threads(1);
+  benchmark::RegisterBenchmark(("spaced-section/" + name).c_str(), spaced_section<Interface>)
+      ->UseManualTime()
+      ->Iterations(20'000);
   for (auto* timed :
        {benchmark::RegisterBenchmark(("replace/" + name).c_str(), replace<Interface>),
         benchmark::RegisterBenchmark(("synchronize/" + name).c_str(), synchronize<Interface>)}) {
-    timed->ArgName("readers")->Arg(0)->Arg(8)->UseRealTime();
+    timed->ArgName("readers")->Arg(0)->Arg(3)->Arg(8)->UseRealTime();
   }
+}
+
+// Each of so many threads calls `batch` once, which defers kBatch frees and waits for them. The time is one
+// thread's for one free.
+inline void add_deferring(const std::string& name, void (*batch)(), bool also_four = true) {
+  auto* const timed = benchmark::RegisterBenchmark(name.c_str(), [batch](benchmark::State& state) {
+    while (state.KeepRunningBatch(kBatch)) {
+      std::vector<std::jthread> threads(static_cast<std::size_t>(state.range(0)));
+      for (std::jthread& thread : threads) thread = std::jthread(batch);
+    }
+  });
+  timed->ArgName("threads")->Arg(1)->UseRealTime();
+  if (also_four) timed->Arg(4);
 }
 
 void add_gracetree_cases();

@@ -55,29 +55,24 @@ void barrier(benchmark::State& state) {
   }
 }
 
-void time_defer(benchmark::State& state) {
+void defer_batch() {
+  rcu_defer_register_thread();  // while offline, for the reason below
   const Flavour self;
-  rcu_defer_register_thread();
-  while (state.KeepRunningBatch(kBatch)) {
-    for (int i = 0; i < kBatch; ++i) {
-      defer_rcu([](void* old) { delete static_cast<Node*>(old); }, current.exchange(new Node{}));
-      checked_section(self);
-    }
-    rcu_defer_barrier();
+  for (int i = 0; i < kBatch; ++i) {
+    defer_rcu([](void* old) { delete static_cast<Node*>(old); }, new Node{});
+    checked_section(self);
   }
   rcu_thread_offline();  // liburcu waits here for a thread that may be waiting for a grace period
   rcu_defer_unregister_thread();
   rcu_thread_online();
 }
 
-// liburcu 0.13 aborts if a thread registers for defer_rcu() a second time.
-void defer(benchmark::State& state) { std::thread(time_defer, std::ref(state)).join(); }
-
 const bool kAdded = add_later([] {
   add_cases<Flavour>(FLAVOUR_NAME);
   benchmark::RegisterBenchmark("register/" FLAVOUR_NAME, registration);
   benchmark::RegisterBenchmark("barrier/" FLAVOUR_NAME, barrier)->UseRealTime();
-  benchmark::RegisterBenchmark("defer/" FLAVOUR_NAME, defer)->UseRealTime();
+  // liburcu's qsbr deadlocks if two threads' queues fill at once.
+  add_deferring("defer/" FLAVOUR_NAME, defer_batch, std::string_view(FLAVOUR_NAME) != "liburcu-qsbr");
   if (std::string_view(FLAVOUR_NAME).ends_with("qsbr"))
     benchmark::RegisterBenchmark("offline/" FLAVOUR_NAME, offline);
 });

@@ -47,6 +47,10 @@ class C {
   }
   void synchronize() { require(gracetree_synchronize(self_)); }
   void barrier() { require(gracetree_barrier(self_)); }
+  void idle_briefly() {
+    gracetree_idle(self_);
+    gracetree_busy(self_);
+  }
 
  private:
   static gracetree_domain* domain() {
@@ -64,6 +68,14 @@ void add_gracetree_cases() {
   add_cases<C<true>>("c-polling");
   add_cases<C<false>>("c-lock");
   add_cases<Standard>("rcu.hpp");
+  add_deferring("defer/rcu.hpp", [] {
+    for (int i = 0; i < kBatch; ++i) rcu_retire(new Value);
+    rcu_barrier();
+  });
+  benchmark::RegisterBenchmark("offline/c-polling", [](benchmark::State& state) {
+    C<true> self;
+    for ([[maybe_unused]] auto iteration : state) self.idle_briefly();
+  });
 }
 
 }  // namespace gracetree::bench

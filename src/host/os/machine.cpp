@@ -6,6 +6,7 @@
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <memory>
 #include <mutex>
 #include <numeric>
 
@@ -18,10 +19,15 @@ namespace {
 constexpr unsigned kMaxCores = 8192;
 using CoreSet = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
 
+struct Machine {
+  std::vector<unsigned> cores;
+  std::vector<unsigned> nodes;  // these two only if the cores have several
+  hwloc_topology_t topology = nullptr;
+};
+
 // Held across fork(), so that no child inherits it, or hwloc's own lock, from a thread that it lacks.
 constinit std::mutex topology_mutex;
-constinit const std::vector<unsigned>* topology_order =
-    nullptr;  // never destroyed: a static destructor may need it
+constinit const Machine* known_machine = nullptr;  // never destroyed: a static destructor may need it
 
 constinit pthread_once_t guard_once = PTHREAD_ONCE_INIT;
 
@@ -33,19 +39,44 @@ std::vector<unsigned> with_allowed_cores(std::vector<unsigned> cores) {
 }
 
 // The order affects only speed. So if hwloc fails, as with no descriptor to be had, the cores' numbers serve.
-std::vector<unsigned> read_topology() {
-  std::vector<unsigned> cores;
+Machine read_topology() {
+  Machine machine;
   if (hwloc_topology_t topology = nullptr; hwloc_topology_init(&topology) == 0) {
     hwloc_topology_set_flags(
         topology, HWLOC_TOPOLOGY_FLAG_INCLUDE_DISALLOWED | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
     if (hwloc_topology_load(topology) == 0) {
       hwloc_obj_t core = nullptr;
-      while ((core = hwloc_get_next_obj_by_type(topology, HWLOC_OBJ_PU, core)) != nullptr)
-        cores.push_back(core->os_index);
+      while ((core = hwloc_get_next_obj_by_type(topology, HWLOC_OBJ_PU, core)) != nullptr) {
+        machine.cores.push_back(core->os_index);
+        machine.nodes.push_back(static_cast<unsigned>(std::max(hwloc_bitmap_first(core->nodeset), 0)));
+      }
     }
-    hwloc_topology_destroy(topology);
+    if (std::ranges::adjacent_find(machine.nodes, std::not_equal_to{}) != machine.nodes.end()) {
+      machine.topology = topology;
+    } else {
+      machine.nodes.clear();
+      hwloc_topology_destroy(topology);
+    }
   }
-  return with_allowed_cores(std::move(cores));
+  machine.cores = with_allowed_cores(std::move(machine.cores));
+  return machine;
+}
+
+const Machine& this_machine() {
+  const std::lock_guard lock(topology_mutex);
+  if (known_machine == nullptr) known_machine = new Machine(read_topology());
+  return *known_machine;
+}
+
+using NodeSet = std::unique_ptr<hwloc_bitmap_s, void (*)(hwloc_bitmap_t)>;
+
+void set_policy(std::span<std::byte> pages, std::span<const unsigned> nodes,
+                hwloc_membind_policy_t policy) noexcept {
+  const NodeSet set(hwloc_bitmap_alloc(), hwloc_bitmap_free);
+  if (!set) return;
+  for (const unsigned node : nodes) hwloc_bitmap_set(set.get(), node);
+  hwloc_set_area_membind(known_machine->topology, pages.data(), pages.size(), set.get(), policy,
+                         HWLOC_MEMBIND_BYNODESET);
 }
 
 }  // namespace
@@ -78,10 +109,25 @@ std::vector<unsigned> allowed_cores() {
   return cores;
 }
 
-const std::vector<unsigned>& cores_in_topology_order() {
-  const std::lock_guard lock(topology_mutex);
-  if (topology_order == nullptr) topology_order = new std::vector(read_topology());
-  return *topology_order;
+const std::vector<unsigned>& cores_in_topology_order() { return this_machine().cores; }
+std::span<const unsigned> memory_nodes_of_cores() { return this_machine().nodes; }
+
+bool has_own_memory_policy() noexcept {
+  const NodeSet set(hwloc_bitmap_alloc(), hwloc_bitmap_free);
+  hwloc_membind_policy_t policy = HWLOC_MEMBIND_FIRSTTOUCH;
+  if (set)
+    hwloc_get_membind(known_machine->topology, set.get(), &policy,
+                      HWLOC_MEMBIND_THREAD | HWLOC_MEMBIND_BYNODESET);
+  return policy != HWLOC_MEMBIND_FIRSTTOUCH;
+}
+
+void interleave_over_memory_nodes(std::span<std::byte> pages) noexcept {
+  set_policy(pages, known_machine->nodes, HWLOC_MEMBIND_INTERLEAVE);
+}
+
+// Without HWLOC_MEMBIND_STRICT, a full node's pages come from another.
+void prefer_memory_node(std::span<std::byte> pages, unsigned node) noexcept {
+  set_policy(pages, {&node, 1}, HWLOC_MEMBIND_BIND);
 }
 
 std::vector<unsigned> cores_in_cheap_order() {

@@ -155,6 +155,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
     file_.resize(lay_out(shape) + kHoleBytes);
   }
   map(shape);
+  if (!lean) place_on_nodes(shape);
   if (!lean && !commit_records()) throw_errno(what, errno);
   initialise(shape, options, cores);
   holdings.header->purpose = purpose;

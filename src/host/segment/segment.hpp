@@ -135,6 +135,7 @@ class Segment {
   bool map_unlocked(std::size_t bytes) noexcept;
   void map(const Shape& shape);
   void stop_locking_early(const Shape& shape) noexcept;
+  void place_on_nodes(const Shape& shape) const;
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
   void initialise(const Shape& shape, const Options& options, std::span<const unsigned> cores);

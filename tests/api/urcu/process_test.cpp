@@ -1,5 +1,9 @@
 // What belongs to a whole process: fork(), and the environment.
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -43,6 +47,27 @@ constexpr int kOnline = 1;
 #else
 constexpr int kOnline = 0;
 #endif
+
+TEST(UrcuProcess, GoingOfflineAndOnlineMakesNoSystemCall) {
+  in_child([] {
+    rcu_register_thread();
+    // Some machines cannot tell the time or the core without the kernel.
+    std::array<sock_filter, 6> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_exit_group, 3, 0),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clock_gettime, 2, 0),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getcpu, 1, 0),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{rules.size(), rules.data()};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    for (int i = 0; i < 1000; ++i) {
+      rcu_thread_offline();
+      rcu_thread_online();
+    }
+    syscall(SYS_exit_group, 0);
+  });
+}
 
 TEST(UrcuFork, TheChildCountsItsOwnBusyProcessors) {
   in_child([] {

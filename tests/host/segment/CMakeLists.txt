@@ -2,3 +2,4 @@ gracetree_add_test(host_segment_test SOURCES identity_test.cpp shortage_test.cpp
                    LIBRARIES scenario_support LABELS no-tsan)
 gracetree_add_test(host_upgrade_test SOURCES upgrade_test.cpp LIBRARIES gracetree PROCESSORS 2)
 target_compile_definitions(host_upgrade_test PRIVATE GRACETREE_SAMPLES="${PROJECT_SOURCE_DIR}/tests/host/samples")
+gracetree_add_test(host_placement_test SOURCES placement_test.cpp LIBRARIES gracetree)
