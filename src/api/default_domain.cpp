@@ -39,6 +39,8 @@ constinit std::atomic<unsigned> users{0};
 constinit std::atomic<unsigned> wind_downs{0};  // asked for and not done. While not 0, one thread does them
 constinit std::atomic<const Helpers*> helpers{nullptr};
 
+}  // namespace
+
 // A user keeps the library's threads running. A helper is one of those that may wait for a grace period.
 enum class Role : std::uint8_t { none, user, helper };
 
@@ -56,7 +58,11 @@ struct ThreadState {
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
   unsigned interrupts = 0;
   std::array<InterruptToken, kMostInterrupts> tokens{};
+  ThreadRegions* regions = nullptr;  // the thread's own, which spares finding a second thread_local
 };
+
+namespace {
+
 constinit thread_local ThreadState own;
 
 class InCall {
@@ -380,26 +386,30 @@ void show_own_helpers(const Helpers& shown) {
 
 // A handler that lands here and goes online finds the mark, and takes a fallback section. One that returns in
 // another state than it found leaves the rest to set_own_mode().
-bool try_setting_mode(Mode mode, Mode& shown) noexcept {
-  if (thread_regions.in_call) return false;
-  {
-    const InCall marked;
-    Processor* const processor = thread_regions.processor;
-    if (processor == nullptr || own.online_in_fallback) return false;
-    if (mode == Mode::busy) {
-      if (shown == Mode::offline) host::block_signals_in_pauses();
-      processor->busy();
-      own.busy = true;
-      handler_fence();
-      shown = mode;
-    } else {
-      shown = mode;
-      handler_fence();
-      own.busy = false;
-      mode == Mode::idle ? processor->idle() : processor->offline();
-    }
+bool try_setting_mode(ThreadState& thread, Mode mode, Mode& shown) noexcept {
+  ThreadRegions& regions = *thread.regions;
+  if (regions.in_call) return false;
+  regions.mark(true);
+  Processor* const processor = thread.online_in_fallback ? nullptr : regions.processor;
+  if (processor != nullptr && mode == Mode::busy) {
+    if (shown == Mode::offline) host::block_signals_in_pauses();
+    processor->busy();
+    thread.busy = true;
+    handler_fence();
+    shown = mode;
+  } else if (processor != nullptr) {
+    shown = mode;
+    handler_fence();
+    thread.busy = false;
+    mode == Mode::idle ? processor->idle() : processor->offline();
   }
-  return !own.online_in_fallback && shown == mode;
+  regions.mark(false);
+  return processor != nullptr && !thread.online_in_fallback && shown == mode;
+}
+
+ThreadState& own_thread_state() noexcept {
+  own.regions = &thread_regions;
+  return own;
 }
 
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{

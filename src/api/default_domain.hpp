@@ -42,9 +42,12 @@ struct DefaultDomain {
 // This copy's.
 extern "C" [[gnu::visibility("hidden")]] const DefaultDomain gracetree_own_default_domain;
 
+// These two are for a process whose first copy is this one.
+struct ThreadState;
+[[gnu::visibility("hidden")]] ThreadState& own_thread_state() noexcept;
 // Changes the thread's mode with signals unblocked, and `shown` with it, which is busy only while the thread
-// may read. For a process whose first copy is this one. If it gives false, the caller must use `set_mode`.
-[[gnu::visibility("hidden")]] bool try_setting_mode(Mode mode, Mode& shown) noexcept;
+// may read. If it gives false, the caller must use `set_mode`.
+[[gnu::visibility("hidden")]] bool try_setting_mode(ThreadState& thread, Mode mode, Mode& shown) noexcept;
 
 // The first copy's.
 [[gnu::visibility("hidden")]] const DefaultDomain& default_domain() noexcept;

@@ -79,7 +79,7 @@ Processor::Processor(Domain domain, std::string_view name, Admission admission)
 
 Processor::~Processor() = default;
 
-void Processor::busy() noexcept { member_->sections.set_mode(Mode::busy); }
+void Processor::busy() noexcept { member_->sections.go_busy(); }
 
 Status Processor::try_busy(std::chrono::nanoseconds limit) noexcept {
   if (const Status status = try_lock(limit); status != Status::ok) return status;
@@ -88,7 +88,7 @@ Status Processor::try_busy(std::chrono::nanoseconds limit) noexcept {
   return Status::ok;
 }
 
-void Processor::idle() noexcept { member_->sections.set_mode(Mode::idle); }
+void Processor::idle() noexcept { member_->sections.go_idle(); }
 
 void Processor::offline() noexcept {
   member_->sections.set_mode(Mode::offline);

@@ -13,31 +13,29 @@ static_assert(offsetof(gracetree_urcu_regions, watch) == offsetof(compat::Thread
               offsetof(gracetree_urcu_regions, open) == offsetof(compat::ThreadRegions, open) &&
               offsetof(gracetree_urcu_regions, in_call) == offsetof(compat::ThreadRegions, in_call));
 
-// Of the qsbr flavour: busy is online, idle is registered and offline, and offline is not registered.
-constinit thread_local Mode own_mode = Mode::offline;
-constinit thread_local bool runs_deferred = false;
+// One variable, since a shared library pays for finding each.
+struct QsbrState {
+  Mode mode = Mode::offline;  // busy is online, idle is registered and offline, and offline is not registered
+  bool runs_deferred = false;
+  compat::ThreadState* thread = nullptr;  // once it has joined, if the default domain is this copy's
+};
+constinit thread_local QsbrState own;
 
 // Sends every inlined call to the library.
 constinit thread_local compat::ThreadRegions no_regions;
 
-// The inlined calls work on the processor itself only if that is this copy's. The process's first copy of the
-// library may be of another release.
-bool has_own_processor() noexcept {
-  return static_cast<void*>(gracetree_urcu_self.regions) == &compat::thread_regions;
-}
-
-// A signal handler reads if `own_mode` says so, with no call to the library, and may itself go online for a
-// moment. So none may run while `own_mode` and the processor's mode differ.
+// A signal handler reads if `own.mode` says so, with no call to the library, and may itself go online for a
+// moment. So none may run while `own.mode` and the processor's mode differ.
 [[gnu::noinline]] void change_mode_with_signals_blocked(Mode mode) noexcept {
   const host::SignalsBlocked blocked;
   // First, or a wrapper of malloc() might come back here while the thread takes its place.
-  own_mode = mode;
+  own.mode = mode;
   compat::default_domain().set_mode(mode);
   if (gracetree_urcu_self.regions == nullptr) join();
 }
 
-void change_mode(Mode mode) noexcept {
-  if (!has_own_processor() || !compat::try_setting_mode(mode, own_mode))
+void change_mode(QsbrState& state, Mode mode) noexcept {
+  if (state.thread == nullptr || !compat::try_setting_mode(*state.thread, mode, state.mode))
     change_mode_with_signals_blocked(mode);
 }
 
@@ -45,8 +43,11 @@ void change_mode(Mode mode) noexcept {
 
 void join() noexcept {
   const compat::DefaultDomain& domain = compat::default_domain();
-  gracetree_urcu_self.regions = reinterpret_cast<gracetree_urcu_regions*>(
-      &domain == &compat::gracetree_own_default_domain ? &compat::thread_regions : &no_regions);
+  // The inlined calls work on the processor itself, and another copy may be of another release.
+  const bool is_own = &domain == &compat::gracetree_own_default_domain;
+  gracetree_urcu_self.regions =
+      reinterpret_cast<gracetree_urcu_regions*>(is_own ? &compat::thread_regions : &no_regions);
+  if (is_own) own.thread = &compat::own_thread_state();
   domain.prepare_for_handlers();
   if (Processor* processor = domain.regions().processor;
       processor != nullptr && static_cast<void*>(&processor->watch()) != processor)
@@ -80,30 +81,32 @@ void set_registered(Flavour flavour, bool registered) noexcept {
     if (registered) join();
   } else if (registered) {
     set_online(true);
-  } else if (own_mode != Mode::offline) {
-    gracetree_urcu_self.online_at_lock = runs_deferred;
-    change_mode(Mode::offline);
+  } else if (own.mode != Mode::offline) {
+    gracetree_urcu_self.online_at_lock = own.runs_deferred;
+    change_mode(own, Mode::offline);
   }
 }
 
 extern "C" void gracetree_urcu_begin_reading() { set_online(true); }
 
 void set_online(bool online) noexcept {
-  gracetree_urcu_self.online_at_lock = runs_deferred && !online;
-  if (is_online() != online) change_mode(online ? Mode::busy : Mode::idle);
+  QsbrState& state = own;
+  if (state.runs_deferred) [[unlikely]]
+    gracetree_urcu_self.online_at_lock = !online;
+  if ((state.mode == Mode::busy) != online) change_mode(state, online ? Mode::busy : Mode::idle);
 }
 
 void set_runs_deferred(bool runs) noexcept {
-  runs_deferred = runs;
+  own.runs_deferred = gracetree_urcu_self.online_at_lock = runs;
   set_online(false);
 }
 
-bool is_online() noexcept { return own_mode == Mode::busy; }
+bool is_online() noexcept { return own.mode == Mode::busy; }
 
 // As in liburcu, it brings a registered thread that is offline back.
 extern "C" void gracetree_urcu_quiescent_state() {
   if (is_online()) return compat::default_domain().quiescent();
-  if (own_mode == Mode::idle && !compat::default_domain().regions().in_call) set_online(true);
+  if (own.mode == Mode::idle && !compat::default_domain().regions().in_call) set_online(true);
 }
 
 void require_no_section(Flavour flavour) noexcept {

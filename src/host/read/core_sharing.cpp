@@ -85,21 +85,15 @@ void block_signals_in_pauses() noexcept { pauses_block_signals = true; }
 bool CoreSharing::blocks_signals() noexcept { return pauses_block_signals; }
 
 CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown, bool lent)
-    : tracker_(tracker), countdown_(countdown), policy_(tracker.options.sharing), id_(id), lent_(lent) {}
-
-// The clock is first read at a safe point, so that going busy stays cheap.
-void CoreSharing::arrive() noexcept {
-  if (lent_) return;
-  if (!std::exchange(busy_, true)) ++busy_in_thread;
-  countdown_ = stride_ = 0;
-}
+    : tracker_(tracker),
+      countdown_(countdown),
+      policy_(tracker.options.sharing),
+      id_(id),
+      busy_count_(lent ? nullptr : &busy_in_thread) {}
 
 // A thread that idles between bursts of work keeps its turn. If it then sleeps, the next reader's timer
 // fires.
-void CoreSharing::depart() noexcept {
-  if (!std::exchange(busy_, false)) return;
-  --busy_in_thread;
-  if (core_ == nullptr) return;
+void CoreSharing::leave_core() noexcept {
   withdraw();
   if (timetable_ != nullptr && !idles_briefly_) give_up_turn(now());
 }

@@ -28,9 +28,17 @@ class CoreSharing {
   static bool blocks_signals() noexcept;
   // In place of pause(), if another processor of the thread is in a section.
   void skip_pause() noexcept;
-  // On going busy, and on ceasing to be. Neither waits.
-  void arrive() noexcept;
-  void depart() noexcept;
+  // On going busy, and on ceasing to be. Neither waits. The clock is first read at a safe point.
+  void arrive() noexcept {
+    if (busy_count_ == nullptr) return;
+    if (!std::exchange(busy_, true)) ++*busy_count_;
+    countdown_ = stride_ = 0;
+  }
+  void depart() noexcept {
+    if (!std::exchange(busy_, false)) return;
+    --*busy_count_;
+    if (core_ != nullptr) leave_core();
+  }
   // Departs, and forgets that the core is shared.
   void reset() noexcept;
   // For a thread that has only guards, and so no countdown. True once for each hurry of its core.
@@ -56,6 +64,7 @@ class CoreSharing {
   void note_preemption(Instant time) noexcept;
   void show_on(CoreRecord& core) noexcept;
   void withdraw() noexcept;
+  void leave_core() noexcept;
   bool turn_is_due() noexcept;
   bool takes_turns() noexcept;
   void give_up_turn(Instant time) noexcept;
@@ -71,7 +80,7 @@ class CoreSharing {
   std::int64_t& countdown_;
   Sharing policy_;
   ActorId id_;
-  const bool lent_;  // so it belongs to no thread's count
+  int* const busy_count_;  // the thread's busy_in_thread, or null if the processor is lent
   bool busy_ = false;
   Pause pause_ = Pause::turn;
   Duration yielded_{};

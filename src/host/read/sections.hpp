@@ -63,6 +63,9 @@ class Sections {
 
   Mode mode() const noexcept { return mode_; }
   void set_mode(Mode mode) noexcept;
+  // The same, with the usual case of a processor that lingers inlined.
+  void go_busy() noexcept;
+  void go_idle() noexcept;
   void pass_safe_point() noexcept;
   // A busy processor ends its section for the length of a wait. It stays busy, so the door does not stop it.
   void begin_wait() noexcept;
@@ -161,5 +164,29 @@ class Sections {
   Word next_token_{1};
   std::array<Word, 64> open_tokens_{};  // by depth. A deeper token is checked by its depth alone
 };
+
+// Like an inlined guard, this learns of a closed door by the grace period that the closer starts.
+inline void Sections::go_busy() noexcept {
+  SectionState ready = SectionState::kReady;
+  if ((watch_.guards | watch_.detour.load(kRelaxed)) != 0 || !usable() ||
+      !state_.compare_exchange_strong(ready, SectionState::kIn))
+    return set_mode(Mode::busy);
+  fence_after_swap();  // [C], as in resume()
+  if (watch_.started->load(kRelaxed) != watch_.seen && !resume()) return set_mode(Mode::busy);
+  sharing_.arrive();
+  lingering_.begin_spell(Ticket{watch_.seen});
+  watch_.guards = SafePointWatch::kBusy;
+  actor_.mode.store(mode_ = Mode::busy, kRelease);
+}
+
+inline void Sections::go_idle() noexcept {
+  if (watch_.guards != SafePointWatch::kBusy || watch_.detour.load(kRelaxed) != 0 || !usable() ||
+      watch_.started->load(kRelaxed) != watch_.seen || !tracker_.door.open())
+    return set_mode(Mode::idle);
+  watch_.guards = 0;
+  state_.store(SectionState::kReady, kRelease);  // pairs with the load in a Descent
+  sharing_.depart();
+  actor_.mode.store(mode_ = Mode::idle, kRelease);
+}
 
 }  // namespace gracetree::host
