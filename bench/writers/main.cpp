@@ -68,21 +68,26 @@ std::string flush_pages(const Options& options) {
   return time_repeats(options, flush);
 }
 
-/// Draws the numbers of a generated table's rules.
-class Numbers {
+/// Replaces random rules of a generated table, with the actions that its readers check for.
+class Replacements {
  public:
-  explicit Numbers(const Table& table) : any_(1, static_cast<std::uint32_t>(table.totals().rules)) {}
-  std::uint32_t next() { return any_(random_); }
+  explicit Replacements(const Table& table) : any_(1, static_cast<std::uint32_t>(table.totals().rules)) {}
+  RuleEdit next() {
+    const std::uint32_t number = any_(random_);
+    ++version_;
+    return {.number = number, .action = seal(number, version_), .version = version_};
+  }
 
  private:
   std::mt19937 random_{std::random_device{}()};
   std::uniform_int_distribution<std::uint32_t> any_;
+  std::uint32_t version_ = 1;
 };
 
 std::string wait_for_each(const Options& options, RuleClient& client) {
-  Numbers numbers(client.table());
+  Replacements replacements(client.table());
   return time_repeats(options, [&] {
-    const ChangeReceipt receipt = client.submit(RuleEdit{.number = numbers.next(), .action = 1});
+    const ChangeReceipt receipt = client.submit(replacements.next());
     if (!receipt) throw std::runtime_error(receipt.reason);
   });
 }
@@ -99,15 +104,18 @@ std::string flood_from_c(const Options& options, const Table& table) {
   };
   gracetree_rules* rules = gracetree_rules_connect(nullptr, nullptr, 0);
   if (rules == nullptr) throw std::runtime_error(gracetree_last_error());
-  Numbers numbers(table);
-  const std::uint32_t action = 1;
+  Replacements replacements(table);
+  std::uint32_t action = 0;
   gracetree_rule_edit edit{};
   edit.operation = GRACETREE_REPLACE;
   edit.action = &action;
   std::uint64_t sent = 0;
   for (const auto end = options.end(); Clock::now() < end; std::this_thread::sleep_for(100us)) {
     for (const std::uint64_t most = counts.answered + kInFlight; sent < most; ++sent) {
-      edit.number = numbers.next();
+      const RuleEdit next = replacements.next();
+      edit.number = next.number;
+      edit.version = next.version.value_or(0);
+      action = next.action.value_or(0);
       gracetree_rules_submit(rules, &edit, 1, nullptr, count, &counts);
     }
   }
