@@ -24,6 +24,7 @@ class BatchStore {
   [[nodiscard]] std::size_t lost_batches() const;
   [[nodiscard]] std::uint64_t bytes_on_disk() const { return log_.bytes_on_disk(); }
 
+  void require_spare_segment() { log_.require_spare_segment(0); }
   /// Does the request's puts and erasure, whatever its condition. They last once flush() has returned.
   void write(const protocol::StoreRequest& request);
   void flush();

@@ -70,8 +70,12 @@ class LoneLog : public Store {
  private:
   void commit(const protocol::StoreRequest& request) {
     auto store = std::move(store_);  // If a call fails, only recovery can tell what the disk has.
+    // On a full disk a claim of the head would still fit, and its root would seem well while it commits
+    // nothing.
+    if (std::exchange(commit_failed_, true)) store->require_spare_segment();
     store->write(request);
     store->flush();
+    commit_failed_ = false;
     bytes_ = store->bytes_on_disk();
     store_ = std::move(store);
   }
@@ -148,6 +152,7 @@ class LoneLog : public Store {
   std::atomic<std::uint64_t> bytes_{0};
   std::mutex mutex_;                         // Guards the rest.
   std::unique_ptr<lone::BatchStore> store_;  // Null while the log is closed.
+  bool commit_failed_ = false;
   std::string refusal_;
   Clock::time_point rested_at_;
 };

@@ -151,10 +151,15 @@ void RecordLog::flush() {
   flushed_ = last_commit_;
 }
 
-void RecordLog::move_to_segment_for(std::uint64_t bytes) {
+void RecordLog::require_spare_segment(std::uint64_t bytes) {
   const std::uint64_t next = active_.value().name().number + 1;
   if (folder_.segments().back().number < next && next_folder_.valid()) folder_ = next_folder_.get();
   if (folder_.segments().back().number < next) folder_.add(bytes);
+}
+
+void RecordLog::move_to_segment_for(std::uint64_t bytes) {
+  require_spare_segment(bytes);
+  const std::uint64_t next = active_.value().name().number + 1;
   if (flushed_ != last_commit_) flush();
   active_.emplace(folder_.path(), name_of(next), O_RDWR);
 }

@@ -40,6 +40,8 @@ class RecordLog {
   /// Empty if the record is damaged in both copies.
   [[nodiscard]] std::optional<std::string> read(Location location);
 
+  /// Makes the next segment, for at least `bytes`, unless there is one.
+  void require_spare_segment(std::uint64_t bytes);
   /// Only a log that nobody relies on yet may take several appends between flushes.
   Location append(std::string_view body);
   void flush();
