@@ -8,6 +8,7 @@ namespace {
 /// A bundle takes no more requests once it is this large.
 constexpr std::size_t kBundleBytes = 64 << 10;
 static_assert(kBundleBytes + kMaxRecordBytes < kMaxRequestFrameBytes);
+constexpr std::size_t kSpareBundles = 16;
 /// A window that nothing renews is lifted, so that the agent can give the true cause of a long wait.
 constexpr std::chrono::milliseconds kWindowLife{500};
 
@@ -32,7 +33,7 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   }
   last_was_expedited_ = expedited;
   if (gathered_.empty() || gathered_.back().sent_after || gathered_.back().bytes.size() >= kBundleBytes)
-    gathered_.push_back({.began = Clock::now(), .first = next_request_});
+    begin_bundle();
   ++next_request_;
   Bundle& bundle = gathered_.back();
   const std::size_t before = bundle.bytes.size();
@@ -45,6 +46,15 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   const bool alone = ++unanswered_ == 1;
   if (alone && send_alone(bundle)) return false;
   return !std::exchange(watched_, true) || alone || (expedited && !std::exchange(hurried_, true));
+}
+
+void ClientRequests::begin_bundle() {
+  gathered_.push_back({.began = Clock::now(), .first = next_request_});
+  if (spare_.empty()) return;
+  gathered_.back().bytes = std::move(spare_.back().bytes);
+  gathered_.back().callbacks = std::move(spare_.back().callbacks);
+  gathered_.back().is_record = std::move(spare_.back().is_record);
+  spare_.pop_back();
 }
 
 // A forked child has its parent's socket, and would use its numbers.
@@ -184,13 +194,20 @@ std::size_t ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
     if (const auto done = std::exchange(callback, nullptr)) done(receipts[index]);
     ++index;
   }
-  if (bundle.unanswered == 0) std::string().swap(bundle.bytes);
+  if (bundle.unanswered == 0 && &bundle != &bundles_.front()) std::string().swap(bundle.bytes);
   return records;
 }
 
 void ClientRequests::drop_answered() {
   for (; !bundles_.empty() && bundles_.front().unanswered == 0; bundles_.pop_front()) {
     if (unsent_ > 0) --unsent_;
+    Bundle& bundle = bundles_.front();
+    bundle.bytes.clear();
+    bundle.callbacks.clear();
+    bundle.is_record.clear();
+    const std::lock_guard lock(mutex_);
+    if (spare_.size() < kSpareBundles && bundle.bytes.capacity() <= 2 * kBundleBytes)
+      spare_.push_back(std::move(bundle));
   }
 }
 

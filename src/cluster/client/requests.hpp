@@ -62,7 +62,8 @@ class ClientRequests {
     std::optional<Position> sent_after;  // Set once it has been sent.
   };
 
-  // For these two, the caller holds mutex_.
+  // For these three, the caller holds mutex_.
+  void begin_bundle();
   bool send_alone(Bundle& bundle);
   void take_first_gathered();
 
@@ -81,6 +82,7 @@ class ClientRequests {
   std::mutex mutex_;             // Guards the fields down to unanswered_bytes_.
   std::deque<Bundle> gathered_;  // Only the first may have been sent.
   std::optional<Route> route_;   // Set only while no request is queued in the connection.
+  std::vector<Bundle> spare_;    // Empty, for their buffers.
   std::uint64_t next_request_ = 1;
   bool watched_ = false;           // The client's thread is going to call collect().
   bool hurried_ = false;           // It has been woken for an expedited request.
