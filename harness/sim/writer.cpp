@@ -128,6 +128,7 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
     expect(sequence >= first, "a record's acceptance was skipped");
     confirm(request, {position.value + sequence.value - first.value});
   }
+  if (position <= freed_) freed(freed_);
 }
 
 void Writer::freed(Position through) {
