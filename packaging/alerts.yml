@@ -50,7 +50,13 @@ groups:
         expr: gracetree_cluster_silent_host == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.host }} is silent and holds up every free in the cluster"
+          summary: "{{ $labels.host }} is silent, so no change comes into force"
+
+      - alert: GracetreeSlowHost
+        expr: gracetree_cluster_slow_host == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The link or the replica of {{ $labels.host }} cannot keep up with the writers"
 
       - alert: GracetreeNoRoot
         expr: gracetree_cluster_has_root == 0

@@ -12,6 +12,7 @@ class Chaos {
   void strike() {
     const Duration span = events_.chance(0.3) ? events_.between(1ms, 300ms) : events_.between(300ms, 4s);
     if (events_.chance(0.3)) start_load(span);
+    if (world_.setup.config.private_blocks) vary_reclaiming(span);
     const std::uint64_t kind = events_.below(20);
     if (kind < 14) {
       strike_machine(pick(), kind, span);
@@ -38,6 +39,21 @@ class Chaos {
     if (events_.chance(0.2))
       return world_.host(static_cast<std::uint32_t>(events_.below(world_.setup.writers)));
     return world_.machine(static_cast<Address>(events_.below(world_.size())));
+  }
+
+  /// Switches modes, and makes a host slow or stalls it for long enough to be left behind.
+  void vary_reclaiming(Duration span) {
+    if (events_.chance(0.25)) pick().set({{"reclaim", events_.chance(0.6) ? 1 : 0}});
+    Machine& host = world_.host(static_cast<std::uint32_t>(events_.below(world_.setup.hosts)));
+    if (events_.chance(0.1)) {
+      host.apply_delay = events_.between(10ms, 100ms);
+      undo(2 * span, [&host] { host.apply_delay = {}; });
+    } else if (events_.chance(0.1) && !busy_[host.address()]) {
+      host.stall_reader(true);
+      undo(3 * span, [&host] { host.stall_reader(false); });
+    } else if (events_.chance(0.1) && occupy(host, 3 * span, [&host] { host.resume(); })) {
+      host.pause();
+    }
   }
 
   void start_load(Duration span) {
@@ -180,6 +196,9 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   config.cache_bytes = config.window_bytes << (1 + dice.below(5));
   config.direct_writers = static_cast<std::uint32_t>(dice.below(4));
   config.burst_work = 5000 << dice.below(8);
+  config.private_blocks = dice.chance(0.5);
+  config.reclaims_by_host = config.private_blocks && dice.chance(0.6);
+  setup.emergency_share = dice.chance(0.3) ? 0.05 : 0;
   return setup;
 }
 

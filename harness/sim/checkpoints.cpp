@@ -75,9 +75,40 @@ std::optional<Replica> Machine::find_checkpoint(Position at_least) const {
   return found;
 }
 
+// As the agent does, it first waits for its readers. It then takes the oldest checkpoint that it may.
+void Machine::advance_readers(Position at_least) {
+  if (stalled_ && reading_) return later(10ms, [this, at_least] { advance_readers(at_least); });
+  std::optional<Replica> found;
+  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
+    Machine& peer = world_.machine(source);
+    if (!reaches(peer)) continue;
+    for (const Replica& each : {peer.disk_.checkpoint, peer.old_disk_.checkpoint}) {
+      if (each.point.batches > 0 && each.point.position >= at_least &&
+          (!found || each.point.batches < found->point.batches))
+        found = each;
+    }
+    if (!found) peer.keeper_->policy.note_need(at_least);
+  }
+  later(found ? world_.setup.restore_time : 10ms, [this, found] {
+    if (!found) return host_->restored(std::nullopt);
+    world_.trace(name_, "moves its readers to a checkpoint");
+    expect(found->point.position >= replica_.point.position, "a table went back under its readers");
+    ++restores;
+    replica_ = *found;
+    delivered_ = replica_.point;
+    held_.clear();
+    held_bytes_ = 0;
+    world_.oracle.check_replica(replica_.point, replica_.digest);
+    host_->restored(replica_.point);
+    start_grace_period();
+  });
+}
+
 void Machine::fetch_checkpoint(Position at_least) {
-  expect(!reading_, "a replica was replaced under its readers");
+  expect(!reading_ || world_.oracle.may_pass_other_hosts(Position{1}),
+         "a replica was replaced under its readers");
   expect(delivered_ == replica_.point, "a restore was asked for while batches waited");
+  if (reading_) return advance_readers(at_least);
   const std::optional<Replica> found = find_checkpoint(at_least);
   replica_.half_restored |= found.has_value();
   for (Address source = 0; !found && source < world_.setup.config.coordinators; ++source) {

@@ -73,6 +73,8 @@ void Machine::crash() {
   powered_ = false;
   kill_agent();
   reading_ = stalled_ = false;
+  held_.clear();
+  held_bytes_ = 0;
   world_.oracle.readers_gone(incarnation_);
 }
 
@@ -99,7 +101,8 @@ void Machine::start_agent() {
   const Setup& setup = world_.setup;
   session_ = session_.next();
   delivered_ = replica_.point;
-  passed_ = {};
+  passed_ = healthy_ = {};
+  ++starts_while_held_;
   const Identity identity{.name = name_,
                           .address = address_,
                           .incarnation = incarnation_,
@@ -176,6 +179,14 @@ void Machine::fence(Incarnation incarnation) {
   later(0us, [this, incarnation] { coordinator_->fence(incarnation, FencedBy::kOperator); });
 }
 
+void Machine::set(const Settings& settings) {
+  later(0us, [this, settings] {
+    world_.trace(
+        name_, "asks to set " + settings.begin()->first + " to " + std::to_string(settings.begin()->second));
+    if (const Ledger* known = host_->ledger()) host_->request(Set{known->sets(), settings});
+  });
+}
+
 void Machine::later(Duration delay, std::function<void()> action) {
   world_.events.after(delay, [this, life = life_, action = std::move(action)]() mutable {
     perform(life, std::move(action));
@@ -208,6 +219,7 @@ void Machine::poll() {
   Time next = host_->poll(clock());
   if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
   expect(next > clock(), "a state machine asked to be polled in the past");
+  if (writes()) check_healthy();
   if (std::exchange(must_resend_, false)) {
     writer_.resend(*host_, clock());
     next = clock();
@@ -216,6 +228,15 @@ void Machine::poll() {
   if (world_.setup.trace && std::exchange(parent_, host_status().parent) != host_status().parent) {
     world_.trace(name_, parent_ ? "attaches to " + world_.machine(*parent_).name() : "has no parent");
   }
+}
+
+void Machine::check_healthy() {
+  if (std::exchange(healthy_, host_->healthy_through()) == host_->healthy_through() || !reading_ ||
+      host_->ledger() == nullptr)
+    return;
+  world_.oracle.told_healthy(healthy_, [this](Incarnation other) {
+    return other != incarnation_ && ledger().standing(other).behind;
+  });
 }
 
 Time Machine::occupy(Duration cost) {
@@ -284,7 +305,8 @@ void Machine::start_applying() {
     if (ledger == nullptr || ledger->trimmed().batches < batch.point().batches)
       return later(10ms, [this] { start_applying(); });
     // The file is no longer pinned, so only a checkpoint leads on.
-    expect(!reading_, "a file was dropped that a member needs");
+    expect(!reading_ || world_.oracle.may_pass_other_hosts(batch.point().position),
+           "a file was dropped that a member needs");
     return later(0us, [this] {
       replica_.half_restored = true;
       kill_agent();
@@ -304,8 +326,16 @@ void Machine::finish_applying() {
   applying_.pop_front();
   expect(!reading_ || batch.freed_through() <= clear_through_, "freed early: under this host's own readers");
   expect(batch.freed_through() <= replica_.point.position, "freed early: before it was applied");
-  released_ = std::max(released_, batch.freed_through());
-  writer_.freed(released_);
+  release(batch.freed_through());
+  writer_.freed(batch.freed_through());
+  if (reading_ && world_.setup.config.private_blocks) {
+    auto& [end, bytes] = held_.emplace_back(batch.point().position.previous(), 0);
+    batch.for_each_record([&sum = bytes](const LoggedRecord& record) { sum += record.retired_bytes; });
+    held_bytes_ += bytes;
+    // A new agent cannot know what is held until it has applied one batch.
+    expect(held_bytes_ <= (1 + starts_while_held_) * world_.setup.config.retired_limit,
+           "a host's retired bytes went over the cap");
+  }
   replica_ = {batch.point(), fold(replica_.digest, batch)};
   host_->applied(replica_.point.position);
   extend_cache();
@@ -315,7 +345,22 @@ void Machine::finish_applying() {
 
 void Machine::complete(Position through) {
   world_.oracle.announced(through);
+  release(std::min(through, replica_.point.position));
   later(50us, [this, through] { writer_.freed(through); });
+}
+
+void Machine::reclaim(Position through) {
+  expect(!reading_ || through <= clear_through_, "freed early: under this host's own readers");
+  if (!world_.oracle.may_pass_other_hosts(through)) world_.oracle.check_free(through);
+  release(std::min(through, replica_.point.position));
+}
+
+void Machine::release(Position through) {
+  released_ = std::max(released_, through);
+  for (; !held_.empty() && held_.front().first <= through; held_.pop_front()) {
+    held_bytes_ -= held_.front().second;
+    if (held_.size() == 1) starts_while_held_ = 0;
+  }
 }
 
 void Machine::note_clear(Position through) {

@@ -44,6 +44,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   /// After leaving, with the replica that it had.
   void rejoin();
   void fence(Incarnation incarnation);
+  /// Asks once, as an operator's command on this machine would.
+  void set(const Settings& settings);
 
   void receive(Address from, const Frame& frame);
   void unreachable(Address peer);
@@ -81,7 +83,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Duration section{};         ///< Added to each local grace period.
   double slowness = 1;        ///< Of the core.
   double apply_slowness = 1;  ///< Of applying, on top of that.
-  std::uint64_t frames = 0;   ///< Sent and received.
+  std::uint64_t link_bytes_per_second = 0;  ///< Towards it, from each peer. 0 is unlimited.
+  std::uint64_t frames = 0;                 ///< Sent and received.
   std::uint64_t bytes_sent = 0;
   std::uint64_t request_bytes_received = 0;
   std::uint64_t restores = 0;
@@ -106,6 +109,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void reset(const Address& /*peer*/) override {}
   void apply(Delivery batch) override;
   void complete(Position through) override;
+  void reclaim(Position through) override;
   void state_changed(HostState state) override;
   void accepted(Sequence first, std::uint32_t count, Position position) override;
   void withdrawn() override;
@@ -152,6 +156,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void start_applying();
   void finish_applying();
   void start_grace_period();
+  void release(Position through);
+  void check_healthy();
+  void advance_readers(Position at_least);
   void note_clear(Position through);
   void publish_notices();
   void write_periodically();
@@ -184,6 +191,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Session session_;
   Replica replica_;
   Position released_;
+  std::deque<std::pair<Position, std::uint64_t>> held_;  ///< Batches' retired bytes,
+  std::uint64_t held_bytes_ = 0;
+  std::uint64_t starts_while_held_ = 0;  ///< and agents that have started since there were none.
   bool reading_ = false;
   Position clear_through_;  ///< The readers hold nothing that was replaced through this.
   bool leaving_ = false;
@@ -204,6 +214,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::optional<CacheVerdict> cache_verdict_;
   std::deque<Delivery> applying_;
   Position passed_;
+  Position healthy_;
   std::optional<Time> poll_at_;
   std::optional<Address> parent_;
 };

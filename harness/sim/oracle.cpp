@@ -34,7 +34,8 @@ void Oracle::checkpoint_flushed(const LogPoint& point, Address coordinator) {
 
 void Oracle::trimmed(const LogPoint& through) const {
   for (const auto& [incarnation, clear] : clear_through_)
-    expect(through.position <= clear, "the log was trimmed past a member");
+    expect(through.position <= clear || may_pass_other_hosts(through.position),
+           "the log was trimmed past a member");
   const auto copies = std::count_if(checkpoints_.begin(), checkpoints_.end(),
                                     [&](const auto& each) { return each.second >= through.batches; });
   expect(std::cmp_greater_equal(copies, std::min<std::size_t>(2, coordinators_)),
@@ -72,6 +73,18 @@ void Oracle::announced(Position through) {
   announced_ = std::max(announced_, through);
 }
 
+void Oracle::told_healthy(Position position, const std::function<bool(Incarnation)>& is_named) const {
+  for (const auto& [incarnation, clear] : clear_through_)
+    expect(position <= clear || is_named(incarnation),
+           "a healthy position left out a host that is not named");
+}
+
+void Oracle::set(std::uint64_t sets_before, const Settings& settings) {
+  if (sets_before != sets_) return;
+  ++sets_;
+  if (settings.contains("reclaim")) by_host_ = settings.at("reclaim") != 0;
+}
+
 void Oracle::committed(const Delivery& batch) {
   if (rolled_back_) return;
   expect(batch.point().batches == head().batches + 1, "the log was overwritten or has a gap");
@@ -79,7 +92,11 @@ void Oracle::committed(const Delivery& batch) {
     freed_through_ = batch.freed_through();
     check_free(freed_through_);
   }
-  for (; !unfreed_.empty() && unfreed_.begin()->first <= freed_through_; unfreed_.pop_front()) {
+  if (by_host_) by_host_through_ = batch.point().position;
+  const Position reclaimed = std::max(freed_through_, batch.reclaimed_through());
+  expect(reclaimed == freed_through_ || may_pass_other_hosts(reclaimed),
+         "freed early: the operator did not allow it");
+  for (; !unfreed_.empty() && unfreed_.begin()->first <= reclaimed; unfreed_.pop_front()) {
     retired_ -= unfreed_.begin()->second;
   }
   if (batch.switches_to()) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/record.hpp"
 #include "harness/sim/events.hpp"
 
@@ -25,10 +26,14 @@ class Oracle {
  public:
   using RecordId = std::pair<std::uint64_t, std::uint64_t>;  ///< Client and its sequence.
 
-  Oracle(std::uint64_t retired_limit, std::size_t coordinators)
-      : retired_limit_(retired_limit), coordinators_(coordinators) {}
+  explicit Oracle(const Config& config)
+      : retired_limit_(config.retired_limit),
+        coordinators_(config.coordinators),
+        by_host_(config.reclaims_by_host) {}
 
   void committed(const Delivery& batch);
+  /// The last batch asks to change these.
+  void set(std::uint64_t sets_before, const Settings& settings);
   /// A replica at `before` has been given `batch`.
   void delivered(const LogPoint& before, const Delivery& batch) const;
   void check_replica(const LogPoint& point, std::uint64_t digest) const;
@@ -40,6 +45,10 @@ class Oracle {
   void check_free(Position position) const;
   /// A host has been told to free through this, ahead of the log.
   void announced(Position through);
+  /// A host frees its own copies through this, or the log is trimmed to it.
+  [[nodiscard]] bool may_pass_other_hosts(Position through) const { return through <= by_host_through_; }
+  /// A writer has been told that the position is healthy.
+  void told_healthy(Position position, const std::function<bool(Incarnation)>& is_named) const;
   void readers_gone(Incarnation incarnation) { clear_through_.erase(incarnation); }
 
   /// An operator has wrongly sworn that they are gone. The cluster owes them nothing, though their host does.
@@ -94,6 +103,9 @@ class Oracle {
 
   std::uint64_t retired_limit_;
   std::size_t coordinators_;
+  std::uint64_t sets_ = 0;
+  bool by_host_;
+  Position by_host_through_;  ///< The last batch that was made while blocks were reclaimed by host.
   bool rolled_back_ = false;
   std::vector<Entry> log_{1};
   Position freed_through_;

@@ -78,6 +78,7 @@ void Store::put(const std::string& key, const Frame& value) {
   for (const Control& control : batch->controls) {
     if (const auto* remove = std::get_if<Remove>(&control)) removed_.insert(remove->incarnation);
     if (const auto* stage = std::get_if<Stage>(&control)) world_.oracle.staged(stage->load);
+    if (const auto* set = std::get_if<Set>(&control)) world_.oracle.set(set->sets_before, set->settings);
     if (const auto* trim = std::get_if<Trim>(&control)) world_.oracle.trimmed(trim->through);
   }
 }

@@ -9,10 +9,7 @@
 namespace gracetree::sim {
 
 World::World(const Setup& chosen)
-    : setup(chosen),
-      events(chosen.seed),
-      oracle(chosen.config.retired_limit, chosen.config.coordinators),
-      store_(std::make_unique<Store>(*this)) {
+    : setup(chosen), events(chosen.seed), oracle(chosen.config), store_(std::make_unique<Store>(*this)) {
   const Address count = setup.config.coordinators + setup.hosts;
   if (setup.hosts >= SharedLedgers::kFewestHosts) ledgers.emplace();
   cut_off_.resize(count);
@@ -95,6 +92,7 @@ bool World::passes(Address from, Address to, bool for_store) const {
 }
 
 void World::transmit(Address from, Address to, Frame frame, Time departure) {
+  constexpr std::size_t kPacketOverhead = 80;
   const Weather& weather = setup.weather;
   if (to >= size() || !passes(from, to) || events.chance(weather.loss) || (drops && drops(frame))) return;
   if (machine(to).refuses_connections() && passes(to, from)) {
@@ -104,6 +102,8 @@ void World::transmit(Address from, Address to, Frame frame, Time departure) {
   if (site_of(from) != site_of(to)) departure += weather.between_sites;
   Time& last = last_arrival_[from][to];
   Time arrival = std::max(last, departure + weather.latency + events.between(0us, weather.jitter));
+  if (const std::uint64_t rate = machine(to).link_bytes_per_second)
+    arrival += Duration((frame->size() + kPacketOverhead) * 1'000'000 / rate);
   if (events.chance(weather.reordering)) {
     arrival += events.between(0us, weather.hold);
   } else {

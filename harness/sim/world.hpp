@@ -33,6 +33,7 @@ struct Setup {
   std::size_t update_bytes = 40;
   bool client_for_each_record = false;
   double handler_share = 0.05;
+  double emergency_share = 0;
   double synchronize_chance = 0.02;  ///< Each period, for each writer; and as much again for expedited ones.
   Config config;
   Weather weather;

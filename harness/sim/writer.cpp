@@ -41,6 +41,7 @@ Oracle::RecordId Writer::id_of(const Request& request) const {
 void Writer::submit(Host& host, const Request& request, Time clock) {
   std::string update = std::to_string(client_ + request.number);
   update.resize(world_.setup.update_bytes, '.');
+  const double share = world_.setup.emergency_share;
   const Admission admission = host.submit({.update = update,
                                            .retired_bytes = 256,
                                            .handler_kind = request.has_handler ? 1U : 0U,
@@ -48,7 +49,8 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
                                            .client = id_of(request).first,
                                            .client_sequence = id_of(request).second,
                                            .resent = request.resent,
-                                           .sent_after = request.log_then},
+                                           .sent_after = request.log_then,
+                                           .emergency = share > 0 && world_.events.chance(share)},
                                           clock);
   if (admission.refusal != Refusal::kNone) {
     if (admission.refusal == Refusal::kForgotten) {

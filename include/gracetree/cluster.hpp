@@ -124,6 +124,16 @@ class Replica {
   /// Replaces the whole state, even a half-restored one, with a snapshot. No processor is reading.
   virtual void restore(std::istream& in) = 0;
 
+  /// Whether release() frees only what no reader on another host can hold. That allows Reclaim::kHost, under
+  /// which release() may pass what is in force, and advance_to() may be called.
+  [[nodiscard]] virtual bool has_private_blocks() const { return false; }
+  /// As restore(), but processors are reading. Builds the snapshot, which is of `position`, beside the live
+  /// state, switches to it, and holds the old state under `position`. If it throws, readers keep what they
+  /// had. It may be repeated, with the same position or a later one.
+  virtual void advance_to(std::istream& /*in*/, Position /*position*/) {
+    throw Error("the replica cannot be replaced under its readers");
+  }
+
   /// These bracket each run of apply calls: the place to go busy and prefetch, and to go idle again.
   virtual void begin_batch(std::span<const Record> /*records*/) {}
   virtual void end_batch() {}

@@ -9,6 +9,7 @@
 // the form with a callback lets many records share one.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -75,6 +76,12 @@ class Client {
   [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
   void when_in_force(Position position, Done done);
 
+  /// Waits until this host and most others have passed `position`, and all that hosts_behind() then leaves
+  /// unnamed. That is less than being in force: a host that is behind may still use what the record replaced.
+  /// They end early as the two above do.
+  [[nodiscard]] bool wait_healthy(Position position, std::chrono::milliseconds timeout = kForever);
+  void when_healthy(Position position, Done done);
+
   /// Completes once every read section, on any host, that began before the call has ended.
   void synchronize(Urgency urgency, Done done);
   Receipt synchronize(Urgency urgency = Urgency::kNormal);
@@ -88,9 +95,15 @@ class Client {
   // These throw Error with the reason when they are refused or time out.
   NodeStatus node_status();
   Status status();
-  /// As status(), at a cost that does not grow with the fleet. It may be 0.1 s old, has only silent `hosts`
-  /// and no `holders`, and gives only the kinds of `reports`.
+  /// As status(), at a cost that does not grow with the fleet. It may be 0.1 s old, has only silent and slow
+  /// `hosts` and no `holders`, and gives only the kinds of `reports`.
   Status summary();
+  /// The hosts that the root has named as silent, stalled or over 1 s behind. It asks only this member.
+  std::vector<std::string> hosts_behind();
+  /// The settings in the log, as of the call or later, spelled as in the cluster file.
+  std::map<std::string, std::string> settings();
+  /// Returns once the log has the value. Each member acts on it when it gets that far.
+  void set_setting(std::string_view key, std::string_view value);
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of the hosts, along a tree.
@@ -114,6 +127,22 @@ class Client {
 
  private:
   std::unique_ptr<Session> session_;
+};
+
+/// Tells a reader how old its host's data may be. It needs no running agent.
+class Staleness {
+ public:
+  /// Throws Error if no agent has used the domain.
+  explicit Staleness(Domain domain);
+
+  /// The replica has every change that was accepted longer ago than this. It is usually under a second, and
+  /// grows while the host is cut off, stopped or behind. Nothing if the host has never been known to be
+  /// current. It costs one load and one reading of the clock, on any thread.
+  [[nodiscard]] std::optional<std::chrono::microseconds> get() const noexcept;
+
+ private:
+  Domain domain_;
+  const std::atomic<std::int64_t>* current_at_;
 };
 
 /// The members whose agents answer on this machine, hosts first. Throws Error if the only agents in their

@@ -22,6 +22,12 @@ class Error : public std::runtime_error {
 
 enum class Role : std::uint8_t { kCoordinator, kHost };
 
+/// Whose readers a host waits for before it reuses its own copy of an old version.
+enum class Reclaim : std::uint8_t {
+  kCluster,  ///< Every host's. While one is away, writers are refused at the cap.
+  kHost,     ///< Its own, so writers go on. It needs Replica::has_private_blocks().
+};
+
 /// A member's place in Config::members.
 using MemberIndex = std::uint32_t;
 /// What members know each other by, for good. It is the member's place, unless a file gives ids.
@@ -94,6 +100,10 @@ struct Config {
   /// It writes one after this many already, while that takes under 2% of its time. So a member that has lost
   /// its memory has little log to replay.
   std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
+
+  /// kHost keeps a fleet taking changes while hosts are away. It is not the default, since it narrows promise
+  /// 1 to each host's memory. See journal/hosts-that-are-away.md.
+  Reclaim reclaim = Reclaim::kCluster;
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
   /// `fence_after`. Exit status 0 must mean that the machine's power is off.

@@ -50,6 +50,8 @@ struct Submission {
   /// How many changes the update holds, if each takes a replica about as long as a small record. Flow control
   /// counts them.
   std::uint16_t steps = 0;
+  /// It may use the last sixteenth of the cap on retired bytes, and of the log, which other records may not.
+  bool emergency = false;
 };
 
 /// What a replica made of a record. Every replica reaches the same verdict.
@@ -104,14 +106,16 @@ struct Progress {
   Position applied{};   ///< Applied to this member's replica.
   Position in_force{};  ///< Its records are applied everywhere, with every earlier reader gone.
   Position freed{};     ///< What these records replaced has been released on this member.
+  Position healthy{};   ///< See Client::wait_healthy(). It is at least `in_force`.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };
 
 struct Report {
-  /// The root's own: "silent-host", "breach" (a fenced incarnation came back), "log-lost", "duplicate-host".
-  /// Or a host's: "stall", "nesting", "crash", "handler-failed", "replica-failed", "replica-stuck",
-  /// "segment-removed". Or a coordinator's, which goes only to its own Events: "rollback-lost".
+  /// The root's own: "silent-host", "slow-host", "breach" (a fenced incarnation came back), "log-lost",
+  /// "duplicate-host". Or a host's: "stall", "nesting", "crash", "handler-failed", "replica-failed",
+  /// "replica-stuck", "segment-removed". Or a coordinator's, which goes only to its own Events:
+  /// "rollback-lost".
   std::string kind;
   std::string host;
   /// The processor at fault, as registered; for "silent-host" and "breach", the host.
@@ -130,6 +134,8 @@ struct HostStatus {
   Position passed{};     ///< It has no reader from before this. A lower bound, shared by a whole subtree.
   std::uint32_t id = 0;  ///< Its MemberId.
   std::string site;
+  bool behind = false;  ///< The root has named it as silent, stalled or over 1 s behind.
+  bool slow = false;    ///< It has been reported as "slow-host", and has not kept up since.
 };
 
 /// A host that has not passed the oldest unfinished position.
@@ -236,8 +242,13 @@ struct Status {
   std::vector<HostStatus> log_lost;
   /// By kind, every report that the root's process has made, also those that `reports` no longer has.
   std::map<std::string, std::uint64_t> report_counts;
-  /// How many `hosts` there are, and how many of those are silent, even in a summary.
-  std::uint64_t host_count = 0, silent_count = 0;
+  /// How many `hosts` there are, and how many of those are silent or behind, even in a summary.
+  std::uint64_t host_count = 0, silent_count = 0, behind_count = 0;
+  /// Most hosts have passed this, and all that are not HostStatus::behind.
+  Position healthy_through{};
+  /// The cluster's settings, spelled as in the cluster file, and how many times they have been set.
+  std::map<std::string, std::string> settings;
+  std::uint64_t settings_version = 0;
 };
 
 }  // namespace gracetree::cluster

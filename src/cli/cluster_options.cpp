@@ -1,6 +1,7 @@
 #include "cli/cluster_options.hpp"
 
 #include "cluster/config/keys.hpp"
+#include "cluster/config/settings.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -38,6 +39,14 @@ void add_heap(CLI::App& command, std::uint64_t& bytes) {
   command.add_option("--heap", bytes, "Room for each replica, such as 16GB; the default is 4GiB")
       ->transform(CLI::AsSizeValue(true))
       ->check(in_range);
+}
+
+void add_reclaim(CLI::App& command, std::optional<cluster::Reclaim>& reclaim) {
+  command
+      .add_option_function<std::string>(
+          "--reclaim", [&reclaim](const std::string& text) { reclaim = cluster::parse_reclaim(text); },
+          "With host, writers go on while hosts are away; the default is cluster")
+      ->check(CLI::IsMember({"cluster", "host"}));
 }
 
 void add_max_processors(CLI::App& command, std::uint32_t& count) {

@@ -24,6 +24,7 @@ struct Arguments {
   std::string state = "/var/lib/gracetree";
   std::uint64_t heap_bytes = cluster::Config{}.heap_bytes;
   std::uint32_t max_processors = 0;
+  std::optional<cluster::Reclaim> reclaim;
 };
 
 /// Loading the file does not check this, since a cluster may be running with such an address.
@@ -57,6 +58,7 @@ void init(const Arguments& arguments, bool has_options) {
   config.state_directory = arguments.state;
   config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
+  config.reclaim = arguments.reclaim.value_or(config.reclaim);
   check_addresses(config);
   config.validate();
   // Another first `init`, or a first `up`, may be at work here.
@@ -95,6 +97,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->capture_default_str();
   add_heap(*command, arguments->heap_bytes);
   add_max_processors(*command, arguments->max_processors);
+  add_reclaim(*command, arguments->reclaim);
   command->callback([arguments, command] { init(*arguments, command->parse_order().size() > 1); });
 });
 

@@ -48,7 +48,7 @@ void change(const Arguments& arguments, const Verb& verb) {
   const RuleEdit edit = parse_typed_edit(
       {.operation = verb.operation, .number = arguments.number, .action = arguments.action}, arguments.words);
   RulesSession session(arguments);
-  ChangeReceipt receipt = session.client().submit(edit);
+  ChangeReceipt receipt = session.client().submit(edit, session.edit_options());
   if (receipt.rejection == Rejection::kAbsent) {
     const bool by_match = verb.operation == Operation::kErase && edit.match;
     throw InputError(fmt::format("there is no rule {}{}", edit.number, by_match ? " with that match" : ""));
@@ -146,7 +146,7 @@ const CommandRegistration registration([](CLI::App& app) {
   add_rules_apply_command(rules);
 
   for (const Verb& verb : kVerbs) {
-    CLI::App& command = arguments->add_change(rules, verb.name, verb.help);
+    CLI::App& command = arguments->add_edit(rules, verb.name, verb.help);
     command.callback([arguments, &verb] { change(*arguments, verb); });
     command.add_option("NUMBER", arguments->number, "The rule's priority; the lowest number wins")
         ->required()

@@ -89,6 +89,7 @@ std::string refusal_line(std::string_view reason) {
 // Returns whether every change was applied, and was in force in time if that is asked for.
 bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
   bool all_ok = true;
+  bool named_holders = false;
   for (std::vector<ChangeReceipt> ready; !(ready = verdicts.take()).empty();) {
     cluster::Position ok_through{};
     for (const ChangeReceipt& receipt : ready) ok_through = receipt ? receipt.position : ok_through;
@@ -96,7 +97,7 @@ bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
       if (ok_through != cluster::Position{}) session.wait_if_asked(ok_through);
     } catch (const Broken& late) {
       std::cerr << fmt::format("gracetree: {}\n", late.what());
-      ok_through = session.client().cluster().progress().in_force;
+      ok_through = session.awaited_through();
     }
     std::string text;
     for (const ChangeReceipt& receipt : ready) {
@@ -107,6 +108,10 @@ bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
         text += receipt.effect == Effect::kUnknown ? "unknown\n" : refusal_line(receipt.reason);
       }
       all_ok = all_ok && ok;
+      if (!named_holders && RulesSession::is_at_a_cap(receipt)) {
+        named_holders = true;
+        std::cerr << session.holders_line();
+      }
     }
     write_output(text);
   }
@@ -121,19 +126,22 @@ ChangeReceipt naming_edit(ChangeReceipt receipt) {
   return receipt;
 }
 
-void submit(RuleClient& client, Verdicts& verdicts, const StreamedChange& change) {
+void submit(RulesSession& session, Verdicts& verdicts, const StreamedChange& change) {
+  RuleClient& client = session.client();
   std::size_t edits = change.edits.size();
   for (const RuleEdit& edit : change.edits) edits += edit.details ? edit.details->size() / 32 : 0;
   const std::uint64_t place = verdicts.add(edits);
   if (!change.fault.empty())
     return verdicts.fill(place, {.effect = Effect::kRefused, .reason = change.fault});
   if (change.edits.size() <= 1) {
-    client.submit(change.edits,
-                  [&verdicts, place](const ChangeReceipt& receipt) { verdicts.fill(place, receipt); });
+    client.submit(
+        change.edits, [&verdicts, place](const ChangeReceipt& receipt) { verdicts.fill(place, receipt); },
+        session.edit_options());
   } else {
-    client.submit(change.edits, [&verdicts, place](const ChangeReceipt& receipt) {
-      verdicts.fill(place, naming_edit(receipt));
-    });
+    client.submit(
+        change.edits,
+        [&verdicts, place](const ChangeReceipt& receipt) { verdicts.fill(place, naming_edit(receipt)); },
+        session.edit_options());
   }
 }
 
@@ -150,8 +158,7 @@ void apply_file(const RulesOptions& options, const std::string& file) {
     }
   });
   try {
-    for_each_change(text.blocks(),
-                    [&](const StreamedChange& change) { submit(session.client(), verdicts, change); });
+    for_each_change(text.blocks(), [&](const StreamedChange& change) { submit(session, verdicts, change); });
   } catch (...) {
     verdicts.close();
     printed.get();
@@ -166,8 +173,7 @@ void apply_file(const RulesOptions& options, const std::string& file) {
 void add_rules_apply_command(CLI::App& rules) {
   const auto options = std::make_shared<RulesOptions>();
   const auto file = std::make_shared<std::string>();
-  CLI::App& command =
-      options->add_change(rules, "apply", "Stream edits, and print a verdict for each change");
+  CLI::App& command = options->add_edit(rules, "apply", "Stream edits, and print a verdict for each change");
   command
       .add_option("FILE", *file,
                   "Lines of insert, replace, delete, begin and commit, or - for standard input")

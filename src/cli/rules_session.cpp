@@ -73,9 +73,20 @@ CLI::App& RulesOptions::add_query(CLI::App& rules, const std::string& name, cons
 CLI::App& RulesOptions::add_change(CLI::App& rules, const std::string& name, const std::string& help) {
   CLI::App& command = add_query(rules, name, help);
   command.add_flag("--wait", wait, "Wait until the change is in force on every host");
+  command
+      .add_flag("--wait-healthy", wait_healthy,
+                "Wait for all hosts but those that are silent, stalled or over 1 s behind, and name those")
+      ->excludes("--wait");
   command.preparse_callback([this](std::size_t) { scope.author = user_name(); });
   command.add_option("--author", scope.author,
                      "Whom `rules watch` names for the change; by default the user");
+  return command;
+}
+
+CLI::App& RulesOptions::add_edit(CLI::App& rules, const std::string& name, const std::string& help) {
+  CLI::App& command = add_change(rules, name, help);
+  command.add_flag("--emergency", emergency,
+                   "Use the room that is kept back while other changes are refused at a cap");
   return command;
 }
 
@@ -85,7 +96,11 @@ void write_output(std::string_view text) {
   }
 }
 
-RulesSession::RulesSession(const RulesOptions& options) : timeout_(options.timeout()), wait_(options.wait) {
+RulesSession::RulesSession(const RulesOptions& options)
+    : timeout_(options.timeout()),
+      wait_(options.wait),
+      wait_healthy_(options.wait_healthy),
+      edit_options_{.emergency = options.emergency} {
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
   try {
@@ -117,16 +132,45 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
 
 void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, std::string_view done) {
   const bool unknown = receipt.effect == classifier::Effect::kUnknown;
+  if (is_at_a_cap(receipt)) std::cerr << holders_line();
   require_applied(
       receipt,
       fmt::format(fmt::runtime(unknown ? "the attempt to {} may have taken effect" : "cannot {}"), what));
   wait_if_asked(receipt.position);
-  fmt::print("{}: {} at position {}, revision {}\n", done, wait_ ? "in force" : "accepted",
+  fmt::print("{}: {} at position {}, revision {}\n", done,
+             wait_           ? "in force"
+             : wait_healthy_ ? "on the healthy hosts"
+                             : "accepted",
              static_cast<std::uint64_t>(receipt.position), receipt.revision);
 }
 
+std::string RulesSession::holders_line() try {
+  std::vector<std::string> names;
+  for (const auto& [host, silent, processors] : client_->cluster().status().holders) {
+    names.push_back(host + (silent               ? " (silent)"
+                            : processors.empty() ? ""
+                                                 : fmt::format(" (processor {:?})", processors.front())));
+  }
+  return names.empty() ? "" : fmt::format("gracetree: frees are held by {}\n", fmt::join(names, ", "));
+} catch (const cluster::Error&) {
+  return {};  // The refusal itself must still be told.
+}
+
+cluster::Position RulesSession::awaited_through() {
+  const cluster::Progress progress = client_->cluster().progress();
+  return wait_healthy_ ? progress.healthy : progress.in_force;
+}
+
 void RulesSession::wait_if_asked(cluster::Position position) {
-  if (!wait_ || client_->cluster().wait_in_force(position, timeout_)) return;
+  cluster::Client& client = client_->cluster();
+  if (wait_healthy_ && client.wait_healthy(position, timeout_)) {
+    const auto names =
+        client.progress().in_force < position ? client.hosts_behind() : std::vector<std::string>{};
+    if (std::exchange(left_out_, names) != names && !names.empty())
+      std::cerr << fmt::format("gracetree: did not wait for {}\n", fmt::join(names, ", "));
+    return;
+  }
+  if (!wait_healthy_ && (!wait_ || client.wait_in_force(position, timeout_))) return;
   throw Broken(
       fmt::format("accepted at position {}, but not in force yet; `gracetree status` says who holds it",
                   static_cast<std::uint64_t>(position)));

@@ -13,14 +13,18 @@ struct RulesOptions {
   classifier::RuleScope scope;
   double timeout_seconds = 10;
   bool wait = false;
+  bool wait_healthy = false;
+  bool emergency = false;
 
   std::chrono::milliseconds timeout() const {
     return std::chrono::milliseconds(static_cast<long>(timeout_seconds * 1000));
   }
 
-  // These add a command with the options. Only a change has --wait and --author.
+  // These add a command with the options. Only a change has --wait and --author, and only an edit
+  // --emergency.
   CLI::App& add_query(CLI::App& rules, const std::string& name, const std::string& help);
   CLI::App& add_change(CLI::App& rules, const std::string& name, const std::string& help);
+  CLI::App& add_edit(CLI::App& rules, const std::string& name, const std::string& help);
 };
 
 // Each adds the commands of its file.
@@ -39,17 +43,29 @@ class RulesSession {
   explicit RulesSession(const RulesOptions& options);
 
   classifier::RuleClient& client() { return *client_; }
+  const classifier::ChangeOptions& edit_options() const { return edit_options_; }
 
   // Throws unless the change was applied. `what` begins the message.
   static void require_applied(const classifier::ChangeReceipt& receipt, std::string_view what);
   // The same, and then waits as --wait says and prints `done` with the outcome.
   void finish(const classifier::ChangeReceipt& receipt, std::string_view what, std::string_view done);
-  // With --wait, waits until the position is in force.
+  static bool is_at_a_cap(const classifier::ChangeReceipt& receipt) {
+    return receipt.outcome == cluster::Outcome::kRetiredLimit ||
+           receipt.outcome == cluster::Outcome::kStoreFull;
+  }
+  // A line for standard error that names the hosts which hold frees, if the root knows of any.
+  std::string holders_line();
+  // What the waits have reached.
+  cluster::Position awaited_through();
+  // Waits for the position as --wait or --wait-healthy says.
   void wait_if_asked(cluster::Position position);
 
  private:
   const std::chrono::milliseconds timeout_;
   const bool wait_;
+  const bool wait_healthy_;
+  const classifier::ChangeOptions edit_options_;
+  std::vector<std::string> left_out_;  // as last printed
   std::optional<classifier::RuleClient> client_;
 };
 

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/config/relative_paths.hpp"
+#include "cluster/config/settings.hpp"
 #include "cluster/io/lock.hpp"
 #include "cluster/local/local_cluster.hpp"
 
@@ -18,6 +19,7 @@ struct Arguments {
   std::size_t hosts = 0;
   std::uint64_t heap_bytes = 0;
   std::uint32_t max_processors = 0;
+  std::optional<cluster::Reclaim> reclaim;
   bool tls = false;
   unsigned timeout_s = 120;
 };
@@ -28,6 +30,7 @@ cluster::Config make_config(const Arguments& arguments) {
                                      : cluster::Config::loopback(arguments.hosts, folder);
   if (arguments.heap_bytes != 0) config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
+  config.reclaim = arguments.reclaim.value_or(config.reclaim);
   if (arguments.tls) config.tls_directory = folder / "tls";
   // Another cluster file in this folder may be using the usual names.
   for (auto* directory : {&config.state_directory, &config.tls_directory}) {
@@ -78,6 +81,7 @@ void up(const Arguments& arguments) {
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));
   warn_of_earlier_agents(config);
+  if (arguments.reclaim) cluster::Client(config, 0).set_setting("reclaim", to_string(*arguments.reclaim));
   if (coordinators == 1) {
     fmt::print("1 host is up, with domain {}\n", config.members.back().domain);
   } else {
@@ -95,6 +99,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add_cluster_file(*command, arguments->file, "The cluster file; made if it is missing");
   add_heap(*command, arguments->heap_bytes);
   add_max_processors(*command, arguments->max_processors);
+  add_reclaim(*command, arguments->reclaim);
   command->add_flag("--tls", arguments->tls,
                     "Keep the certificates in tls/ beside the cluster file, not among the data");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")

@@ -118,6 +118,7 @@ Json host_json(const cluster::HostStatus& host) {
           {"incarnation", number(host.incarnation)},
           {"silent", host.silent},
           {"site", host.site.empty() ? Json() : Json(host.site)},
+          {"slow", host.slow},
           {"parent", host.parent.empty() ? Json() : Json(host.parent)},
           {"passed", number(host.passed)}};
 }
@@ -149,6 +150,10 @@ Json cluster_json(const cluster::Status& status, const Sample& sample) {
   const auto& counts = sample.cluster_processors;
   Json stages = Json::object();
   for (const auto& [stage, time] : stage_times(status)) stages[stage] = seconds(time);
+  Json behind = Json::array();
+  for (const auto& host : status.hosts) {
+    if (host.behind) behind.push_back(host.name);
+  }
   return {{"local", member_json(status.local)},
           {"root", status.root ? member_json(*status.root) : Json()},
           {"epoch", status.epoch},
@@ -157,6 +162,8 @@ Json cluster_json(const cluster::Status& status, const Sample& sample) {
           {"processors", counts ? counts_json(*counts) : Json()},
           {"holders", array_of(status.holders, host_holder_json)},
           {"held_s", seconds(status.held_for)},
+          {"behind", behind},
+          {"healthy_through", number(status.healthy_through)},
           {"stages_s", stages},
           {"last_host", status.last_host.empty() ? Json() : Json(status.last_host)},
           {"silent_coordinators", status.silent_coordinators},

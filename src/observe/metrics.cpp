@@ -225,7 +225,7 @@ void add_cluster(Families& out, const cluster::Status& status) {
   out.gauge("cluster_log_lost", "Replicas that hold changes which the log has lost.", {},
             status.log_lost.size());
   for (const char* kind : {"breach", "log-lost", "duplicate-host", "replica-failed", "replica-stuck",
-                           "handler-failed", "stall", "nesting"}) {
+                           "handler-failed", "stall", "nesting", "slow-host"}) {
     const auto count = status.report_counts.find(kind);
     out.counter("cluster_reports_total", "Reports of this kind that the root has made.", {{"kind", kind}},
                 count != status.report_counts.end() ? count->second : 0);
@@ -233,10 +233,16 @@ void add_cluster(Families& out, const cluster::Status& status) {
               {{"kind", kind}},
               std::ranges::count(status.reports, std::string_view(kind), &cluster::Report::kind));
   }
+  out.gauge("cluster_hosts_behind", "Hosts that are silent, stalled or over 1 s behind.", {},
+            status.behind_count);
   for (const auto& host : status.hosts) {
-    if (!host.silent) continue;
-    out.gauge("cluster_silent_host", "1 for each host that does not answer; the first 64.",
-              {{"host", host.name}, {"incarnation", fmt::format("{:016x}", number(host.incarnation))}}, 1);
+    if (!host.silent && !host.slow) continue;
+    const Labels labels{{"host", host.name},
+                        {"incarnation", fmt::format("{:016x}", number(host.incarnation))}};
+    if (host.silent)
+      out.gauge("cluster_silent_host", "1 for each host that does not answer; the first 64.", labels, 1);
+    if (host.slow)
+      out.gauge("cluster_slow_host", "1 for each host that cannot keep up with the writers.", labels, 1);
   }
 }
 

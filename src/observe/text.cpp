@@ -227,6 +227,12 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   }
   page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
   if (!silent.empty()) page.list("silent", silent);
+  std::vector<std::string> behind;
+  for (const auto& host : status.hosts) {
+    if (!host.silent && (host.behind || host.slow))
+      behind.push_back(printable(host.name) + (host.slow ? " (slow)" : ""));
+  }
+  if (!behind.empty()) page.list("behind", behind);
   if (const auto& counts = sample.cluster_processors) {
     page.field("processors", fmt::format("{} busy, {} idle, {} offline, on {} of the hosts", counts->busy,
                                          counts->idle, counts->offline, counts->hosts));

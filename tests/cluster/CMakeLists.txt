@@ -14,5 +14,6 @@ gracetree_add_test(cluster_test SOURCES fault_test.cpp LIBRARIES cluster_rig PRO
 add_executable(cluster_test_reader reader_main.cpp)
 gracetree_configure(cluster_test_reader)
 target_link_libraries(cluster_test_reader PRIVATE gracetree)
-gracetree_add_test(cluster_commands_test SOURCES commands_test.cpp upgrade_test.cpp LIBRARIES cluster_rig PROCESSORS 4)
+gracetree_add_test(cluster_commands_test SOURCES away_test.cpp commands_test.cpp upgrade_test.cpp
+                   LIBRARIES cluster_rig gracetree_classifier PROCESSORS 4)
 add_dependencies(cluster_commands_test gracetree_cli cluster_test_reader)

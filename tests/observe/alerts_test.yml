@@ -12,6 +12,7 @@ tests:
       - {series: 'gracetree_housekeeping_processes{domain="d"}', values: "2x5 0x5"}
       - {series: gracetree_unreadable_targets, values: "0x5 1x5"}
       - {series: 'gracetree_cluster_silent_host{host="host3"}', values: "_x6 1x5"}
+      - {series: 'gracetree_cluster_slow_host{host="host4"}', values: "_x6 1x5"}
       - {series: gracetree_cluster_has_root, values: "1x5 0x5"}
       - {series: 'gracetree_cluster_reports_total{kind="breach"}', values: "1x5 2x5"}
       - {series: 'gracetree_cluster_reports_total{kind="stall"}', values: "0x5 1x5"}
@@ -20,7 +21,7 @@ tests:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 8m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]
     alert_rule_test:
       - alertname: GracetreeReaderStalled
         eval_time: 8m

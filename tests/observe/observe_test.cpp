@@ -21,9 +21,11 @@ using ::testing::Not;
 Sample troubled(const std::string& name) {
   Sample sample;
   sample.domains.push_back({"d", {.processors = {{.name = name, .mode = Mode::busy, .held_for = 3s}}}});
-  sample.cluster = {.root = cluster::NodeStatus{.name = "coordinator1"},
-                    .hosts = {{"host0"}, {"host3", cluster::Incarnation{0xab}, true}},
-                    .holders = {{"host0", false, {name}}, {"host3", true}}};
+  sample.cluster = {
+      .root = cluster::NodeStatus{.name = "coordinator1"},
+      .hosts = {{"host0"},
+                {.name = "host3", .incarnation = cluster::Incarnation{0xab}, .silent = true, .slow = true}},
+      .holders = {{"host0", false, {name}}, {"host3", true}}};
   sample.cluster->silent_coordinators = {"coordinator2"};
   sample.table = classifier::TableStatus{.revision = 4, .rules = 9, .used_bytes = 1, .room_bytes = 2};
   return sample;

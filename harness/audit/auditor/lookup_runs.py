@@ -1,7 +1,6 @@
 """The runs that check the classifier's answers, against a search of every rule in turn."""
 import itertools
 import json
-import re
 import shutil
 import time
 from collections import namedtuple
@@ -105,10 +104,7 @@ def judge(folder):
 
 def start_with_small_checkpoints(system, *options):
     system.up(*options)
-    system.require("down")
-    settings = re.sub(r"(?m)^checkpoint_bytes.*\n", "", system.path.read_text())
-    system.path.write_text("checkpoint_bytes = 100000\n" + settings)
-    system.up()
+    system.require("settings", "set", "checkpoint_bytes", "100000")
 
 
 def loads(stage):

@@ -129,6 +129,10 @@ bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
 
 /* Whether, within the connection's timeout, no reader on any host can still hold what the change replaced. */
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position);
+/* The same, but for the hosts that are silent, stalled or over 1 s behind. Before it returns true, it gives
+ * their names to `left_out`, unless that is NULL. It always waits for this host and for most hosts. */
+bool gracetree_rules_wait_healthy(gracetree_rules* rules, uint64_t position,
+                                  void (*left_out)(const char* host, void* context), void* context);
 
 #ifdef __cplusplus
 }

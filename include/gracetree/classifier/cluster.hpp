@@ -69,6 +69,7 @@ struct ChangeOptions {
   // As in cluster::Submission. The handler runs only if the change takes effect.
   cluster::HandlerKind handler{};
   std::string_view payload{};
+  bool emergency = false;  // as in cluster::Submission
 };
 
 struct LoadOptions {

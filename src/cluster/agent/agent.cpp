@@ -13,6 +13,7 @@
 #include "cluster/agent/survey.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
+#include "cluster/config/settings.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -25,8 +26,9 @@ constexpr auto kTick = 100ms;
 constexpr auto kQuietAfter = 1s;
 constexpr auto kRootTimeout = 1s;
 
-Config checked(Config config, MemberIndex member) {
+Config checked(Config config, MemberIndex member, const Replica& replica) {
   config.validate();
+  if (config.reclaim == Reclaim::kHost && !replica.has_private_blocks()) throw Error(kBlocksAreShared);
   if (member >= config.members.size())
     throw Error(fmt::format("the cluster has no member number {}", member));
   check_credentials(config, member);
@@ -52,26 +54,18 @@ json parse_reply(const Requests::Reply& reply) {
 protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
-                       .fanout = config.tree_fanout(),
-                       .fanout_grows = config.fanout == 0,
-                       .root_fanout = config.root_fanout,
-                       .retired_limit = config.retired_limit_bytes,
-                       .log_limit = config.log_limit_bytes,
-                       .checkpoint_bytes = config.checkpoint_bytes,
-                       .early_checkpoint_bytes = config.early_checkpoint_bytes};
+                       .fanout = config.tree_fanout()};
   out.application = application;
-  if (config.batch_period != 0us) out.batch_interval = config.batch_period;
-  if (config.max_batch_delay != 0us) out.max_batch_delay = config.max_batch_delay;
-  if (config.submit_period != 0us) out.submit_interval = config.submit_period;
-  out.direct_writers = config.direct_writers;
-  if (config.max_waves != 0) out.max_waves = config.max_waves;
+  out.private_blocks = private_blocks;
+  out.first_settings = settings_of(config);
+  out.adopt(out.first_settings);
   return out;
 }
 
 class Agent::Impl {
  public:
   Impl(const Config& config, MemberIndex member, Domain& domain, Replica& replica, AgentOptions options)
-      : config_(checked(config, member)),
+      : config_(checked(config, member, replica)),
         options_(std::move(options)),
         log_(config_.members[member].name, std::make_shared<LogSink>()),
         folder_(config_, member, replica.application()),
@@ -98,7 +92,8 @@ class Agent::Impl {
                  requests_,
                  [this] { poll_soon(); },
                  verdicts_,
-                 std::string(replica.application())},
+                 std::string(replica.application()),
+                 replica.has_private_blocks()},
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica, claim_.resume, folder_, gateway_),
         surveyor_(context_, domain, replica) {
@@ -223,6 +218,7 @@ class Agent::Impl {
     verbs["summary"] = [this](const json&, const GiveResult& answer) {
       ask_root(Service::kSummary, "", answer);
     };
+    verbs["behind"] = [this](const json&, const GiveResult& answer) { answer(host_.hosts_behind()); };
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     };

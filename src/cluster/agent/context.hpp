@@ -26,6 +26,20 @@ using GiveResult = std::function<void(const nlohmann::json& result)>;
 /// repeats an unanswered call to a restarted agent.
 using Verb = std::function<void(const nlohmann::json& request, const GiveResult& answer)>;
 
+/// The log's values of the settings that matter outside the protocol. Any thread may read them.
+struct Logged {
+  explicit Logged(const Config& first) { take(first); }
+  void take(const Config& settings) {
+    retired_limit_bytes = settings.retired_limit_bytes;
+    log_limit_bytes = settings.log_limit_bytes;
+    early_checkpoint_bytes = settings.early_checkpoint_bytes;
+    fence_after = settings.fence_after;
+  }
+
+  std::atomic<std::uint64_t> retired_limit_bytes, log_limit_bytes, early_checkpoint_bytes;
+  std::atomic<std::chrono::milliseconds> fence_after;
+};
+
 struct Context {
   EventLoop& loop;
   asio::io_context& io;
@@ -39,6 +53,7 @@ struct Context {
   std::function<void()> poll_soon;
   Verdicts& verdicts;
   const std::string application;
+  const bool private_blocks;  ///< As Replica::has_private_blocks().
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
   /// See Record::unnamed_log. Any thread may read it.
@@ -52,6 +67,7 @@ struct Context {
   std::function<protocol::Host*()> host;
   /// Null unless the ledger is known to have reached the head of the log: on a member, or on a coordinator.
   std::function<const protocol::Ledger*()> current_ledger;
+  Logged logged{config};
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   /// What other members know this one by. `self` is only its place in this cluster file.

@@ -4,6 +4,7 @@
 
 #include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/client/wire.hpp"
+#include "cluster/config/settings.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 
 namespace gracetree::cluster {
@@ -20,7 +21,8 @@ RootTimes public_times(const protocol::StageTimes& times) {
 }
 
 Status summary_of(Status status) {
-  std::erase_if(status.hosts, [](const HostStatus& host) { return !host.silent; });
+  std::erase_if(status.hosts, [](const HostStatus& host) { return !host.silent && !host.slow; });
+  std::ranges::stable_partition(status.hosts, &HostStatus::slow);
   status.hosts.resize(std::min(status.hosts.size(), kHostsInSummary));
   status.holders.clear();
   for (Report& report : status.reports) report = {.kind = report.kind};
@@ -142,6 +144,9 @@ Status CoordinatorRole::public_status() const {
   status.times = public_times(status_.worst_times);
   status.mean_times = public_times(status_.mean_times);
   status.report_counts = report_counts_;
+  status.healthy_through = to_public(status_.healthy_through);
+  for (const auto& [key, value] : status_.settings) status.settings[key] = spell_setting(key, value);
+  status.settings_version = status_.sets;
   status.last_host = status_.last_host;
   for (const protocol::Address other : status_.silent_coordinators)
     status.silent_coordinators.push_back(name_of(other));
@@ -151,13 +156,15 @@ Status CoordinatorRole::public_status() const {
     const auto& identity = member.identity;
     Holder holder{identity.name, member.silent_for.has_value()};
     status.hosts.push_back({identity.name, Incarnation{identity.incarnation.value}, holder.silent,
-                            member.parent, to_public(member.passed), identity.address, identity.site});
+                            member.parent, to_public(member.passed), identity.address, identity.site,
+                            member.behind, member.slow});
     for (const auto& notice : member.notices) {
       if (notice.kind == protocol::kHolderKind) holder.processors.push_back(notice.name);
     }
     if (member.holds_grace_period || !holder.processors.empty()) status.holders.push_back(std::move(holder));
   }
   status.host_count = status.hosts.size();
+  status.behind_count = static_cast<std::uint64_t>(std::ranges::count_if(status.hosts, &HostStatus::behind));
   status.silent_count = static_cast<std::uint64_t>(std::ranges::count_if(status.hosts, &HostStatus::silent));
   return status;
 }

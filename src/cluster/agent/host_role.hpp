@@ -9,6 +9,7 @@
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/agent/identity/membership.hpp"
 #include "cluster/agent/identity/roster_follower.hpp"
+#include "cluster/agent/logged_settings.hpp"
 #include "cluster/agent/notices.hpp"
 #include "cluster/agent/replica_role.hpp"
 #include "cluster/agent/stage_clock.hpp"
@@ -37,6 +38,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   /// False while handlers have yet to return. The leave then goes on by itself, and a later call tells
   /// whether it has begun. Throws Error if it is refused.
   bool leave(LeaveUntil until);
+  [[nodiscard]] std::vector<std::string> hosts_behind() const;
   void describe(NodeStatus& status) const;
   [[nodiscard]] Applier& applier() { return applier_; }
   [[nodiscard]] const MemberFiles& files() const { return replica_.files(); }
@@ -46,6 +48,7 @@ class HostRole : private Networked<protocol::HostDriver> {
  private:
   void apply(protocol::Delivery batch) override;
   void complete(protocol::Position through) override;
+  void reclaim(protocol::Position through) override { applier_.complete(through); }
   [[nodiscard]] protocol::Position released() const override { return applier_.released(); }
   void state_changed(protocol::HostState state) override;
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;
@@ -112,6 +115,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Applier& applier_ = replica_.applier();
   Handlers handlers_;
   PendingHandlers pending_handlers_;
+  LoggedSettings settings_{context_, resume_, [this] { return host_.get(); }};
   std::optional<GivenUpChanges> given_up_;  // On a coordinator.
 };
 

@@ -9,6 +9,10 @@ void HostRole::note_application() {
 }
 
 void HostRole::publish() {
+  settings_.follow();
+  const auto current_at = host_ ? host_->current_at() : std::nullopt;
+  if (current_at && current_at->time_since_epoch().count() != resume_.current_at)
+    resume_.current_at = current_at->time_since_epoch().count();
   const protocol::Ledger* ledger = current_ledger();
   // Positions after the last record change no replica, and no batch ever frees through its own.
   if (ledger != nullptr && ledger->last_record() <= in_force_)
@@ -22,9 +26,15 @@ void HostRole::publish() {
 
 Progress HostRole::progress() const {
   // A replay of the cache frees without a delivery, and news of frees overtakes the batches that wait.
-  const protocol::Position in_force = std::max({in_force_, quiet_through_, marks_.freed});
+  // A replica with private blocks may have freed more than is in force.
+  const protocol::Ledger* ledger = host_ ? host_->ledger() : nullptr;
+  const protocol::Position logged = ledger != nullptr ? ledger->freed_through() : protocol::Position{};
+  const protocol::Position in_force = std::max({in_force_, quiet_through_, std::min(marks_.freed, logged)});
+  protocol::Position healthy = std::max(in_force, host_ ? host_->healthy_through() : protocol::Position{});
+  if (member() != nullptr && ledger != nullptr && ledger->last_record() <= healthy)
+    healthy = std::max(healthy, marks_.passed);
   return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
-          to_public(in_force), to_public(marks_.freed)};
+          to_public(in_force), to_public(std::min(marks_.freed, in_force)), to_public(healthy)};
 }
 
 void HostRole::note_marks() {
@@ -77,7 +87,13 @@ void HostRole::note_restored(std::optional<protocol::LogPoint> point) {
   restoring_ = false;
   marks_.applied = applier_.marks().applied;
   context_.poll_soon();
-  if (host_) host_->restored(point);
+  if (!host_) return;
+  host_->restored(point);
+  if (!point) return;
+  if (marks_.passed == point->position) host_->passed(marks_.passed);
+  // The batches that it skipped may have dropped handlers.
+  if (const protocol::Ledger* ledger = host_->ledger())
+    withdraw_handlers([ledger](protocol::Position ticket) { return !ledger->handlers().contains(ticket); });
 }
 
 }  // namespace gracetree::cluster

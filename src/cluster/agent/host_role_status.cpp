@@ -12,6 +12,17 @@ bool HostRole::awaits_checkpoint() const {
   return host.awaits_checkpoint || (host.problem.empty() && !replica_.keeper()->has_caught_up());
 }
 
+std::vector<std::string> HostRole::hosts_behind() const {
+  const protocol::Ledger* ledger = host_ ? host_->ledger() : nullptr;
+  if (ledger == nullptr) throw Error(context_.member().name + " has yet to hear which hosts are behind");
+  std::vector<std::string> names;
+  for (const auto& [incarnation, standing] : ledger->standings()) {
+    if (standing.behind) names.push_back(ledger->find(incarnation)->identity.name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 void HostRole::describe(NodeStatus& status) const {
   if (const Checkpointer* keeper = replica_.keeper()) status.disk_lacks = keeper->inventory().lack();
   status.progress = progress();

@@ -29,6 +29,7 @@ void ReplicaRole::poll(protocol::Host* host) {
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   if (ledger == nullptr) return;
   applier_.note_trimmed(ledger->trimmed().position);
+  applier_.note_reclaimable(ledger->reclaimed_through());
   if (!ledger->files().staged() && staging_ == protocol::LoadId{} && !staged_file_) return;
   follow_staging(*host, *ledger);
   if (keeper_) keeper_->poll(host);

@@ -4,6 +4,7 @@
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
+#include "cluster/config/settings.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
@@ -36,10 +37,10 @@ bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
 }
 
 /// A root that has been replaced goes on answering for a moment, so the store must confirm this one.
-Position end_of_log(Session& session, Clock::time_point deadline) {
+Status confirmed_status(Session& session, Clock::time_point deadline) {
   for (;; host::sleep_for(kPoll)) {
     const auto answer = session.call({{"verb", "status"}, {"confirmed", true}});
-    if (!answer.is_null()) return answer.get<Status>().local.progress.accepted;
+    if (!answer.is_null()) return answer.get<Status>();
     if (Clock::now() > deadline) throw Error(std::string(describe(Outcome::kNoQuorum)));
   }
 }
@@ -47,7 +48,7 @@ Position end_of_log(Session& session, Clock::time_point deadline) {
 /// A host that is cut off stays joined, and knows only of the log as it was. This writes nothing, so it works
 /// at every cap.
 void catch_up(Client& client, Session& session, Clock::time_point deadline) {
-  const auto end = end_of_log(session, deadline);
+  const auto end = confirmed_status(session, deadline).local.progress.accepted;
   for (auto local = client.node_status(); local.progress.accepted < end; local = client.node_status()) {
     // The agent refuses unless the host is a member. One that is leaving still is.
     if (!local.joined()) session.call({{"verb", "handlers"}});
@@ -121,7 +122,9 @@ std::string_view describe(Outcome outcome) {
     case Outcome::kOk:
       return "accepted";
     case Outcome::kRetiredLimit:
-      return "refused: too many retired bytes wait to be freed; `gracetree status` shows who holds them";
+      return "refused: too many retired bytes wait to be freed; `gracetree status` shows who holds them. "
+             "Bring that host back, or fence it if it is off, or run `gracetree settings set reclaim host`; "
+             "an edit with --emergency may pass meanwhile";
     case Outcome::kStoreFull:
       return "refused: the log is full, because a host is silent or the coordinators cannot write "
              "checkpoints";
@@ -164,18 +167,26 @@ Receipt Client::submit(const Submission& submission) {
 }
 
 bool Client::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  return session_->wait_in_force(position, timeout);
+  return session_->wait_until(&Progress::in_force, position, timeout);
 }
 
 void Client::when_in_force(Position position, Done done) {
-  session_->when_in_force(position, std::move(done));
+  session_->when(&Progress::in_force, position, std::move(done));
+}
+
+bool Client::wait_healthy(Position position, std::chrono::milliseconds timeout) {
+  return session_->wait_until(&Progress::healthy, position, timeout);
+}
+
+void Client::when_healthy(Position position, Done done) {
+  session_->when(&Progress::healthy, position, std::move(done));
 }
 
 void Client::synchronize(Urgency urgency, Done done) {
   session_->request({urgency == Urgency::kExpedited ? Request::Kind::kExpedite : Request::Kind::kSynchronize},
                     [session = session_.get(), done = std::move(done)](Receipt receipt) {
                       if (!receipt) return done(receipt);
-                      session->when_in_force(receipt.position, done);
+                      session->when(&Progress::in_force, receipt.position, done);
                     });
 }
 
@@ -201,6 +212,28 @@ NodeStatus Client::node_status() { return session_->call({{"verb", "node"}}).get
 Status Client::status() { return ask_status(*session_, "status"); }
 
 Status Client::summary() { return ask_status(*session_, "summary"); }
+
+std::vector<std::string> Client::hosts_behind() {
+  return session_->call({{"verb", "behind"}}).get<std::vector<std::string>>();
+}
+
+std::map<std::string, std::string> Client::settings() {
+  return confirmed_status(*session_, Clock::now() + session_->options().timeout).settings;
+}
+
+void Client::set_setting(std::string_view key, std::string_view value) {
+  const std::uint64_t wanted = parse_setting(key, value);
+  for (const auto deadline = Clock::now() + session_->options().timeout;; host::sleep_for(kPoll / 5)) {
+    const Status root = confirmed_status(*session_, deadline);
+    protocol::Settings settings = settings_of({});
+    for (auto& [name, number] : settings) number = parse_setting(name, root.settings.at(name));
+    if (settings.at(std::string(key)) == wanted) return;
+    if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
+    settings.at(std::string(key)) = wanted;
+    session_->call(
+        {{"verb", "set"}, {"key", key}, {"version", root.settings_version}, {"settings", settings}});
+  }
+}
 
 void Client::join() {
   session_->call({{"verb", "join"}});

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
 constexpr unsigned kWatchTicks = 10;
+constexpr std::array kMarks{&Progress::healthy, &Progress::in_force};
 
 /// A longer timeout would overflow a deadline.
 ClientOptions bounded(ClientOptions options) {
@@ -29,8 +30,8 @@ ClientOptions bounded(ClientOptions options) {
   return options;
 }
 
-Receipt receipt_of_wait(const Session::View& view, Position position) {
-  return {view.in_force(position) ? Outcome::kOk : Outcome::kUnknown, position};
+Receipt receipt_of_wait(const Session::View& view, Session::Mark mark, Position position) {
+  return {view.reached(mark, position) ? Outcome::kOk : Outcome::kUnknown, position};
 }
 
 }  // namespace
@@ -60,7 +61,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
       ticker_(io_, kTick, [this] {
         if (!connection_) connect();
         if (watch_ticks_ > 0) --watch_ticks_;
-        if (!waiting_for_force_.empty() || blocked_for_force_ > 0) watch();
+        if (has_waiters() || blocked_for_force_ > 0) watch();
         requests_.tick(Clock::now());
         requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
@@ -83,7 +84,7 @@ void Session::end() {
   requests_.rewind();
   requests_.collect();
   requests_.give_up(Clock::time_point::max(), Outcome::kUnknown);
-  while (requests_.collect() || !waiting_for_force_.empty()) {
+  while (requests_.collect() || has_waiters()) {
     requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
     end_waits();
   }
@@ -110,23 +111,23 @@ void Session::send_requests() {
   if (view_.takes_records) requests_.send({connection_, trusted_incarnation_, view_.progress.accepted});
 }
 
-void Session::when_in_force(Position position, Client::Done done) {
-  asio::dispatch(io_, [this, position, done = std::move(done)]() mutable {
-    if (view_.settles(position)) return done(receipt_of_wait(view_, position));
-    waiting_for_force_.emplace_hint(waiting_for_force_.end(), position, std::move(done));
+void Session::when(Mark mark, Position position, Client::Done done) {
+  asio::dispatch(io_, [this, mark, position, done = std::move(done)]() mutable {
+    if (view_.settles(mark, position)) return done(receipt_of_wait(view_, mark, position));
+    waiters(mark).emplace_hint(waiters(mark).end(), position, std::move(done));
     watch();
   });
 }
 
-bool Session::wait_in_force(Position position, std::chrono::milliseconds timeout) {
-  const auto over = [position](const View& view) { return view.settles(position); };
+bool Session::wait_until(Mark mark, Position position, std::chrono::milliseconds timeout) {
+  const auto over = [mark, position](const View& view) { return view.settles(mark, position); };
   if (!over(view())) {
     ++blocked_for_force_;
     asio::post(io_, [this] { watch(); });
     wait(timeout, over);
     --blocked_for_force_;
   }
-  return view().in_force(position);
+  return view().reached(mark, position);
 }
 
 void Session::watch() {
@@ -136,7 +137,9 @@ void Session::watch() {
 }
 
 void Session::end_waits() {
-  for (auto& [position, done] : std::exchange(waiting_for_force_, {})) done({Outcome::kUnknown, position});
+  for (const Mark mark : kMarks) {
+    for (auto& [position, done] : std::exchange(waiters(mark), {})) done({Outcome::kUnknown, position});
+  }
 }
 
 nlohmann::json Session::call(const nlohmann::json& request) {
@@ -254,7 +257,8 @@ void Session::update_view() {
     trusted_incarnation_ = agent_->incarnation;
     history_ = agent_->history;
     // A restarted agent may know less than the last one did.
-    for (const auto mark : {&Progress::accepted, &Progress::applied, &Progress::in_force, &Progress::freed}) {
+    for (const auto mark : {&Progress::accepted, &Progress::applied, &Progress::in_force, &Progress::freed,
+                            &Progress::healthy}) {
       view.progress.*mark = std::max(view.progress.*mark, agent_->progress.*mark);
     }
   }
@@ -264,9 +268,11 @@ void Session::update_view() {
     view_ = view;
   }
   changed_.notify_all();
-  while (!waiting_for_force_.empty() && view.settles(waiting_for_force_.begin()->first)) {
-    const auto waiter = waiting_for_force_.extract(waiting_for_force_.begin());
-    waiter.mapped()(receipt_of_wait(view, waiter.key()));
+  for (const Mark mark : kMarks) {
+    for (Waiters& waiting = waiters(mark); !waiting.empty() && view.settles(mark, waiting.begin()->first);) {
+      const auto waiter = waiting.extract(waiting.begin());
+      waiter.mapped()(receipt_of_wait(view, mark, waiter.key()));
+    }
   }
 }
 

@@ -21,6 +21,9 @@ namespace gracetree::cluster {
 /// The public calls are thread-safe.
 class Session {
  public:
+  /// Progress::in_force or Progress::healthy.
+  using Mark = Position Progress::*;
+
   /// What the session knows of its member.
   struct View {
     /// The domain's word. Empty while no agent is connected.
@@ -33,8 +36,8 @@ class Session {
     /// The progress at each time that the log could no longer tell whether it extends the one before.
     std::vector<Progress> unconfirmed;
 
-    [[nodiscard]] bool in_force(Position position) const {
-      return !log_lost && position <= progress.in_force && !in_doubt(position);
+    [[nodiscard]] bool reached(Mark mark, Position position) const {
+      return !log_lost && position <= progress.*mark && !in_doubt(position);
     }
     [[nodiscard]] bool in_doubt(Position position) const {
       return std::ranges::any_of(unconfirmed, [position](const Progress& then) {
@@ -42,8 +45,8 @@ class Session {
       });
     }
     /// Whether a wait for the position has nothing more to learn.
-    [[nodiscard]] bool settles(Position position) const {
-      return in_force(position) || ended || in_doubt(position);
+    [[nodiscard]] bool settles(Mark mark, Position position) const {
+      return reached(mark, position) || ended || in_doubt(position);
     }
   };
 
@@ -51,9 +54,9 @@ class Session {
   ~Session();
 
   void request(const Request& request, Client::Done&& done);
-  void when_in_force(Position position, Client::Done done);
+  void when(Mark mark, Position position, Client::Done done);
   /// Blocks until the view settles the position.
-  bool wait_in_force(Position position, std::chrono::milliseconds timeout);
+  bool wait_until(Mark mark, Position position, std::chrono::milliseconds timeout);
   /// Blocks. Throws Error with the agent's reason, or if no answer comes.
   nlohmann::json call(const nlohmann::json& request);
 
@@ -65,6 +68,8 @@ class Session {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  using Waiters = std::multimap<Position, Client::Done>;
 
   struct Call {
     std::string text;
@@ -80,6 +85,12 @@ class Session {
   void note_log_check(std::string_view answer);
   void update_view();
   void watch();
+  Waiters& waiters(Mark mark) {
+    return mark == &Progress::healthy ? waiting_for_health_ : waiting_for_force_;
+  }
+  [[nodiscard]] bool has_waiters() const {
+    return !waiting_for_force_.empty() || !waiting_for_health_.empty();
+  }
   void end_waits();
   void end();
   void collect();
@@ -110,7 +121,7 @@ class Session {
   Trust trust_ = Trust::kNone;
   Incarnation trusted_incarnation_{};
   std::uint64_t history_ = 0;  // At view_.progress.accepted.
-  std::multimap<Position, Client::Done> waiting_for_force_;
+  Waiters waiting_for_force_, waiting_for_health_;
   unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.
   std::map<std::uint64_t, Call> calls_;
   Ticker ticker_;

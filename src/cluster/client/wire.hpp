@@ -71,7 +71,7 @@ struct Request {
   Submission submission;
 
   void append_to(std::string& out) const {
-    const Fixed fixed{kind,
+    const Fixed fixed{submission.emergency ? kEmergency : kind,
                       submission.steps,
                       submission.retired_bytes,
                       submission.handler,
@@ -83,13 +83,17 @@ struct Request {
   static Request take_from(std::string_view& in) {
     Fixed fixed{};
     std::memcpy(&fixed, take_bytes(in, sizeof fixed).data(), sizeof fixed);
-    if (fixed.kind > Kind::kExpedite) throw Malformed("a request of an unknown kind");
-    return {fixed.kind,
+    if (fixed.kind > kEmergency) throw Malformed("a request of an unknown kind");
+    const bool emergency = fixed.kind == kEmergency;
+    return {emergency ? Kind::kSubmit : fixed.kind,
             {take_bytes(in, fixed.update_bytes), fixed.retired_bytes, fixed.handler,
-             take_bytes(in, fixed.payload_bytes), fixed.steps}};
+             take_bytes(in, fixed.payload_bytes), fixed.steps, emergency}};
   }
 
  private:
+  /// On the wire, a kSubmit with Submission::emergency.
+  static constexpr Kind kEmergency{3};
+
   struct Fixed {
     Kind kind;
     std::uint16_t steps;
@@ -145,14 +149,15 @@ struct AgentState {
   }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
-                progress.applied, progress.in_force, progress.freed);
+                progress.applied, progress.in_force, progress.freed, progress.healthy);
   }
   static AgentState decode(std::string_view in) {
     return {take<Membership::State>(in),
             take<std::uint8_t>(in) != 0,
             take<Incarnation>(in),
             take<std::uint64_t>(in),
-            {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in)}};
+            {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in),
+             in.empty() ? Position{} : take<Position>(in)}};
   }
 };
 
@@ -166,10 +171,10 @@ inline std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, accepted, applied, in_force, freed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, accepted, applied, in_force, freed, healthy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, kind, host, name, detail)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed, id,
-                                                site)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostStatus, name, incarnation, silent, parent, passed, behind,
+                                                slow, id, site)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerBacklog, kind, host, count, oldest, newest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, host, silent, processors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, messages_sent, messages_received, bytes_sent, bytes_received,
@@ -184,6 +189,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, detail,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,
                                                 silent_coordinators, mean_times, log_lost, report_counts,
-                                                host_count, silent_count)
+                                                host_count, silent_count, behind_count, healthy_through,
+                                                settings, settings_version)
 
 }  // namespace gracetree::cluster

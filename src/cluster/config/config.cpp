@@ -49,6 +49,7 @@ void check_range(const Key& key, std::chrono::duration<Rep, Period> time) {
 }
 
 void check_range(const Key&, const std::ranges::range auto&) {}
+void check_range(const Key&, Reclaim) {}
 
 void validate_member(const Member& member, bool uses_etcd, bool has_tls_directory) {
   validate_address(member);

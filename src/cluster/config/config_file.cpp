@@ -11,6 +11,7 @@
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/relative_paths.hpp"
+#include "cluster/config/settings.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
 
@@ -39,6 +40,10 @@ class Keys {
   template <std::unsigned_integral T>
   void read(std::string_view key, T& out) {
     if (const auto* node = find(key)) out = number<T>(key, *node);
+  }
+
+  void read(std::string_view key, Reclaim& out) {
+    if (const auto* node = find(key)) out = parse_reclaim(text(key, *node));
   }
 
   void read(std::string_view key, fs::path& out) {
@@ -150,6 +155,7 @@ std::string spell(const std::string& text) {
 }
 
 std::string spell(std::integral auto value) { return fmt::to_string(value); }
+std::string spell(Reclaim reclaim) { return spell(to_string(reclaim)); }
 
 template <typename Rep, typename Period>
 std::string spell(std::chrono::duration<Rep, Period> time) {

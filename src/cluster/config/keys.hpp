@@ -1,4 +1,4 @@
-// The keys of the cluster file. Reading, writing and range checks all follow these two lists, so a new key
+// The keys of the cluster file. Reading, writing and range checks all follow these lists, so a new key
 // needs a field in Config or Member, a line here, and a row in the manual.
 #pragma once
 
@@ -42,12 +42,9 @@ struct Key {
 inline constexpr Key kHeapKey{"heap_bytes", 16 * kMiB, 512 * kGiB};
 inline constexpr Key kMaxProcessorsKey{"max_processors", 0, 65'536 - kProcessorsForCommands, true};
 
-/// Calls `visit(Key, field)` for each key at the top of the file, but for `version` and `id`.
-void for_each_setting(auto& config, const auto& visit) {
+/// Calls `visit(Key, field)` for each setting that the log keeps. The file gives only its first value.
+void for_each_logged_setting(auto& config, const auto& visit) {
   constexpr std::uint64_t kLongestPause = 100'000;
-  visit(Key{"state_directory"}, config.state_directory);
-  visit(Key{.name = "tls_directory", .omit_if_empty = true}, config.tls_directory);
-  visit(Key{"etcd_program"}, config.etcd_program);
   visit(Key{"log_limit_bytes", 4 * kMiB}, config.log_limit_bytes);
   visit(Key{"fanout", 2, kMaxMembers, true}, config.fanout);
   visit(Key{"root_fanout", 0, kMaxMembers}, config.root_fanout);
@@ -56,14 +53,23 @@ void for_each_setting(auto& config, const auto& visit) {
   visit(Key{"submit_period_us", 0, kLongestPause}, config.submit_period);
   visit(Key{"max_waves"}, config.max_waves);
   visit(Key{"direct_writers"}, config.direct_writers);
-  visit(kHeapKey, config.heap_bytes);
-  visit(kMaxProcessorsKey, config.max_processors);
-  visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, config.housekeeping_cores);
   visit(Key{"retired_limit_bytes", 1}, config.retired_limit_bytes);
   visit(Key{"checkpoint_bytes", 1}, config.checkpoint_bytes);
   visit(Key{"early_checkpoint_bytes", 1}, config.early_checkpoint_bytes);
-  visit(Key{"fence_program"}, config.fence_program);
+  visit(Key{.name = "reclaim", .omit_if_empty = true}, config.reclaim);
   visit(Key{"fence_after_ms", 1000}, config.fence_after);
+}
+
+/// The same for each key at the top of the file, but for `version` and `id`.
+void for_each_setting(auto& config, const auto& visit) {
+  visit(Key{"state_directory"}, config.state_directory);
+  visit(Key{.name = "tls_directory", .omit_if_empty = true}, config.tls_directory);
+  visit(Key{"etcd_program"}, config.etcd_program);
+  visit(kHeapKey, config.heap_bytes);
+  visit(kMaxProcessorsKey, config.max_processors);
+  visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, config.housekeeping_cores);
+  visit(Key{"fence_program"}, config.fence_program);
+  for_each_logged_setting(config, visit);
 }
 
 /// The same for the keys of one [[coordinator]] or [[host]], whose role is set.

@@ -70,6 +70,7 @@ void Children::receive(Address from, ProgressAck report, Time now) {
   }
   report.claim.made_at = report.claim.passed > child->report.claim.passed ? now : child->report.claim.made_at;
   child->report = std::move(report);
+  child->reported_at = now;
 }
 
 void Children::receive(Address from, Findings findings, Time now) {
@@ -130,14 +131,24 @@ std::vector<Child> Children::feed(std::span<const std::shared_ptr<const Batch>> 
   return differing;
 }
 
+// The child sent its report before that arrived, so the time errs only towards the past.
+std::optional<Current> Children::current_for(const Child& child) const {
+  const auto& [time, head] = current_;
+  const Duration there =
+      Duration(std::min<std::uint64_t>(child.report.sent_at, 1ULL << 60)) + (time - child.reported_at);
+  if (child.report.sent_at == 0 || there <= Duration(0)) return std::nullopt;
+  return Current{static_cast<std::uint64_t>(there.count()), head};
+}
+
 void Children::keep_alive(Child& child, Turn& turn, Depth depth, Position head) {
   // Batches show that the link works, so a child that is keeping up needs few heartbeats beside them.
   const bool keeping_up = child.has_claim() && child.sent_batches == log_.head().batches;
   const Time next =
-      keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + config_.link_timeout)
+      keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + 2 * config_.heartbeat)
                  : child.heartbeat_at + config_.heartbeat;
   if (child.told_depth == depth && !turn.due(next, config_.heartbeat_slack())) return;
-  network_.send(child.address, to_frame(Heartbeat{child.link, depth, child.sent_batches, head}));
+  network_.send(child.address,
+                to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child)}));
   child.told_depth = depth;
   child.spoke_at = child.heartbeat_at = turn.now();
   turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());

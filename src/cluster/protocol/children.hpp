@@ -30,7 +30,7 @@ struct Child {
   std::uint64_t sent_batches = 0;
   std::uint64_t sent_offset = 0;
   Depth told_depth = 0;
-  Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at;
+  Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end; }
   [[nodiscard]] bool has_claim() const { return !unverified && !report.claim.cover.empty(); }
@@ -47,6 +47,8 @@ class Children {
   void receive(Address from, Findings findings, Time now);
   void receive(Address from, const Detach& detach, Time now);
   void arriving(Address from, Time now);
+  /// At `time` the log had nothing after `head`. Heartbeats pass that on.
+  void note_current(Time time, Position head) { current_ = {time, head}; }
   void forget(Address address);
   void dismiss_if(const std::function<bool(const Child&)>& unwanted);
 
@@ -76,6 +78,7 @@ class Children {
   Child* find(Address address);
   [[nodiscard]] Time next_send(const Child& child) const;
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
+  [[nodiscard]] std::optional<Current> current_for(const Child& child) const;
   void keep_alive(Child& child, Turn& turn, Depth depth, Position head);
   void erase_if(const std::function<bool(const Child&)>& gone);
 
@@ -83,6 +86,7 @@ class Children {
   Network& network_;
   const LogCache& log_;
   std::vector<Child> children_;
+  std::pair<Time, Position> current_{kLongAgo, {}};
   bool findings_changed_ = false;
 };
 

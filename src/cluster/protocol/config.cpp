@@ -12,6 +12,28 @@ std::uint32_t fanout_for(std::size_t hosts) {
   return fanout;
 }
 
+void Config::adopt(const Settings& settings) {
+  const auto set = [&]<class Field>(const char* name, Field& field, Field for_zero = {}) {
+    const auto found = settings.find(name);
+    using Value = std::conditional_t<std::is_same_v<Field, std::optional<Duration>>, Duration, Field>;
+    if (found != settings.end()) field = found->second == 0 ? for_zero : static_cast<Value>(found->second);
+  };
+  const Config usual;
+  set("fanout", fanout, fanout);
+  if (settings.contains("fanout")) fanout_grows = settings.at("fanout") == 0;
+  set("root_fanout", root_fanout);
+  set("direct_writers", direct_writers);
+  set("batch_period_us", batch_interval, usual.batch_interval);
+  set("max_batch_delay_us", max_batch_delay, usual.max_batch_delay);
+  set("submit_period_us", submit_interval, usual.submit_interval);
+  set("max_waves", max_waves, usual.max_waves);
+  set("retired_limit_bytes", retired_limit);
+  set("log_limit_bytes", log_limit);
+  set("checkpoint_bytes", checkpoint_bytes);
+  set("early_checkpoint_bytes", early_checkpoint_bytes);
+  if (private_blocks) set("reclaim", reclaims_by_host);
+}
+
 void Config::validate() const {
   const auto need = [](bool condition, const char* rule) {
     if (!condition) throw std::invalid_argument(rule);

@@ -1,7 +1,8 @@
-// Settings of the cluster protocol. Every host and coordinator of a cluster must have the same ones.
-// No time here decides whether memory is freed: a wrong one costs only speed or a false report.
+// Settings of the cluster protocol. Those that adopt() sets follow the log; the rest are alike on all
+// members. No time here decides whether memory is freed: a wrong one costs only speed or a false report.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/protocol/types.hpp"
@@ -11,6 +12,12 @@ namespace gracetree::protocol {
 /// The narrowest tree, from 4 to 10 wide, that holds this many hosts in three levels. Each level adds to the
 /// wait, and each child to the bytes that a relay must send. See journal/one-commit.md.
 std::uint32_t fanout_for(std::size_t hosts);
+
+/// The settings that the log keeps, by their names in the cluster file and in the units that those give.
+using Settings = std::map<std::string, std::uint64_t>;
+
+/// The part of a cap that a record may use. The last sixteenth is kept for emergencies.
+constexpr std::uint64_t usable(std::uint64_t cap, bool emergency) { return emergency ? cap : cap - cap / 16; }
 
 struct Config {
   using Milliseconds = std::chrono::milliseconds;
@@ -85,6 +92,17 @@ struct Config {
   /// A host refuses new records once it has been cut off from any root for this long.
   Duration unavailable_after = Milliseconds(2000);
 
+  /// No reader on another host can hold a block of this kind of replica.
+  bool private_blocks = false;
+  /// Such blocks are freed, and the log is trimmed and paced, without the hosts that the root has named as
+  /// behind. Writers then go on while hosts are away. It is off because it narrows the promise about memory
+  /// to each host's own readers; turn it on in a fleet. See journal/hosts-that-are-away.md.
+  bool reclaims_by_host = false;
+  /// A root logs these if the log has none.
+  Settings first_settings;
+
+  /// Sets the fields that `settings` name. An unknown name is a later release's, or the agent's.
+  void adopt(const Settings& settings);
   /// How long a heartbeat may wait for a wakeup that comes anyway. Standbys take a late one for a lost root.
   [[nodiscard]] Duration heartbeat_slack() const {
     return coordinators == 1 ? std::min(heartbeat, link_timeout / 5) : Duration(0);

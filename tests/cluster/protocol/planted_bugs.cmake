@@ -85,7 +85,7 @@ plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = write_at_ = now;
   "a replica was given a batch that is not in the log" ${chaos})
 plant_bug(ignores_cap flow/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})
-plant_bug(trims_past_a_member coordinator/trimmer.cpp "point.position <= complete &&" ""
+plant_bug(trims_past_a_member coordinator/trimmer.cpp "is_passed(point) &&" ""
   "the log was trimmed past a member" ${chaos})
 plant_bug(trims_behind_one_copy coordinator/trimmer.cpp "root_.copies_needed()" "1"
   "the log was trimmed before two" ${chaos})
@@ -110,6 +110,18 @@ plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_
   "late: a victim was not named" ${drills})
 plant_bug(trusts_any_cache host/host.cpp "if (in_step()) feed_.judge_cache" "feed_.judge_cache"
   "a replica differs from the log" ${chaos})
+plant_bug(counts_a_laggard_as_in_force coordinator/root.cpp "if (lag_.healthy() > complete_) writers_"
+  "complete_ = lag_.current(); if (false) writers_" "freed early" ${chaos})
+plant_bug(reclaims_by_host_unasked coordinator/root.cpp "config.reclaims_by_host ? lag_.current()" "true ? lag_.current()"
+  "freed early: the operator did not allow it" ${chaos})
+plant_bug(reclaims_under_a_local_reader host/replica_feed.cpp "has_readers_ ? passed_ : in_hand()" "in_hand()"
+  "freed early: under this host's own readers" ${chaos})
+plant_bug(ignores_a_hosts_own_cap host/replica_feed.cpp "unpassed_bytes_ + next.retired <= config_.retired_limit" "true"
+  "a host's retired bytes went over the cap" ${chaos})
+plant_bug(takes_any_checkpoint host/replica_feed.cpp "fetch_checkpoint(taken_.position)" "fetch_checkpoint({})"
+  "a table went back" ${chaos})
+plant_bug(excuses_an_unnamed_host coordinator/lag_watch.cpp "complete_through(ledger, std::move(claims), current_)"
+  "std::max(current_, claim().passed)" "a healthy position left out" ${chaos})
 
 remove_guard(logs_a_single_checkpoint coordinator/trimmer.cpp "copies, root_.copies_needed()" "copies, 1"
   ProtocolTrimming.ACheckpointThatOneCoordinatorHasIsNotLogged)

@@ -233,6 +233,17 @@ bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
   });
 }
 
+bool gracetree_rules_wait_healthy(gracetree_rules* rules, uint64_t position,
+                                  void (*left_out)(const char* host, void* context), void* context) {
+  return c_api::or_zero([&] {
+    cluster::Client& client = rules->client.cluster();
+    if (!client.wait_healthy(cluster::Position{position}, rules->timeout)) return false;
+    if (left_out == nullptr || client.progress().in_force >= cluster::Position{position}) return true;
+    for (const std::string& host : client.hosts_behind()) left_out(host.c_str(), context);
+    return true;
+  });
+}
+
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position) {
   return c_api::or_zero(
       [&] { return rules->client.cluster().wait_in_force(cluster::Position{position}, rules->timeout); });

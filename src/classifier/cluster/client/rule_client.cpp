@@ -455,19 +455,19 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
   const Encoded change = impl_->encode(edits, options.if_revision);
-  impl_->client.submit(
-      {change.update, change.retired_bytes, options.handler, options.payload, steps_of(edits)},
-      [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits),
-       invalid = first_invalid(edits)](const cluster::Receipt& receipt) {
-        done(impl->receive(receipt, blocks, invalid));
-      });
+  impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
+                        steps_of(edits), options.emergency},
+                       [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits),
+                        invalid = first_invalid(edits)](const cluster::Receipt& receipt) {
+                         done(impl->receive(receipt, blocks, invalid));
+                       });
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = impl_->encode(edits, options.if_revision);
   const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
   return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
-                                              options.payload, steps_of(edits)}),
+                                              options.payload, steps_of(edits), options.emergency}),
                         blocks, first_invalid(edits));
 }
 

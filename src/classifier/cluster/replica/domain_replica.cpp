@@ -72,6 +72,11 @@ class DomainReplica final : public cluster::Replica {
     proposal_due_ = LogTime{};
     tables_.restore(in);
   }
+  bool has_private_blocks() const override { return true; }
+  void advance_to(std::istream& in, Position position) override {
+    proposal_due_ = LogTime{};
+    tables_.restore(in, position);
+  }
 
   // If this replica has yet to make the table, the switch finds nothing staged, and the call is repeated.
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,

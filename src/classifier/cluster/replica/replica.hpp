@@ -59,7 +59,9 @@ class TableReplica {
 
   cluster::Verdict decide_switch(const cluster::Record& record);
   void snapshot(std::ostream& out);
-  void restore(ImageReader& image);
+  // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
+  // room that leaves the build.
+  void restore(ImageReader& image, std::optional<cluster::Position> gate);
   // Empties the table, if that makes room for the restore of another.
   void give_way();
   void erase(const Disposal& disposal);

@@ -23,16 +23,26 @@ void TableReplica::snapshot(std::ostream& out) {
   });
 }
 
-void TableReplica::restore(ImageReader& image) {
+void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
   abandon_stage();
   shared_.bytes_beside = bytes_of_others();
-  if (store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
-  const std::shared_ptr<StagedRules> next = store_->stage();
-  next->build_snapshot(image);
-  next->finish();
-  // No processor is reading, so the old table goes through the gate that is already open.
-  publish(*next, image.notes().counted,
-          {.disposal = {.gate = commons_.domain.gate()}, .revision = image.totals().revision, .mark = 0});
+  if (gate && Mark::unpack(totals().mark).position == gate) {
+    while (!image.next().blocks.empty()) continue;  // An attempt that did not end has published these rules.
+  } else {
+    if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
+    const std::shared_ptr<StagedRules> next = store_->stage();
+    if (!gate) {
+      next->build_snapshot(image);
+    } else if (!next->build_load(image, {.is_next = [] { return true; }})) {
+      throw Error("the checkpoint's rules must be built again");
+    }
+    next->finish();
+    // If no processor is reading, the old table goes through the gate that is already open.
+    Terms terms =
+        gate ? terms_at(*gate, *gate) : Terms{.disposal = {.gate = commons_.domain.gate()}, .mark = 0};
+    terms.revision = image.totals().revision;
+    publish(*next, image.notes().counted, terms);
+  }
   std::optional<BlockSizes> sizes = image.sizes();
   if (sizes) sizes->notes = image.notes().counts;
   sizes_.set(sizes);

@@ -42,7 +42,9 @@ class RoomLimits {
     // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
     const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
     const std::uint64_t heap = lowered != 0 ? std::min(heap_, lowered) : heap_;
-    const std::uint64_t cap = std::min(cap_, heap / 4);
+    const std::uint64_t logged =
+        agent_ != nullptr ? agent_->retired_limit.load(std::memory_order_relaxed) : 0;
+    const std::uint64_t cap = std::min(logged != 0 ? logged : cap_, heap / 4);
     const auto left_by = [&](std::uint64_t bytes) {
       return (heap - std::min(heap, bytes)) / kRoomUnit * kRoomUnit;
     };

@@ -134,7 +134,7 @@ void TableSet::snapshot(std::ostream& out) {
   for (const auto& [id, table] : all()) table->snapshot(out);
 }
 
-void TableSet::become(const TableList& list) {
+void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
@@ -142,32 +142,32 @@ void TableSet::become(const TableList& list) {
     const auto [id, name] = slot.occupant();
     const auto listed = list.names.find(id);
     if (id == kMainTable || (listed != list.names.end() && listed->second == name.view())) continue;
-    // The log is trimmed only past what is in force, so the frees of the table's own changes may run.
-    main_->release(Mark::unpack(tables_.at(id)->totals().mark).position);
-    erase(slot, {.gate = domain().gate()});
+    // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
+    if (!gate) main_->release(Mark::unpack(tables_.at(id)->totals().mark).position);
+    erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
   }
   for (const auto& [id, name] : list.names) create(directory, id, name);
   directory.last_id = list.last_id;
   charge_directory(directory.peak = list.peak);
 }
 
-void TableSet::restore(std::istream& in) {
+void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) {
   if (in.peek() == kLegacyFormat) {
     std::istringstream converted(image_of_legacy_snapshot(in));
-    return restore(converted);
+    return restore(converted, gate);
   }
   all();
   commons_.history.forget();
-  become(TableList::read(in));
+  become(TableList::read(in), gate);
   for (auto next = tables_.begin(); next != tables_.end();) {
     TableReplica& table = *(next++)->second;
     using Ending = ImageReader::Ending;
     ImageReader image(in, LogTime::min(),
                       next == tables_.end() ? Ending::kWithStream : Ending::kBeforeAnother);
     try {
-      table.restore(image);
+      table.restore(image, gate);
     } catch (const HeapFull&) {
-      for (; next != tables_.end(); ++next) next->second->give_way();
+      for (; !gate && next != tables_.end(); ++next) next->second->give_way();
       throw;
     }
   }

@@ -27,7 +27,8 @@ class TableSet {
   // These are for use outside a batch.
   cluster::Verdict decide(const cluster::Record& record, const Conditions& conditions);
   void snapshot(std::ostream& out);
-  void restore(std::istream& in);
+  // `gate` is as for TableReplica::restore.
+  void restore(std::istream& in, std::optional<cluster::Position> gate = std::nullopt);
 
  private:
   TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options);
@@ -39,7 +40,7 @@ class TableSet {
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
   // Deletes the tables that are not listed, and creates those that are missing.
-  void become(const TableList& list);
+  void become(const TableList& list, std::optional<cluster::Position> gate);
 
   Commons commons_;
   const std::shared_ptr<TableReplica> main_;

@@ -19,6 +19,7 @@ constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState& resume, MemberFiles& files,
                  HostCache* cache, std::function<void()> moved)
     : context_(context),
+      domain_(domain),
       replica_(replica),
       resume_(resume),
       released_(released_mark(domain)),
@@ -144,7 +145,7 @@ void Applier::persist(const char* what, const std::function<void()>& step) {
 void Applier::apply_now(const protocol::Delivery& batch) {
   const protocol::LogPoint& point = batch.point();
   // Only switch_to() begins a restore while batches wait.
-  if (resume_.restoring != 0) restore(checkpoints_.find(point.position));
+  if (resume_.restoring != 0) restore_at_least(point.position, readers_within_log());
   if (point.batches > resume_.point().batches + 1)
     throw Error("the replica lacks the batches before this one");
   release(

@@ -74,6 +74,10 @@ class Applier {
   /// No reader is admitted until the replica has passed this position, so a checkpoint may stand in for a
   /// switch before it whose file does not come.
   void note_unread(protocol::Position through) { unread_.store(through.value, std::memory_order_relaxed); }
+  /// As protocol::Ledger::reclaimed_through().
+  void note_reclaimable(protocol::Position through) {
+    reclaimable_.store(through, std::memory_order_relaxed);
+  }
   void note_logged(const CheckpointFile& checkpoint) { checkpoints_.note_logged(checkpoint); }
 
   [[nodiscard]] Marks marks() const;
@@ -108,14 +112,20 @@ class Applier {
   void forget_deleted_parts();
   void publish_last_loads();
   void advance_staging();
-  void restore(const CheckpointFile& checkpoint);
-  void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check);
+  /// Whether a checkpoint must be built beside what processors read.
+  enum class Readers : std::uint8_t { kNone, kPresent };
+  [[nodiscard]] Readers readers_within_log() const;
+  void restore_at_least(protocol::Position position, Readers readers);
+  void restore(const CheckpointFile& checkpoint, Readers readers = Readers::kNone);
+  void replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,
+                       Readers readers = Readers::kNone);
   void end_restore(const protocol::LogPoint& point);
   void replay();
   bool is_cache_confirmed(bool wait);
   void finish_catching_up(bool worked, const Finished& finished);
 
   Context& context_;
+  Domain& domain_;
   Replica& replica_;
   ResumeState& resume_;
   std::atomic<std::uint64_t>& released_;
@@ -140,6 +150,7 @@ class Applier {
   std::atomic<const char*> call_{nullptr};
   std::atomic<std::uint64_t> trimmed_{0};
   std::atomic<std::uint64_t> unread_{0};
+  std::atomic<protocol::Position> reclaimable_{};
   std::atomic<bool> has_left_{false};
   std::atomic<std::uint64_t> drops_{0};         // Calls of drop_batches().
   std::atomic<protocol::Position> complete_{};  // The latest news of frees. Only the event loop writes it.

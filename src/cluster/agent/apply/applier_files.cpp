@@ -2,6 +2,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/identity/membership.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::chrono::milliseconds kCacheRepairWait{250};
 /// A replica that nobody reads waits this long for more of a switch's file before it asks for a checkpoint.
 constexpr std::chrono::seconds kSwitchFileWait{5};
+
+constexpr std::chrono::milliseconds kReaderWait{100};
 
 /// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
 /// mostly waits for its turn.
@@ -65,8 +68,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   const StagedFile file = Stager::describe(stage);
   call_ = nullptr;
 
-  // The log is trimmed only past what every member has applied. So this replica is a coordinator's, or its
-  // host has yet to apply its own join, and has no readers.
+  // This replica is then a coordinator's, or its host has yet to apply its own join, or is named as behind.
   const auto is_gone = [&] { return trimmed_ >= position.value && !files_.store.is_whole(stage.file); };
   // Nobody keeps the file for a host that has left, and a join waits for the applier unless it is failing.
   const auto give_up_if_left = [&] {
@@ -97,7 +99,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   if (was_gone || !stager_.require(stage, give_up)) {
     if (stop_.raised()) throw Error("the agent is stopping");
     stager_.want(std::nullopt);
-    return restore(checkpoints_.find(position));
+    return restore_at_least(position, readers_within_log());
   }
 
   record.update = file.header;
@@ -172,7 +174,8 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
 
 void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
   enqueue([this, at_least, finished = std::move(finished)] {
-    finish_catching_up(attempt("catch up", [&] { restore(checkpoints_.find(at_least)); }), finished);
+    const Readers readers = may_have_readers(domain_) ? Readers::kPresent : Readers::kNone;
+    finish_catching_up(attempt("catch up", [&] { restore_at_least(at_least, readers); }), finished);
   });
 }
 
@@ -238,7 +241,7 @@ void Applier::replay() {
   std::uint64_t held_bytes = 0;
   cache_->replay([&](const protocol::Delivery& batch) {
     call_ = nullptr;
-    const bool confirmed = is_cache_confirmed(held_bytes > context_.config.retired_limit_bytes / 2);
+    const bool confirmed = is_cache_confirmed(held_bytes > context_.logged.retired_limit_bytes / 2);
     if (confirmed) {
       // If the replay fails, the restore that follows may free through all that the replica has applied.
       released_ = std::max(released_.load(), batch.point().position.value);
@@ -277,22 +280,55 @@ void Applier::recover(Finished finished) {
   });
 }
 
-void Applier::restore(const CheckpointFile& checkpoint) {
+// The event loop may admit readers at any moment once the replica has the host's join.
+Applier::Readers Applier::readers_within_log() const {
+  const bool has_join = context_.private_blocks && !context_.is_coordinator() && unread_ != 0 &&
+                        resume_.point().position.value >= unread_;
+  return has_join || may_have_readers(domain_) ? Readers::kPresent : Readers::kNone;
+}
+
+// Readers may have been given the checkpoint of an attempt that did not end, and must not go back from it.
+void Applier::restore_at_least(protocol::Position position, Readers readers) {
+  if (readers == Readers::kNone) return restore(checkpoints_.find(position));
+  end_batch();
+  call_ = nullptr;
+  while (domain_.synchronize(kReaderWait) != gracetree::Status::ok) {
+    if (stop_.raised()) throw Error("the agent is stopping");
+  }
+  const CheckpointFile checkpoint =
+      checkpoints_.find(std::max(position, protocol::Position{resume_.started}));
+  // What the readers have passed makes room for the checkpoint. Its own gate has to stay shut.
+  release(std::min({std::max(resume_.point().position, protocol::Position{resume_.started}),
+                    checkpoint.point.position.previous(), reclaimable_.load()}));
+  context_.log.info("moving its readers from position {} to a checkpoint at {}",
+                    resume_.point().position.value, checkpoint.point.position.value);
+  restore(checkpoint, readers);
+  grace_.follow(followed_ = checkpoint.point.position, true, false);
+  announce();
+}
+
+void Applier::restore(const CheckpointFile& checkpoint, Readers readers) {
   const Pin file = files_.store.pin(checkpoint.file);
-  replace_replica(checkpoint, {});
+  replace_replica(checkpoint, {}, readers);
   end_restore(checkpoint.point);
   emit(context_.options.events.restored, to_public(checkpoint.point.position));
   if (cache_ != nullptr) cache_->note_restored(checkpoint);
 }
 
-void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check) {
+void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,
+                              Readers readers) {
   const protocol::Position position = checkpoint.point.position;
   end_batch();
   call_ = nullptr;
   stager_.drop();
   checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
     resume_.restoring = 1;
-    replica_.restore(snapshot);
+    if (readers == Readers::kPresent) {
+      resume_.started = position.value;
+      replica_.advance_to(snapshot, to_public(position));
+    } else {
+      replica_.restore(snapshot);
+    }
     context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
     for (const LastLoad& load : loads_.last_loads()) loads_.set({.part = load.part});

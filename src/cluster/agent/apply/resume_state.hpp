@@ -38,6 +38,10 @@ struct ResumeState {
 
   /// What the latest agent's cluster file gives, which may be less than the domain has. 0 if it did not say.
   std::atomic<std::uint64_t> heap_bytes;
+  /// The log's `retired_limit_bytes`, or 0 if that is not known yet.
+  std::atomic<std::uint64_t> retired_limit;
+  /// protocol::Host::current_at(), in microseconds since the boot, or 0.
+  std::atomic<std::int64_t> current_at;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

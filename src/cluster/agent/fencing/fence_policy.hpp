@@ -23,6 +23,8 @@ class FencePolicy {
       : fence_after_(fence_after), hosts_(std::move(hosts)) {}
   void set_hosts(std::set<std::string> hosts) { hosts_ = std::move(hosts); }
 
+  void set_fence_after(protocol::Duration time) { fence_after_ = time; }
+
   /// To be called a few times a second. Returns the members that are due, which point into `status`.
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);
   /// Whether the last call found most of the fleet silent.

@@ -34,9 +34,10 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
     const auto& attempt = each.second;
     if (attempt.program) return false;
     if (attempt.confirmed) return status.is_root && !members.contains(each.first);
-    return Clock::now() - attempt.started > context_.config.fence_after;
+    return Clock::now() - attempt.started > context_.logged.fence_after.load();
   });
   if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
+  policy_.set_fence_after(context_.logged.fence_after.load());
   const bool was_holding_back = policy_.most_are_silent();
   for (const auto* host : policy_.observe(status, now())) {
     if (!attempts_.contains(host->incarnation)) start(*host);

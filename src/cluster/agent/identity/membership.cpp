@@ -44,6 +44,11 @@ HostMembership::HostMembership(Domain& domain, ResumeState& resume)
   }
 }
 
+bool may_have_readers(const Domain& domain) {
+  const Membership word = domain.membership();
+  return word == kJoined || word == kClosing;
+}
+
 void HostMembership::set(Membership desired) {
   if (!domain_.change_membership(word_, desired)) throw Error("another agent is using this member's domain");
   word_ = desired;

@@ -50,4 +50,7 @@ class HostMembership {
   Membership word_;  // As this agent found it or last set it.
 };
 
+/// Whether the host has joined, and no leave has found it without readers. Any thread may ask.
+bool may_have_readers(const Domain& domain);
+
 }  // namespace gracetree::cluster

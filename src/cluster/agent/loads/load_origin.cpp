@@ -120,8 +120,8 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
 
 // No other load can come between this answer and the Stage's end.
 bool LoadOrigin::has_room_for_load(const protocol::Ledger& ledger) const {
-  return ledger.files().has_room_for_load(ledger.freed_through(), ledger.load().log,
-                                          context_.config.log_limit_bytes);
+  return ledger.files().has_room_for_load(ledger.reclaimed_through(), ledger.load().log,
+                                          context_.logged.log_limit_bytes);
 }
 
 void LoadOrigin::stage(Load& load, protocol::Host& host) {

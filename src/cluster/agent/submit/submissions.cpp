@@ -181,7 +181,8 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
                                   .client_sequence = header.first,
                                   .resent = header.resent,
                                   .sent_after = {static_cast<std::uint64_t>(header.sent_after)},
-                                  .steps = submission.steps};
+                                  .steps = submission.steps,
+                                  .emergency = submission.emergency};
     if (!someone_runs(submission.handler, host) && !host.recall(record)) return {Outcome::kNoHandler};
     admission = host.submit(record, now);
   }

@@ -32,8 +32,8 @@ enum class FencedBy : std::uint8_t { kOperator, kProgram };
 
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
-  /// A Notice's kind; "silent-host"; "breach" (a fenced incarnation came back); "duplicate-host"; or
-  /// "log-lost" (a host has applied batches that the store does not hold).
+  /// A Notice's kind; "silent-host"; "slow-host"; "breach" (a fenced incarnation came back);
+  /// "duplicate-host"; or "log-lost" (a host has applied batches that the store does not hold).
   std::string kind;
   std::string host;
   Incarnation incarnation;
@@ -48,6 +48,7 @@ struct MemberStatus {
   Position passed;                     ///< A lower bound.
   std::optional<Duration> silent_for;  ///< Set once it has been named. Only time that this root watched.
   bool holds_grace_period = false;     ///< It is silent, or the slowest of a subtree that is behind.
+  bool behind = false, slow = false;   ///< See Standing.
   std::vector<Notice> notices;
 };
 
@@ -67,7 +68,9 @@ struct ClusterStatus {
   // The rest is filled in only by the root.
   Epoch epoch;
   Duration confirmed_ago{};  ///< Since the latest request was sent whose answer showed that this is the root.
-  Position committed, freed_through, trimmed_through;
+  Position committed, freed_through, healthy_through, trimmed_through;
+  Settings settings;
+  std::uint64_t sets = 0;     ///< As Ledger::sets().
   std::uint64_t records = 0;  ///< Accepted since the cluster began, empty ones apart.
   std::uint64_t retired_bytes = 0;
   std::uint64_t log_bytes = 0;

@@ -105,7 +105,9 @@ void MemberWatch::name_silent(Time confirmed_at) {
     missing.named = true;
     if (refused_.contains(incarnation)) continue;
     const std::string& name = member->identity.name;
-    driver_.alert({"silent-host", name, incarnation, name, "nothing is freed until it answers or is fenced"});
+    driver_.alert({"silent-host", name, incarnation, name,
+                   config_.reclaims_by_host ? "no change is in force until it answers or is fenced"
+                                            : "nothing is freed until it answers or is fenced"});
   }
 }
 

@@ -86,7 +86,10 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   if (!attach.admitted && can_skip_damage(from, attach.incarnation, have.batches))
     return Refuse{.reason = Reason::kNeedCheckpoint, .start = root_.log.base()};
   if (have.batches >= ledger.trimmed().batches) return std::nullopt;
-  // The log is never trimmed past a member that has begun to read, so this is a late message or a wrong
+  if (ledger.standing(attach.incarnation).behind && have.position < ledger.reclaimed_by_host() &&
+      !attach.cached)
+    return send_to_checkpoint(from, attach, now);
+  // The log is trimmed past no other member that has begun to read, so this is a late message or a wrong
   // replica.
   const Member* member = ledger.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
@@ -101,6 +104,21 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
   if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
   return refuse;
+}
+
+// The member's last batch is gone, so only the root that wrote it can be checked, and only if both know it.
+Refuse Reception::send_to_checkpoint(Address from, const Attach& attach, Time now) {
+  const Ledger& ledger = root_.ledger;
+  const Position have = attach.have.position;
+  if (attach.history != History{} && !ledger.includes(attach.history, have) &&
+      !ledger.has_forgotten_root_of(have)) {
+    note_lost_log(from, attach.incarnation, now);
+    return {.reason = Reason::kLogDiffers};
+  }
+  const auto& checkpoints = ledger.files().checkpoints();
+  return {.reason = Reason::kNeedCheckpoint,
+          .start = checkpoints.empty() ? ledger.trimmed() : checkpoints.back().point,
+          .overtaken = true};
 }
 
 // Nobody reads a guest's replica, and a keeper that is past the damage writes a checkpoint when one is

@@ -24,6 +24,7 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
            LogCache cache, Sightings& sightings, bool succeeds, Time now)
     : RootState{settings, process, claimed, std::move(replayed), std::move(cache)},
       watch_(config, ledger, sightings, driver, succeeds, now),
+      lag_(*this, watch_),
       losses_(*this, watch_),
       reach_(*this),
       reception_(*this, watch_, losses_),
@@ -38,6 +39,7 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       complete_(ledger.freed_through()),
       contact_at_(now),
       answered_at_(config.coordinators, now) {
+  config.adopt(ledger.effective_settings());
   for (const Breach& breach : ledger.breaches()) watch_.note_breach(breach);
 }
 
@@ -82,7 +84,8 @@ void Root::take_control(Control control, Time now) {
   if (auto* remove = std::get_if<Remove>(&control)) return take_removal(std::move(*remove), now);
   if (std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
       std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control) ||
-      std::holds_alternative<Resize>(control) || std::holds_alternative<Withdraw>(control))
+      std::holds_alternative<Resize>(control) || std::holds_alternative<Withdraw>(control) ||
+      std::holds_alternative<Set>(control))
     intake_.add(std::move(control));
 }
 
@@ -111,6 +114,7 @@ void Root::note_commit(const Batch& batch, Time now) {
   log.append(batch);
   children.stream(now);
   ledger.apply(batch);
+  if (!batch.controls.empty()) config.adopt(ledger.effective_settings());
   intake_.note_commit();
   pacer_.note_batch(batch, now - batch_at_);
   writers_.note_commit(batch, now - batch_at_, now);
@@ -119,8 +123,10 @@ void Root::note_commit(const Batch& batch, Time now) {
 
 void Root::poll(Turn& turn) {
   reception_.poll(turn.now());
+  children.note_current(store.confirmed_at(), store.head().point.position);
   children.poll(turn, 0, log.head().position);
   poll_claims(turn);
+  poll_standings(turn.now());
   poll_files(turn);
   poll_commit(turn);
   backfill_.poll(turn, batch_at_ == kLongAgo || turn.now() - batch_at_ <= config.link_timeout);
@@ -140,16 +146,21 @@ void Root::poll_claims(Turn& turn) {
   const Incarnation last = known ? ledger.in_slot(all.slowest).identity.incarnation : Incarnation{};
   if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, turn.now()))
     writers_.note_complete(*end);
-  unanswered_ = all.cover.empty() ? 0 : waves_.count_after(all.passed, config.max_waves);
-  const std::optional<Time> oldest = unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(all.passed);
+  lag_.measure(all, progress, complete_, turn);
+  if (lag_.healthy() > complete_) writers_.note_healthy(lag_.healthy());
+  const Claim& awaited = config.reclaims_by_host ? lag_.claim() : all;
+  unanswered_ = awaited.cover.empty() ? 0 : waves_.count_after(awaited.passed, config.max_waves);
+  pacer_.note_applied(paced_by(), turn.now());
+  const std::optional<Time> oldest =
+      unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(awaited.passed);
   unanswered_for_ = turn.now() - oldest.value_or(turn.now());
-  pacer_.note_applied(paced_by(progress), turn.now());
   poll_members(turn, all.cover);
 }
 
 // Nobody waits for a keeper, but unless one keeps up there are no checkpoints, and the log fills. Below half
 // of the limit a keeper may lag only because Backfill is sparing the store.
-std::optional<std::uint64_t> Root::paced_by(Progress members) const {
+std::optional<std::uint64_t> Root::paced_by() const {
+  Progress members{.applied = lag_.pace()};
   std::optional<std::uint64_t> best;
   for (const Child& child : children.all()) {
     if (is_keeper(child) && !child.unverified) best = std::max(best, child.report.progress.applied);
@@ -179,12 +190,21 @@ void Root::poll_members(Turn& turn, const MemberSet& cover) {
   }
 }
 
+void Root::poll_standings(Time now) {
+  if (losses_.log_lost()) return;
+  const LagWatch::Pacing pacing{pacer_.window(), intake_.has_runs(now) && pacer_.is_full(ledger.point())};
+  for (const Standing& standing : lag_.poll(pacing, now)) intake_.add(standing);
+}
+
 void Root::poll_files(Turn& turn) {
   const Time now = turn.now();
   if (const std::optional<Stage>& stage = ledger.files().staged()) {
     if (intake_.is_superseded(stage->origin))
       intake_.add(Abort{stage->load, "the loader's host started anew"});
-    if (std::optional<Abort> abort = load_.poll(watch_.count_silent(), turn)) intake_.add(std::move(*abort));
+    const auto is_behind = [](const auto& each) { return each.second.behind; };
+    const auto behind = static_cast<std::size_t>(std::ranges::count_if(ledger.standings(), is_behind));
+    const std::size_t away = config.reclaims_by_host ? behind : watch_.count_silent();
+    if (std::optional<Abort> abort = load_.poll(away, turn)) intake_.add(std::move(*abort));
   }
   if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
   trim_checked_at_ = now;
@@ -194,7 +214,11 @@ void Root::poll_files(Turn& turn) {
 }
 
 bool Root::frees_due() const {
-  return complete_ > ledger.freed_through() && ledger.last_record() > ledger.freed_through();
+  const auto is_news = [this](Position known, Position logged) {
+    return known > logged && ledger.last_record() > logged;
+  };
+  return is_news(complete_, ledger.freed_through()) || is_news(lag_.healthy(), ledger.healthy_through()) ||
+         (config.reclaims_by_host && is_news(lag_.current(), ledger.reclaimed_through()));
 }
 
 // Handlers and the cap go by the log, as do the writers that get no Grant.
@@ -276,6 +300,11 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   }
   if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
+  if (ledger.sets() == 0 && !config.first_settings.empty())
+    body.controls.emplace(body.controls.begin(), Set{0, config.first_settings});
+  if (lag_.healthy() > complete_) body.healthy_through = lag_.healthy();
+  const Position reclaimed = config.reclaims_by_host ? lag_.current() : ledger.reclaimed_through();
+  if (reclaimed > complete_) body.reclaimed_through = reclaimed;
   skip_used_tickets(body);
   body.time_ms = std::chrono::floor<Config::Milliseconds>(std::max(driver.wall_clock(), Duration(0))).count();
   for (Control& control : body.controls) {

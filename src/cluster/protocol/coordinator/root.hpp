@@ -6,6 +6,7 @@
 #pragma once
 
 #include "cluster/protocol/coordinator/backfill.hpp"
+#include "cluster/protocol/coordinator/lag_watch.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
 #include "cluster/protocol/coordinator/reach_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
@@ -57,7 +58,8 @@ class Root : private RootState {
   void note_commit(const Batch& batch, Time now);
 
   void poll_claims(Turn& turn);
-  [[nodiscard]] std::optional<std::uint64_t> paced_by(Progress members) const;
+  [[nodiscard]] std::optional<std::uint64_t> paced_by() const;
+  void poll_standings(Time now);
   void poll_members(Turn& turn, const MemberSet& cover);
   void poll_files(Turn& turn);
   void poll_commit(Turn& turn);
@@ -73,6 +75,7 @@ class Root : private RootState {
   void describe_members(ClusterStatus& status) const;
 
   MemberWatch watch_;
+  LagWatch lag_;
   LossWatch losses_;
   ReachWatch reach_;
   Reception reception_;

@@ -7,7 +7,7 @@
 namespace gracetree::protocol {
 
 struct RootState {
-  const Config& config;
+  Config config;  ///< With the settings of the ledger.
   CoordinatorDriver& driver;
   LogStore& store;
   Ledger ledger;  ///< At the last committed batch,

@@ -14,6 +14,9 @@ void Root::describe(ClusterStatus& status, Time now) const {
   status.confirmed_ago = now - store.confirmed_at();
   status.committed = ledger.point().position;
   status.freed_through = ledger.freed_through();
+  status.healthy_through = ledger.healthy_through();
+  status.settings = ledger.sets() == 0 ? config.first_settings : ledger.settings();
+  status.sets = ledger.sets();
   status.trimmed_through = ledger.trimmed().position;
   status.records = ledger.records();
   status.retired_bytes = ledger.load().retired;
@@ -57,7 +60,10 @@ void Root::describe_members(ClusterStatus& status) const {
     const std::vector<const Member*> above = ledger.ancestors(member, config);
     if (!above.empty()) entry.parent = above.front()->identity.name;
     entry.joined_at = member.joined_at;
-    entry.passed = complete_;
+    const Standing standing = ledger.standing(member.identity.incarnation);
+    entry.behind = standing.behind;
+    entry.slow = standing.slow;
+    entry.passed = standing.behind ? complete_ : std::max(complete_, lag_.current());
     bool slowest = false;
     for (const Child& child : children.all()) {
       const Claim& claim = child.report.claim;

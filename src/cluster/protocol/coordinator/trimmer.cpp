@@ -62,10 +62,14 @@ std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_
     const auto covers = [&](const Holdings* each) { return newest_batches(*each) >= point.batches; };
     return std::cmp_greater_equal(std::ranges::count_if(keepers, covers), root_.copies_needed());
   };
+  const std::uint64_t budget = pressed ? 0 : root_.config.checkpoint_bytes;
+  const auto is_passed = [&](const LogPoint& point) {
+    return point.position <= complete ||
+           (point.position <= ledger.reclaimed_by_host() && point.offset + budget <= ledger.point().offset);
+  };
   std::optional<Trim> best;
   for (const auto& [point, file] : ledger.files().checkpoints()) {
-    if (point.position <= complete && point.batches <= received && is_covered(point) &&
-        ledger.accepts(Trim{point}))
+    if (is_passed(point) && point.batches <= received && is_covered(point) && ledger.accepts(Trim{point}))
       best = Trim{point};
   }
   return best;

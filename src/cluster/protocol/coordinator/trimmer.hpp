@@ -4,6 +4,7 @@
 // - The log is trimmed only to such a checkpoint, and only to one that every member has passed, so a member
 //   that reads never needs a restore. It need not be the newest, which readers with long sections never
 //   reach.
+// - If blocks are reclaimed by host, the members that are behind hold the log only within a budget.
 // - Two coordinators must list that checkpoint or a later one just then, since disks may have been replaced.
 #pragma once
 

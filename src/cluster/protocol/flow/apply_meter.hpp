@@ -12,14 +12,18 @@ class ApplyMeter {
 
   /// To be called at each poll.
   Progress measure(const LogPoint& received, const LogPoint& applied, Position passed, Time now) {
+    const double weight = std::min(1.0, std::chrono::duration<double>(now - measured_at_) / stuck_after_);
+    busy_ += weight * ((behind_ ? 1 : 0) - busy_);
+    measured_at_ = now;
     if (applied.batches != applied_batches_ || !behind_) advanced_at_ = now;
     applied_batches_ = applied.batches;
     behind_ = applied.batches < received.batches;
     // A replica that has stopped must not stop the writers, any more than a silent host does.
     const bool responsive = now - advanced_at_ < stuck_after_;
-    return {responsive ? std::optional(applied.offset) : std::nullopt,
-            applying_.measure(received.position, applied.position, now),
-            grace_.measure(applied.position, passed, now)};
+    return {.applied = responsive ? std::optional(applied.offset) : std::nullopt,
+            .applying_us = applying_.measure(received.position, applied.position, now),
+            .grace_us = grace_.measure(applied.position, passed, now),
+            .strained = busy_ > 0.5 ? 1U : 0U};
   }
 
  private:
@@ -49,6 +53,8 @@ class ApplyMeter {
   std::uint64_t applied_batches_ = 0;
   bool behind_ = false;
   Time advanced_at_;
+  Time measured_at_;
+  double busy_ = 0;  ///< The share of recent time in which a batch was waiting.
   Stopwatch applying_;
   Stopwatch grace_;
 };

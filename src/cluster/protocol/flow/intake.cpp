@@ -57,13 +57,14 @@ bool Intake::reserve(Room& room, const Run& run, bool may_close) const {
     return wanted == 0 || !(too_large || closed);
   };
   const Load& load = run.load();
-  const bool retired = fits(load.retired, room.total.retired, config_.retired_limit, room.retired_closed);
+  const bool retired = fits(load.retired, room.total.retired, usable(config_.retired_limit, run.emergency),
+                            run.emergency ? room.reserve_closed : room.retired_closed);
   // There is room for what a few origins have admitted at once, each just under the cap. Past that they
   // withdraw.
   const bool handlers =
       fits(load.handlers, room.total.handlers, 2 * config_.handler_limit, room.handlers_closed);
   // Origins bound their empty records themselves.
-  const bool log = run.changes() == 0 || room.total.log < config_.log_limit;
+  const bool log = run.changes() == 0 || room.total.log < usable(config_.log_limit, run.emergency);
   if (!retired || !handlers || !log) return false;
   room.total += load;
   return true;

@@ -59,6 +59,7 @@ class Intake {
   struct Room {
     Load total;
     bool retired_closed = false;
+    bool reserve_closed = false;  ///< The same cap, to emergencies.
     bool handlers_closed = false;
   };
 

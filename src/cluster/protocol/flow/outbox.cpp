@@ -49,15 +49,16 @@ std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledg
   return search.overtaken ? std::optional(Admission{Refusal::kBusy}) : std::nullopt;
 }
 
-Refusal Outbox::check(const Load& load, const Ledger& ledger) const {
+Refusal Outbox::check(const Load& load, const Ledger& ledger, bool emergency) const {
   if (load.log > kMaxRecordBytes || load.retired > config_.retired_limit ||
       load.handlers > config_.handler_limit) {
     return Refusal::kTooLarge;
   }
   const Load total = ledger.load_with_files(config_) + load_ + load;
-  if (load.retired > 0 && total.retired > config_.retired_limit) return Refusal::kRetiredLimit;
+  if (load.retired > 0 && total.retired > std::max(load.retired, usable(config_.retired_limit, emergency)))
+    return Refusal::kRetiredLimit;
   if (load.handlers > 0 && total.handlers > config_.handler_limit) return Refusal::kHandlerLimit;
-  if (total.log > config_.log_limit) return Refusal::kLogFull;
+  if (total.log > usable(config_.log_limit, emergency)) return Refusal::kLogFull;
   return bytes_ >= config_.pending_limit ? Refusal::kBusy : Refusal::kNone;
 }
 
@@ -69,7 +70,8 @@ bool Outbox::has_room(const Ledger& ledger) const {
 Sequence Outbox::append(const Record& record) {
   last_ = last_.next();
   // The root shares out whole runs, so a small credit needs small ones.
-  if (open_ && runs_.back().size() < kRunBytes && runs_.back().work() < window() / 4) {
+  if (open_ && runs_.back().emergency == record.emergency && runs_.back().size() < kRunBytes &&
+      runs_.back().work() < window() / 4) {
     bytes_ -= runs_.back().size();
     work_ -= runs_.back().work();
   } else {
@@ -78,6 +80,7 @@ Sequence Outbox::append(const Record& record) {
     run.member = self_.address;
     run.session = self_.session;
     run.first = last_;
+    run.emergency = record.emergency;
     open_ = true;
   }
   runs_.back().append(record);
@@ -89,7 +92,7 @@ Sequence Outbox::append(const Record& record) {
 
 Admission Outbox::submit(const Record& record, const Ledger& ledger) {
   const Load load = Load::of(record);
-  const Refusal refusal = check(load, ledger);
+  const Refusal refusal = check(load, ledger, record.emergency);
   const bool is_spared = refusal == Refusal::kLogFull && load.log == 0 &&
                          ledger.load().log < config_.log_limit + kRoomForEmptyRecords;
   if (refusal != Refusal::kNone && !is_spared) return {refusal};
@@ -131,6 +134,7 @@ void Outbox::note_committed(Sequence through, Time now) {
 }
 
 void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
+  if (lost_track_) return;
   // A Grant is newer than the batches that are still in the tree.
   if (batch.credit != 0 && committed_ == 0) credit_ = batch.credit;
   batch.for_each_run([&](const Run& run, Position position) {
@@ -162,14 +166,28 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
   note_complete(batch.freed_through);
 }
 
+void Outbox::find_track(const Ledger& ledger, HostDriver& driver) {
+  const Member* self = ledger.find(self_.incarnation);
+  if (!lost_track_ || self == nullptr) return;
+  accepted_ = self->accepted;
+  if (accepted_ < last_) return;
+  lost_track_ = false;
+  expedited_.clear();
+  note_withdrawn(accepted_);
+  driver.withdrawn();
+}
+
 std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
+  if (lost_track_) return Withdraw{self_.incarnation, self_.session, accepted_};
   if (runs_.empty() || committed_ > 0 || answered_ == 0) return std::nullopt;
   const Load& next = runs_.front().load();
   const Load held = ledger.load();
-  const bool waits =
-      (next.handlers > 0 && held.handlers > config_.handler_limit) ||
-      (next.retired > 0 && held.retired + next.retired > config_.retired_limit) ||
-      (runs_.front().changes() > 0 && ledger.load_with_files(config_).log >= config_.log_limit);
+  const bool emergency = runs_.front().emergency;
+  const bool waits = (next.handlers > 0 && held.handlers > config_.handler_limit) ||
+                     (next.retired > 0 && held.retired > 0 &&
+                      held.retired + next.retired > usable(config_.retired_limit, emergency)) ||
+                     (runs_.front().changes() > 0 &&
+                      ledger.load_with_files(config_).log >= usable(config_.log_limit, emergency));
   if (!waits) return std::nullopt;
   return Withdraw{self_.incarnation, self_.session, accepted_};
 }

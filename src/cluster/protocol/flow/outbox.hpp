@@ -38,6 +38,11 @@ class Outbox {
   /// The caller has checked that it is for this session.
   void receive(const Grant& grant, Time now);
   void note_complete(Position through);
+  /// The host skips part of the log, which may hold its records. It withdraws the rest, and once a ledger
+  /// shows that, find_track() has the driver submit them all again.
+  void lose_track() { lost_track_ = !runs_.empty(); }
+  void find_track(const Ledger& ledger, HostDriver& driver);
+  [[nodiscard]] bool has_lost_track() const { return lost_track_; }
   /// Treats everything uncommitted as lost.
   void rewind() { rewind_to(Sequence{}); }
 
@@ -50,7 +55,9 @@ class Outbox {
   /// Appends copies of the runs that are to be sent.
   void take_unsent(std::vector<Run>& runs, Time now);
 
-  [[nodiscard]] bool has_unsent() const { return sent_ < runs_.size() && sent_work_ < window(); }
+  [[nodiscard]] bool has_unsent() const {
+    return !lost_track_ && sent_ < runs_.size() && sent_work_ < window();
+  }
   [[nodiscard]] bool urgent() const { return has_unsent() && runs_.back().expedited; }
   /// Whether waiting any longer is in vain: all is accepted, or the root has the rest and keeps holding it at
   /// a cap.
@@ -69,7 +76,7 @@ class Outbox {
   };
 
   [[nodiscard]] std::uint64_t window() const { return std::max(kLeastCredit, std::min(credit_, ramp_)); }
-  [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger) const;
+  [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger, bool emergency = false) const;
   Sequence append(const Record& record);
   void note_committed(Sequence through, Time now);
   void note_withdrawn(Sequence through);
@@ -81,6 +88,7 @@ class Outbox {
   std::size_t committed_ = 0;  ///< How many of them a root has said are in the log,
   std::size_t sent_ = 0;       ///< and how many are that or on their way.
   bool open_ = false;          ///< The last has never been sent, and can still grow.
+  bool lost_track_ = false;
   Sequence last_;
   Sequence accepted_;
   Load load_;

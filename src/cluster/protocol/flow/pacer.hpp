@@ -21,6 +21,11 @@ class Pacer {
   void note_batch(const Batch& batch, Duration commit_time);
   /// Bytes that may follow `head` now. A batch may overshoot this by one run.
   [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
+  /// How far the log may run ahead of the slowest member.
+  [[nodiscard]] std::uint64_t window() const;
+  [[nodiscard]] bool is_full(const LogPoint& head) const {
+    return applied_ && *applied_ + window() <= head.offset;
+  }
 
  private:
   void fit_batch_size(const Batch& batch, Duration commit_time);
@@ -28,7 +33,6 @@ class Pacer {
   [[nodiscard]] Duration lag() const {
     return std::clamp(7 * commit_time_ / 2, config_.apply_lag, 3 * config_.apply_lag);
   }
-  [[nodiscard]] std::uint64_t window() const;
 
   const Config& config_;
   std::uint64_t batch_bytes_;  ///< See fit_batch_size().

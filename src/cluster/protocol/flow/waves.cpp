@@ -5,7 +5,7 @@
 namespace gracetree::protocol {
 namespace {
 
-/// Behind a long stall, later batches share the last entry, and so seem older than they are.
+/// Behind a long stall, the oldest batches share the first entry, and so seem older than they are.
 constexpr std::size_t kMaxOpen = 1 << 16;
 constexpr Duration kSecond = std::chrono::seconds(1);
 constexpr Duration kRecent = 2 * kSecond;
@@ -24,8 +24,15 @@ Waves::Waves(const Ledger& ledger, Time now)
 }
 
 void Waves::note_commit(const Ledger& ledger, Time queued_at, Time started_at, Time now) {
-  if (open_.size() < kMaxOpen)
-    open_.push_back({.queued_at = queued_at, .started_at = started_at, .committed_at = now});
+  if (open_.size() == kMaxOpen) {
+    Open& second = open_[1];
+    open_[0].point = second.point;
+    open_[0].has_records |= second.has_records;
+    open_[0].changes += second.changes;
+    second = open_[0];
+    open_.pop_front();
+  }
+  open_.push_back({.queued_at = queued_at, .started_at = started_at, .committed_at = now});
   Open& wave = open_.back();
   wave.point = ledger.point();
   wave.has_records |= ledger.last_record() > std::exchange(last_record_, ledger.last_record());

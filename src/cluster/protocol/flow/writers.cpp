@@ -8,10 +8,11 @@ void Writers::grant(Incarnation origin, Writer* writer, std::optional<Probed> pr
   const Member* member = root_.ledger.find(origin);
   if (member == nullptr) return;
   if (writer != nullptr) writer->untold_work = 0;
-  root_.driver.send(
-      member->identity.address,
-      to_frame(Grant{root_.store.head().epoch, origin, member->identity.session, member->accepted, complete_,
-                     credit_, writer != nullptr && writer->direct, probed}));
+  const auto healthy = healthy_.batches > complete_.batches ? std::optional(healthy_) : std::nullopt;
+  root_.driver.send(member->identity.address,
+                    to_frame(Grant{root_.store.head().epoch, origin, member->identity.session,
+                                   member->accepted, complete_, credit_, writer != nullptr && writer->direct,
+                                   probed, healthy, root_.ledger.standings_changed_at()}));
 }
 
 void Writers::forget_idle(Time now) {
@@ -82,6 +83,15 @@ void Writers::note_complete(const LogPoint& complete) {
     if (writer.sent_directly && root_.ledger.members().size() == 1) continue;  // The only member knows.
     if (writer.direct && writer.last_record > before && writer.first_open <= complete.position)
       grant(origin, &writer);
+  }
+}
+
+void Writers::note_healthy(Position healthy) {
+  const Position before = healthy_.position;
+  if (healthy > before) healthy_ = root_.log.point_through(healthy).value_or(healthy_);
+  if (healthy_.position == before) return;
+  for (auto& [origin, writer] : writers_) {
+    if (writer.direct && writer.last_record > before) grant(origin, &writer);
   }
 }
 

@@ -24,6 +24,8 @@ class Writers {
   /// After the ledger has applied the batch, whose commit `took` so long.
   void note_commit(const Batch& batch, Duration took, Time now);
   void note_complete(const LogPoint& complete);
+  /// For a healthy position that is ahead of what is complete.
+  void note_healthy(Position healthy);
   /// Whether some writer learns only from batches what is complete.
   [[nodiscard]] bool any_indirect() const { return writers_.size() > direct_; }
 
@@ -46,6 +48,7 @@ class Writers {
   std::map<Incarnation, Writer> writers_;  ///< Those that were active lately.
   std::size_t direct_ = 0;
   LogPoint complete_;
+  LogPoint healthy_;
   std::uint64_t credit_ = 0;
   Duration commit_time_{};  ///< Smoothed.
   Time faded_at_ = kLongAgo;

@@ -68,6 +68,7 @@ CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledge
 
 bool CheckpointPolicy::should_write(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied,
                                     Time now) {
+  config_.adopt(ledger.settings());
   bool any_resting = resting(now);
   bool any_writing = false;
   int rank = 0;

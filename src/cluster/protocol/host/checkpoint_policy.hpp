@@ -55,7 +55,7 @@ class CheckpointPolicy {
   [[nodiscard]] Need need(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied) const;
   [[nodiscard]] bool counts(const Peer& peer, Time now) const;
 
-  const Config config_;
+  Config config_;
   const Address self_;
   std::vector<Peer> peers_;
   std::map<FileId, Time> failed_;

@@ -69,12 +69,17 @@ Time HostMachine::poll(Time now) {
     }
     return turn.wake();
   }
+  if (ledger_ && !avoided_.empty() && turn.due(avoided_until_)) {
+    avoided_.clear();
+    take_seat(*ledger_, now);
+  }
   finder_.poll(turn, {.have = log_.head(),
-                      .wants_ledger = !ledger_,
+                      .wants_ledger = lacks_ledger(),
                       .cached = feed_.doubts_cache(),
                       .admitted = admitted_ || state_ == HostState::kMember,
                       .leaving = leaving_,
-                      .lineage = lineage_});
+                      .lineage = lineage_,
+                      .history = ledger_ && in_step() ? ledger_->history() : History{}});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   children_.poll(turn, finder_.depth(), known_head());
@@ -116,6 +121,11 @@ void HostMachine::set_readiness(Readiness readiness) {
   readiness_.failure.resize(std::min(readiness_.failure.size(), kMaxTextBytes));
 }
 
+void HostMachine::request(Control control) {
+  if (is_keeper()) return finder_.send(Requests{.controls = {std::move(control)}});
+  sender_.request(std::move(control));
+}
+
 void HostMachine::leave() {
   leaving_ = !is_keeper();
   done_with_handlers_ = leaving_ && outbox_.drained();
@@ -148,6 +158,7 @@ HostStatus HostMachine::status() const {
 
 Refusal HostMachine::closed(Time now) const {
   if (leaving_ || draining_) return Refusal::kNotMember;
+  if (outbox_.has_lost_track() || lacks_ledger()) return Refusal::kUnavailable;
   return finder_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
 }
 
@@ -179,7 +190,7 @@ void HostMachine::note_breach_heard(const Message& message) {
 
 void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   const LogPoint head = log_.head();
-  if (!ledger_ || batch->previous.batches < head.batches) return;
+  if (!ledger_ || lacks_ledger() || batch->previous.batches < head.batches) return;
   if (batch->previous.batches > head.batches) {
     sender_.missed(head.batches, now);
     return;
@@ -200,15 +211,23 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
   if (ledger_->point().batches == head.batches) {
     driver_.advance_ledger(ledger_, *batch);
     if (!ledger_->admits(config_.application)) return reject_application(*ledger_->application(), now);
-    if (ledger_->members_changed_at() == batch->point.position) take_seat(*ledger_, now);
+    if (!batch->controls.empty()) note_ledger(*ledger_, head.position, now);
     if (finished()) return;
   }
+  healthy_ = std::max(healthy_, batch->healthy_through);
   feed_.push(batch);
 }
 
 void HostMachine::note_complete(Position through) {
   outbox_.note_complete(through);
   driver_.complete(through);
+}
+
+void HostMachine::note_ledger(const Ledger& ledger, Position since, Time now) {
+  const bool was_set = std::exchange(sets_, ledger.sets()) != ledger.sets();
+  config_.adopt(ledger.effective_settings());
+  if (was_set || std::max(ledger.members_changed_at(), ledger.standings_changed_at()) > since)
+    take_seat(ledger, now);
 }
 
 void HostMachine::drop_cache(CacheVerdict why, const LogPoint& start, Time now) {
@@ -221,7 +240,8 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
   children_.dismiss_if([](const Child&) { return true; });
   finder_.drop(now);
   log_ = LogCache(start, cache_bytes());
-  ledger_.reset();
+  outbox_.lose_track();
+  if (state_ != HostState::kMember) ledger_.reset();
   chase_.reset();
   caught_up_ = false;
 }
@@ -230,6 +250,7 @@ void HostMachine::poll_replica(Turn& turn) {
   if (in_step()) feed_.judge_cache(CacheVerdict::kConfirmed);
   const std::optional<Position> head = finder_.parent() ? std::optional(known_head()) : std::nullopt;
   if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
+  if (!feed_.restoring()) freshness_.note_applied(feed_.applied().position);
   const Member* self = member();
   if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
       self->identity.session == self_.session && feed_.applied().position >= self->session_at && in_step()) {
@@ -246,10 +267,13 @@ void HostMachine::poll_replica(Turn& turn) {
 
 void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace) {
   if (is_keeper()) return;
+  if (lacks_ledger()) return;
+  outbox_.find_track(ledger, driver_);
   if (!caught_up_ && finder_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
   done_with_handlers_ = done_with_handlers_ || (leaving_ && outbox_.drained());
-  if (state_ == HostState::kMember && !done_with_handlers_ && !(draining_ && outbox_.drained()))
+  if (state_ == HostState::kMember && !feed_.restoring() && !done_with_handlers_ &&
+      !(draining_ && outbox_.drained()))
     duty_.start_due(ledger, self_.incarnation, driver_);
   const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
                      outbox_.withdrawal(ledger) || namesakes_clear_at_ != ledger.members_changed_at();
@@ -277,12 +301,20 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
   }
   if (is_keeper() || member() != nullptr)
     report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), turn.now());
+  const std::optional<std::uint64_t> applied = report.progress.applied;
   // A guest's shortage must not abort a load.
   if (is_keeper() || member() != nullptr) report.readiness = readiness_;
   if (is_keeper()) report.readiness.ready = 0;
+  // Nor must that of a member which the load does not wait for.
+  if (config_.reclaims_by_host && ledger_ && ledger_->standing(self_.incarnation).behind) {
+    report.readiness.ready = 0;
+    report.readiness.failure.clear();
+  }
   report.readiness.merge(children_.readiness());
   report.holdings = holdings_;
   report.progress.merge(children_.progress());
+  if (const Member* self = member(); self != nullptr && ledger_)
+    lag_meter_.measure(*ledger_, head, children_, LagMeter::Own{*self, own_claim_, applied}, turn, report);
   // Nobody waits for the only member's claim, so it goes with the next records.
   const bool answered =
       sender_.poll_report(turn, std::move(report), !is_only_member() || outbox_.has_unsent());

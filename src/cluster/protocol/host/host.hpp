@@ -75,6 +75,8 @@ class HostDriver : public Network {
   /// Every member has passed this position, though no batch that the driver has says so yet: free through
   /// it, and call its records in force. Handlers still wait for the log.
   virtual void complete(Position /*through*/) {}
+  /// This host has passed the position, and its blocks are private: free through it. It need not be in force.
+  virtual void reclaim(Position /*through*/) {}
   /// The furthest that this domain's replica has ever been told to free. It is ahead of the replica after the
   /// replay of a cache has failed, and no reader is admitted until the replica has passed it again.
   [[nodiscard]] virtual Position released() const { return {}; }
@@ -104,7 +106,9 @@ class HostDriver : public Network {
 
   /// The log no longer reaches back to this replica. Fetch a coordinator's checkpoint at `at_least` or later,
   /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
-  /// written. It is never asked of a member, nor while a batch waits to be applied.
+  /// written. It is never asked while a batch waits to be applied. It is asked of a member only if blocks
+  /// have been reclaimed by host: the driver then moves its readers forward, and calls Host::passed after
+  /// that.
   virtual void fetch_checkpoint(Position at_least) = 0;
   /// Rebuild the replica from the cache, through HostStart::cached, and call Host::restored. Until
   /// cache_judged() says kConfirmed, free nothing and report no success. After any other verdict, fail.
@@ -187,6 +191,10 @@ class Host {
   /// and earlier incarnations of this host are gone.
   virtual void leave() = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
+  /// This host has passed the position, as have most, and all that its ledger does not name as behind.
+  [[nodiscard]] virtual Position healthy_through() const = 0;
+  /// The replica has applied all that was accepted by this time, if there is one.
+  [[nodiscard]] virtual std::optional<Time> current_at() const = 0;
   /// Null until a parent has sent one. It may be ahead of the replica, and lasts until the next other call.
   [[nodiscard]] virtual const Ledger* ledger() const = 0;
   /// Sends a control towards the root, once. The caller repeats it until the ledger shows it.

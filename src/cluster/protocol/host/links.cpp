@@ -42,7 +42,7 @@ void HostMachine::handle(Address from, Findings findings, Time now) {
 
 void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
   std::shared_ptr<Ledger> offered;
-  if (!ledger_) {
+  if (lacks_ledger()) {
     if (!welcome.ledger) return;
     offered = driver_.open_ledger(welcome.ledger->bytes);
     if (offered->point().batches < log_.head().batches) return;
@@ -53,7 +53,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
   retry_now();
   if (offered) {
     ledger_ = std::move(offered);
-    take_seat(*ledger_, now);
+    note_ledger(*ledger_, {}, now);
   }
   waiting_.call(now, [&](Address child, const Attach& attach) { handle(child, attach, now); });
 }
@@ -76,10 +76,10 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
         feed_.restart_from(log_.head());
       break;
     case Reason::kNeedCheckpoint:
-      if (state_ == HostState::kMember || finder_.parent()) break;
-      // The log is never trimmed past a member, and a replica that is behind has not passed the log's start.
+      if ((state_ == HostState::kMember && !refuse.overtaken) || finder_.parent()) break;
+      // The log is trimmed past no other member, and a replica that is behind has not passed the log's start.
       // So this replica is of another history: a restore would go under its readers, or behind its gate.
-      if (admitted_ || refuse.start.position < log_.head().position) {
+      if ((admitted_ && !refuse.overtaken) || refuse.start.position < log_.head().position) {
         complain(
             "refusing the cluster's log: it does not follow from what this replica has applied through "
             "position " +
@@ -128,6 +128,11 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
 void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
   const bool was_rooted = finder_.rooted();
   if (!finder_.receive(from, heartbeat, now)) return;
+  if (const auto& current = heartbeat.current) {
+    const Time time = std::min(now, Time(Duration(current->time & INT64_MAX)));
+    freshness_.note_current(time, current->head);
+    children_.note_current(time, current->head);
+  }
   if (heartbeat.sent > log_.head().batches) sender_.missed(log_.head().batches, now);
   if (!was_rooted && finder_.rooted()) retry_now();
 }
@@ -135,17 +140,24 @@ void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
 void HostMachine::handle(Address from, const Grant& grant, Time now) {
   if (from >= config_.coordinators || grant.origin != self_.incarnation || grant.session != self_.session)
     return;
+  const auto has = [this](const LogPoint& point) {
+    return log_.reaches(point.batches) && log_.point(point.batches) == point;
+  };
+  if (grant.healthy && has(*grant.healthy) && grant.standings_at <= log_.head().position)
+    healthy_ = std::max(healthy_, grant.healthy->position);
   const LogPoint& complete = grant.complete;
-  if (log_.reaches(complete.batches) && log_.point(complete.batches) == complete &&
-      complete.position <= feed_.passed())
-    note_complete(complete.position);
+  if (has(complete) && complete.position <= feed_.passed()) note_complete(complete.position);
   if (grant.epoch < epoch_) return;
   outbox_.receive(grant, now);
   sender_.receive(from, grant, now);
 }
 
 void HostMachine::handle(Address from, const Invite& invite, Time now) {
-  finder_.invited(from, invite.epoch > epoch_, now);
+  if (invite.avoid.empty()) return finder_.invited(from, invite.epoch > epoch_, now);
+  if (from >= config_.coordinators || !ledger_) return;
+  avoided_ = invite.avoid;
+  avoided_until_ = now + 5 * config_.unavailable_after;
+  take_seat(*ledger_, now);
 }
 
 }  // namespace gracetree::protocol

@@ -10,6 +10,8 @@
 #include "cluster/protocol/children.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
 #include "cluster/protocol/flow/apply_meter.hpp"
+#include "cluster/protocol/flow/lag_meter.hpp"
+#include "cluster/protocol/host/freshness.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/host/parent_sender.hpp"
@@ -35,7 +37,9 @@ class HostMachine final : public Host {
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] const Ledger* ledger() const override { return ledger_.get(); }
-  void request(Control control) override { sender_.request(std::move(control)); }
+  [[nodiscard]] Position healthy_through() const override { return std::min(healthy_, feed_.passed()); }
+  [[nodiscard]] std::optional<Time> current_at() const override { return freshness_.current_at(); }
+  void request(Control control) override;
   void set_readiness(Readiness readiness) override;
   void set_holdings(Holdings holdings) override { holdings_ = std::move(holdings); }
 
@@ -58,8 +62,12 @@ class HostMachine final : public Host {
 
   /// A guest's own log may end far short of this.
   [[nodiscard]] Position known_head() const { return std::max(finder_.parent_head(), log_.head().position); }
-  /// A guest that can take no more of the log until its restore ends, and so has none to pass on.
-  [[nodiscard]] bool clogged() const { return feed_.restoring() && log_.head().offset >= feed_.room_end(); }
+  /// A member that skips to a checkpoint keeps its old ledger until a parent sends a new one.
+  [[nodiscard]] bool lacks_ledger() const {
+    return !ledger_ || ledger_->point().batches < log_.head().batches;
+  }
+  /// Whether it can take no more of the log until its replica moves, and so has none to pass on.
+  [[nodiscard]] bool clogged() const { return log_.head().offset >= feed_.room_end(); }
 
   [[nodiscard]] Refusal closed(Time now) const;
   void complain(std::string problem);
@@ -98,6 +106,8 @@ class HostMachine final : public Host {
   /// Gives up the cached history, and follows the log from `start`.
   void drop_cache(CacheVerdict why, const LogPoint& start, Time now);
   void restart_log(const LogPoint& start, Time now);
+  /// Acts on the ledger's settings and seats, unless neither has changed after `since`.
+  void note_ledger(const Ledger& ledger, Position since, Time now);
 
   // Membership (membership.cpp).
 
@@ -129,7 +139,8 @@ class HostMachine final : public Host {
     Duration previous{};
   };
 
-  const Config config_;
+  Config config_;           ///< With the settings of the ledger,
+  std::uint64_t sets_ = 0;  ///< as of this Ledger::sets().
   const Identity self_;
   HostDriver& driver_;
   const bool admitted_;
@@ -141,7 +152,7 @@ class HostMachine final : public Host {
   LogCache log_;
   Epoch epoch_;                     ///< Of the last batch.
   bool wave_has_records_ = false;   ///< That batch had some, so another follows when it is answered.
-  std::shared_ptr<Ledger> ledger_;  ///< Never behind the log.
+  std::shared_ptr<Ledger> ledger_;  ///< Never behind the log, unless lacks_ledger().
   ReplicaFeed feed_;
   ParentFinder finder_;
   ParentSender sender_;
@@ -149,6 +160,11 @@ class HostMachine final : public Host {
   WaitingRoom waiting_;
   Outbox outbox_;
   ApplyMeter meter_{config_};
+  LagMeter lag_meter_{config_};
+  Freshness freshness_;
+  Position healthy_;
+  std::vector<Address> avoided_;  ///< Ancestors that the root has said to go round,
+  Time avoided_until_;            ///< for a while.
   Claim own_claim_;
   HandlerDuty duty_;
   std::vector<Finding> findings_;

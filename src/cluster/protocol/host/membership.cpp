@@ -11,7 +11,9 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
   } else if (const Member* self = member()) {
     std::vector<Address> addresses;
     for (const Member* above : ledger.ancestors(*self, config_)) {
-      addresses.push_back(above->identity.address);
+      const Identity& relay = above->identity;
+      if (!ledger.standing(relay.incarnation).slow && std::ranges::count(avoided_, relay.address) == 0)
+        addresses.push_back(relay.address);
     }
     finder_.seat(std::move(addresses), now);
   }

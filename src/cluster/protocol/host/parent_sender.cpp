@@ -23,23 +23,29 @@ void ParentSender::missed(std::uint64_t batches, Time now) {
 
 bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
   if (!finder_.parent()) return false;
-  const bool has_answer = report.claim.passed > reported_.claim.passed;
+  const bool has_answer = report.claim.passed > reported_.claim.passed ||
+                          report.healthy_claim().passed > reported_.healthy_claim().passed;
   const Time answer_due_at = answer_due_at_.value_or(turn.now() + kAnswerDelay);
   if (has_answer) answer_due_at_ = answer_due_at;
   const bool answers = has_answer && (prompt || turn.due(answer_due_at));
   // While a reader holds the claim back, the root still paces by what is applied.
-  const bool drained = report.progress.applied.value_or(0) >=
-                       reported_.progress.applied.value_or(0) + config_.window_bytes / 16;
+  const auto has_risen = [&](std::optional<std::uint64_t> Progress::*offset) {
+    return (report.progress.*offset).value_or(0) >=
+           (reported_.progress.*offset).value_or(0) + config_.window_bytes / 16;
+  };
+  const bool drained = has_risen(&Progress::applied) || has_risen(&Progress::pace);
   // The root may be holding every writer's records until it hears this.
   const bool confirms = report.readiness.confirmed > reported_.readiness.confirmed;
   const bool news = resend_ || answers || confirms || drained ||
                     report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
-                     report.holdings != reported_.holdings;
+                     report.holdings != reported_.holdings || report.lag.late != reported_.lag.late ||
+                     report.healthy_claim().cover != reported_.healthy_claim().cover;
   const bool is_due = news || (moved ? turn.due(reported_at_ + config_.heartbeat / 10)
                                      : turn.due(reported_at_ + config_.heartbeat, config_.heartbeat_slack()));
   if (!is_due) return false;
   report.link = finder_.link();
+  report.sent_at = static_cast<std::uint64_t>(turn.now().time_since_epoch().count());
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
   finder_.send(report);
   reported_ = std::move(report);

@@ -10,6 +10,8 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       driver_(driver),
       taken_(start.cached.batches > 0 ? start.cached : start.applied),
       applied_(start.applied),
+      has_readers_(start.identity.address >= config.coordinators),
+      uncounted_through_(start.applied.position),
       restore_(start.half_restored || start.cached.batches > 0 ? Restore::kWanted : Restore::kNone),
       cache_(start.cached.batches > 0 ? Cache::kUntried : Cache::kNone),
       disposable_(taken_.batches == 0) {}
@@ -32,11 +34,41 @@ bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {
   return disposable_ && !restoring() && checkpoint.offset > least;
 }
 
-bool ReplicaFeed::can_deliver() const {
-  return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes;
+bool ReplicaFeed::is_under_cap(const Waiting& next) const {
+  if (!has_readers_ || passed_ >= next.reclaimed_through) return true;
+  // The driver starts a grace period only after a batch, so it gets one.
+  if (passed_ < uncounted_through_) return taken_.position == uncounted_through_;
+  return !next.switches && unpassed_bytes_ + next.retired <= config_.retired_limit;
 }
 
-void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
+bool ReplicaFeed::can_deliver(const Waiting& next) const {
+  return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes && is_under_cap(next);
+}
+
+void ReplicaFeed::reclaim() {
+  const Position through = std::min(reclaimable_, has_readers_ ? passed_ : in_hand());
+  if (through <= reclaimed_ || restoring()) return;
+  reclaimed_ = through;
+  driver_.reclaim(through);
+}
+
+// A checkpoint is written within each `checkpoint_bytes` of the log, so there is one to go on from.
+void ReplicaFeed::shed_backlog() {
+  const auto is_old = [this](const LogPoint& point) {
+    return backlog_.back().point.offset - point.offset > 2 * config_.checkpoint_bytes &&
+           point.position <= reclaimable_;
+  };
+  for (; !backlog_.empty() && is_old(backlog_.front().point); backlog_.pop_front()) {
+    taken_ = backlog_.front().point;
+    if (restore_ == Restore::kNone) restore_ = Restore::kWanted;
+  }
+}
+
+void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch, std::uint64_t retired) {
+  if (has_readers_ && retired > 0) {
+    unpassed_.emplace_back(batch->point.position, retired);
+    unpassed_bytes_ += retired;
+  }
   disposable_ = false;
   taken_ = batch->point;
   unapplied_.push_back(taken_);
@@ -46,10 +78,14 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch) {
 void ReplicaFeed::push(const std::shared_ptr<const Batch>& batch) {
   judge_cache(CacheVerdict::kConfirmed);
   freed_ = batch->freed_through;
-  if (backlog_.empty() && can_deliver()) {
-    deliver(batch);
+  reclaimable_ = std::max(reclaimable_, batch->reclaimed_through);
+  reclaim();
+  Waiting next{{batch->point, batch->frame}, batch->reclaimed_through, 0, batch->switches_to.has_value()};
+  for (const Run& run : batch->runs) next.retired += run.load().retired;
+  if (backlog_.empty() && can_deliver(next)) {
+    deliver(batch, next.retired);
   } else {
-    backlog_.push_back({batch->point, batch->frame});
+    backlog_.push_back(std::move(next));
     // The replica may be unable to go on until it has freed.
     if (!restoring()) driver_.complete(std::min(freed_, in_hand()));
   }
@@ -89,14 +125,19 @@ std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> he
     turn.wake_by(turn.now() + Duration(1));
     return LogPoint{};
   }
-  if (restore_ == Restore::kWanted && unapplied_.empty() && turn.every(disk_work_at_, config_.link_timeout)) {
+  const bool awaits_readers = has_readers_ && std::max(passed_, uncounted_through_) < applied_.position;
+  if (!awaits_readers || !unapplied_.empty()) unheld_at_ = turn.now();
+  if (turn.now() - unheld_at_ > config_.unavailable_after) shed_backlog();
+  if (restore_ == Restore::kWanted && unapplied_.empty() && !awaits_readers &&
+      turn.every(disk_work_at_, config_.link_timeout)) {
     restore_ = Restore::kRunning;
     driver_.fetch_checkpoint(taken_.position);
   }
   const std::optional<LogPoint> restart =
       restore_ == Restore::kDone ? finish_restore(head, turn.now()) : std::nullopt;
-  for (; !backlog_.empty() && can_deliver(); backlog_.pop_front())
-    deliver(open_batch(backlog_.front().frame));
+  reclaim();
+  for (; !backlog_.empty() && can_deliver(backlog_.front()); backlog_.pop_front())
+    deliver(open_batch(backlog_.front().frame), backlog_.front().retired);
   return restart;
 }
 
@@ -113,6 +154,8 @@ Position ReplicaFeed::in_hand() const {
 void ReplicaFeed::passed(Position position) {
   applied(position);
   passed_ = std::max(passed_, std::min(position, in_hand()));
+  for (; !unpassed_.empty() && unpassed_.front().first <= passed_; unpassed_.pop_front())
+    unpassed_bytes_ -= unpassed_.front().second;
 }
 
 void ReplicaFeed::restored(std::optional<LogPoint> point) {
@@ -121,6 +164,7 @@ void ReplicaFeed::restored(std::optional<LogPoint> point) {
   if (cache_ != Cache::kNone) cache_ = point ? Cache::kNone : Cache::kFailed;
   restore_ = point ? Restore::kDone : Restore::kWanted;
   if (point) applied_ = *point;
+  uncounted_through_ = applied_.position;
 }
 
 }  // namespace gracetree::protocol

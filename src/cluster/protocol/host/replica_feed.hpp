@@ -5,6 +5,10 @@
 //
 // News of frees overtakes that backlog. Otherwise a replica that has fallen behind would need new memory for
 // all that it applies, which is slower than reusing it, and so would fall further behind.
+//
+// The root's cap counts only what follows a batch's `reclaimed_through`. A host that has not passed that far
+// keeps the cap by itself: it stops applying, and once the backlog is too long it drops that for a
+// checkpoint.
 #pragma once
 
 #include "cluster/protocol/host/host.hpp"
@@ -52,20 +56,37 @@ class ReplicaFeed {
   enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
   enum class Cache : std::uint8_t { kNone, kUntried, kUnjudged, kConfirmed, kFailed };
 
-  [[nodiscard]] bool can_deliver() const;
+  struct Waiting : LogCache::Entry {
+    Position reclaimed_through;
+    std::uint64_t retired = 0;
+    bool switches = false;
+  };
+
+  [[nodiscard]] bool can_deliver(const Waiting& next) const;
+  [[nodiscard]] bool is_under_cap(const Waiting& next) const;
+  void reclaim();
+  void shed_backlog();
   void replay_cache();
-  void deliver(std::shared_ptr<const Batch> batch);
+  void deliver(std::shared_ptr<const Batch> batch, std::uint64_t retired);
   std::optional<LogPoint> finish_restore(std::optional<Position> head, Time now);
 
   const Config& config_;
   HostDriver& driver_;
 
   LogPoint taken_;  ///< The backlog follows this.
-  std::deque<LogCache::Entry> backlog_;
+  std::deque<Waiting> backlog_;
   std::deque<LogPoint> unapplied_;  ///< Batches that the driver has.
   LogPoint applied_;
   Position passed_;
-  Position freed_;  ///< By the newest batch, which may still be in the backlog.
+  Position freed_;        ///< By the newest batch, which may still be in the backlog.
+  Position reclaimable_;  ///< The same.
+  Position reclaimed_;    ///< What the driver has been told.
+  const bool has_readers_;
+  /// What the replica retired through this is not known, and is not in `unpassed_`.
+  Position uncounted_through_;
+  std::deque<std::pair<Position, std::uint64_t>> unpassed_;  ///< Delivered batches' ends and retired bytes.
+  std::uint64_t unpassed_bytes_ = 0;
+  Time unheld_at_;  ///< When the replica was last doing more than waiting for its readers.
 
   Restore restore_;
   Cache cache_;  ///< kNone once its replay is over.

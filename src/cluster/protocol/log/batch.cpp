@@ -136,7 +136,8 @@ void Run::tally_decoded(std::uint8_t version) {
 }
 
 void BatchBody::after_decode() const {
-  require(freed_through <= previous.position, "it frees ahead of the log");
+  require(std::max({freed_through, healthy_through, reclaimed_through}) <= previous.position,
+          "it frees ahead of the log");
   require(skipped <= kMaxSkipped, "it skips too far");
   require(!switches_to || (runs.size() == 1 && runs.front().count() == 1), "a Switch shares its batch");
 }
@@ -160,6 +161,8 @@ bool Delivery::expedited() const { return batch_->expedited(); }
 Position Delivery::freed_through() const {
   return std::max(batch_->freed_through, std::min(freed_since_, batch_->previous.position));
 }
+
+Position Delivery::reclaimed_through() const { return std::max(freed_through(), batch_->reclaimed_through); }
 
 void Delivery::for_each_record(const std::function<void(const LoggedRecord&)>& visit) const {
   batch_->for_each_run([&](const Run& run, Position position) { run.for_each(position, visit); });

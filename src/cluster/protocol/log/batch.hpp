@@ -1,6 +1,7 @@
 // The contents of the log. A batch has the same bytes in the store and on every link.
 #pragma once
 
+#include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/client_table.hpp"
 #include "cluster/protocol/log/record.hpp"
 #include "cluster/protocol/log/roster.hpp"
@@ -38,7 +39,8 @@ class Run {
   Session session;
   Sequence first;
   bool expedited = false;
-  Address member = 0;  ///< The origin's, or 0 before format 4.
+  Address member = 0;      ///< The origin's, or 0 before format 4.
+  bool emergency = false;  ///< As each of its records.
 
   void append(const Record& record);
   /// `position` is the first record's.
@@ -60,7 +62,7 @@ class Run {
   static void fields(Self& self, auto& visit) {
     visit(self.origin, self.session, self.first, self.expedited, self.records_);
     if (visit.version() >= 3) visit(self.steps_);
-    if (visit.version() >= 4) visit(self.member);
+    if (visit.version() >= 4) visit(self.member, self.emergency);
     if constexpr (!std::is_const_v<Self>) self.tally_decoded(visit.version());
   }
 
@@ -182,9 +184,28 @@ struct Withdraw {
   static void fields(auto& self, auto& visit) { visit(self.origin, self.session, self.accepted); }
 };
 
+/// Changes the cluster's settings that it names.
+struct Set {
+  std::uint64_t sets_before = 0;  ///< Ledger::sets(), which bars a late repeat.
+  Settings settings;
+
+  static void fields(auto& self, auto& visit) { visit(self.sets_before, self.settings); }
+};
+
+/// What the root has named a member as. See LagWatch.
+struct Standing {
+  Incarnation incarnation;
+  bool behind = false;  ///< Silent, or over a second late in passing a batch.
+  bool slow = false;    ///< It has held the writers to its own pace.
+
+  [[nodiscard]] bool named() const { return behind || slow; }
+  friend bool operator==(const Standing&, const Standing&) = default;
+  static void fields(auto& self, auto& visit) { visit(self.incarnation, self.behind, self.slow); }
+};
+
 /// The order is part of the format.
 using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
-                             Withdraw, Enlist, Unlist, Resize>;
+                             Withdraw, Enlist, Unlist, Resize, Set, Standing>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {
@@ -201,11 +222,16 @@ struct BatchBody {
   std::uint64_t credit = 0;
   /// The root's wall clock, since 1970. It is for replicas, and decides nothing in the protocol.
   std::uint64_t time_ms = 0;
+  /// Most members have passed this, and all that are not named as behind. None if `freed_through` is as far,
+  /// as with the next.
+  Position healthy_through;
+  /// Each host may free its own copies through this, once its own readers have passed it.
+  Position reclaimed_through;
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
     if (visit.version() >= 2) visit(self.skipped, self.switches_to, self.credit);
-    if (visit.version() >= 4) visit(self.time_ms);
+    if (visit.version() >= 4) visit(self.time_ms, self.healthy_through, self.reclaimed_through);
   }
   void after_decode() const;
 };

@@ -28,6 +28,8 @@ std::uint64_t weight(const PendingHandler& handler) {
 
 void Ledger::apply(const Batch& batch) {
   before_ = std::exchange(point_, batch.point).position;
+  healthy_through_ = std::max(healthy_through_, batch.healthy_through);
+  reclaimed_by_host_ = std::max(reclaimed_by_host_, batch.reclaimed_through);
   release(batch.freed_through);
   std::uint64_t retired = 0;
   batch.for_each_run([&](const Run& run, Position position) {
@@ -120,7 +122,7 @@ bool Ledger::has_forgotten_root_of(Position position) const {
 
 void Ledger::release(Position through) {
   freed_through_ = std::max(freed_through_, through);
-  for (; !retired_.empty() && retired_.front().through <= freed_through_; retired_.pop_front()) {
+  for (; !retired_.empty() && retired_.front().through <= reclaimed_through(); retired_.pop_front()) {
     retired_bytes_ -= retired_.front().bytes;
   }
 }
@@ -179,6 +181,29 @@ void Ledger::enact(const Breach& breach) {
 
 void Ledger::enact(const Withdraw& withdraw) { seating_.at(withdraw.origin).accepted = withdraw.through(); }
 
+void Ledger::enact(const Set& set) {
+  for (const auto& [name, value] : set.settings) settings_[name] = value;
+  ++sets_;
+}
+
+void Ledger::enact(const Standing& next) {
+  standings_changed_at_ = point_.position;
+  standings_[next.incarnation] = next;
+  if (!next.named()) standings_.erase(next.incarnation);
+}
+
+Settings Ledger::effective_settings() const {
+  Settings settings = settings_;
+  const auto cap = settings.find("retired_limit_bytes");
+  if (cap != settings.end() && smallest_heap() != 0) cap->second = std::min(cap->second, smallest_heap() / 4);
+  return settings;
+}
+
+Standing Ledger::standing(Incarnation incarnation) const {
+  const auto found = standings_.find(incarnation);
+  return found == standings_.end() ? Standing{incarnation} : found->second;
+}
+
 void Ledger::enact(const Begin& begin) {
   stretches_.push_back({begin.history, before_});
   if (stretches_.size() > kRememberedStretches) stretches_.pop_front();
@@ -205,6 +230,7 @@ void Ledger::enact(const Join& join) {
 
 void Ledger::enact(const Remove& remove) {
   members_changed_at_ = point_.position;
+  standings_.erase(remove.incarnation);
   if (remove.why == Departure::kFenced) {
     fenced_.push_back(remove.incarnation);
   } else {
@@ -287,6 +313,8 @@ std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
 void Ledger::after_decode() {
   require(trimmed_.offset <= point_.offset, "the ledger is trimmed past its end");
   seating_.index();
+  for (const auto& [incarnation, standing] : standings_)
+    require(find(incarnation) != nullptr, "a host is named that is no member");
   for (const Retired& each : retired_) retired_bytes_ += each.bytes;
   for (const auto& [ticket, handler] : handlers_) handler_bytes_ += weight(handler);
 }

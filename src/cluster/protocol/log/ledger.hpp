@@ -41,6 +41,19 @@ class Ledger {
   [[nodiscard]] const LogPoint& point() const { return point_; }
   [[nodiscard]] const LogPoint& trimmed() const { return trimmed_; }
   [[nodiscard]] Position freed_through() const { return freed_through_; }
+  [[nodiscard]] Position healthy_through() const { return std::max(freed_through_, healthy_through_); }
+  [[nodiscard]] Position reclaimed_through() const { return std::max(freed_through_, reclaimed_by_host_); }
+  /// The furthest that reclaimed_through() has been while it was ahead of freed_through().
+  [[nodiscard]] Position reclaimed_by_host() const { return reclaimed_by_host_; }
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  /// The same, with the cap on retired bytes lowered to a quarter of the smallest heap.
+  [[nodiscard]] Settings effective_settings() const;
+  /// How many times they have been set.
+  [[nodiscard]] std::uint64_t sets() const { return sets_; }
+  /// The members that are named as behind or slow.
+  [[nodiscard]] const std::map<Incarnation, Standing>& standings() const { return standings_; }
+  [[nodiscard]] Standing standing(Incarnation incarnation) const;
+  [[nodiscard]] Position standings_changed_at() const { return standings_changed_at_; }
   /// The last record, after which only control parts follow.
   [[nodiscard]] Position last_record() const { return last_record_; }
   [[nodiscard]] std::uint64_t records() const { return records_; }
@@ -49,7 +62,7 @@ class Ledger {
   }
   /// What writers are admitted by: load(), and the loaded files that count as log.
   [[nodiscard]] Load load_with_files(const Config& config) const {
-    return load() + Load{.log = files_.counted_as_log(freed_through_, config.log_limit)};
+    return load() + Load{.log = files_.counted_as_log(reclaimed_through(), config.log_limit)};
   }
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
   [[nodiscard]] const ClientTable& clients() const { return clients_; }
@@ -104,7 +117,10 @@ class Ledger {
     }
     visit(self.clients_, self.files_, self.application_, self.stretches_, self.breaches_);
     if (visit.version() >= 3) visit(self.powered_off_);
-    if (visit.version() >= 4) visit(self.lineage_, self.roster_);
+    if (visit.version() >= 4) {
+      visit(self.lineage_, self.roster_, self.settings_, self.sets_, self.standings_,
+            self.standings_changed_at_, self.healthy_through_, self.reclaimed_by_host_);
+    }
   }
   void after_decode();
 
@@ -143,6 +159,10 @@ class Ledger {
   [[nodiscard]] bool changes(const Enlist& enlist) const { return roster_.accepts(enlist); }
   [[nodiscard]] bool changes(const Unlist& unlist) const;
   [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
+  [[nodiscard]] bool changes(const Set& set) const { return set.sets_before == sets_; }
+  [[nodiscard]] bool changes(const Standing& next) const {
+    return find(next.incarnation) != nullptr && standing(next.incarnation) != next;
+  }
 
   void release(Position through);
   void forget_departures();
@@ -158,6 +178,8 @@ class Ledger {
   void enact(const Breach& breach);
   void enact(const Cloned& cloned) { seating_.at(cloned.incarnation).cloned = true; }
   void enact(const Withdraw& withdraw);
+  void enact(const Set& set);
+  void enact(const Standing& next);
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
@@ -187,6 +209,12 @@ class Ledger {
   std::optional<std::string> application_;
   Lineage lineage_;
   std::deque<Stretch> stretches_;  ///< The most recent.
+  Settings settings_;
+  std::uint64_t sets_ = 0;
+  std::map<Incarnation, Standing> standings_;
+  Position standings_changed_at_;
+  Position healthy_through_;
+  Position reclaimed_by_host_;
 
   Position before_;  ///< Where the log ended before the batch that is being applied.
 

@@ -1,6 +1,7 @@
 // The most recent batches, as the frames that children are sent.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -35,6 +36,13 @@ class LogCache {
   /// Where they end.
   [[nodiscard]] const LogPoint& point(std::uint64_t batches) const {
     return batches == base_.batches ? base_ : entries_[batches - 1 - base_.batches].point;
+  }
+  /// The end of the last batch that lies wholly at or before `position`, unless that is before base().
+  [[nodiscard]] std::optional<LogPoint> point_through(Position position) const {
+    const auto after = std::partition_point(
+        entries_.begin(), entries_.end(), [&](const Held& held) { return held.point.position <= position; });
+    if (after != entries_.begin()) return std::prev(after)->point;
+    return base_.position <= position ? std::optional(base_) : std::nullopt;
   }
   /// The batch that follows them, which must exist.
   [[nodiscard]] Entry after(std::uint64_t batches) const {

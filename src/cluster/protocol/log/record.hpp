@@ -25,6 +25,7 @@ struct Record {
   Position sent_after;
   /// Counts as the work of so many more records. The log keeps only each run's sum.
   std::uint32_t steps = 0;
+  bool emergency = false;  ///< See usable().
 };
 
 /// A record as it stands in the log.
@@ -48,6 +49,8 @@ class Delivery {
   /// No reader on any host holds what records through this position replaced: free those copies now. It
   /// lies before this batch.
   [[nodiscard]] Position freed_through() const;
+  /// See BatchBody::reclaimed_through. It is at least freed_through().
+  [[nodiscard]] Position reclaimed_through() const;
   /// Someone is waiting: make the local grace period an expedited one.
   [[nodiscard]] bool expedited() const;
   /// How many records it has, empty ones too.

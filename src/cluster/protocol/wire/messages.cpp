@@ -35,6 +35,11 @@ void Claim::merge(const Claim& other) {
 
 void Progress::merge(const Progress& other) {
   if (other.applied && (!applied || *other.applied < *applied)) applied = other.applied;
+  if (other.pace && (!pace || *other.pace < *pace)) {
+    pace = other.pace;
+    pacesetter = other.pacesetter;
+  }
+  strained += other.strained;
   applying_us = std::max(applying_us, other.applying_us);
   grace_us = std::max(grace_us, other.grace_us);
 }

@@ -33,9 +33,31 @@ struct Progress {
   std::optional<std::uint64_t> applied;  ///< The offset that every member has reached that is not stuck.
   std::uint64_t applying_us = 0;  ///< The longest that one lately took from receiving a batch to applying it,
   std::uint64_t grace_us = 0;     ///< and from then to passing it.
+  std::optional<std::uint64_t> pace;  ///< As `applied`, without the members that LagMeter leaves out.
+  MemberBit pacesetter = 0;           ///< The member whose replica or link accounts for most of that lag.
+  std::uint32_t strained = 0;         ///< Members whose replicas have lately been busy most of the time.
 
   void merge(const Progress& other);
-  static void fields(auto& self, auto& visit) { visit(self.applied, self.applying_us, self.grace_us); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.applied, self.applying_us, self.grace_us, self.pace, self.pacesetter, self.strained);
+  }
+};
+
+/// Who lags in a subtree. See LagMeter.
+struct Lag {
+  std::optional<Claim> healthy;  ///< The subtree's claim without the members that are behind, if it has any.
+  MemberSet late;                ///< Members that take over a second to receive a batch, or then to pass it.
+  MemberSet lagging;             ///< Named members that have not kept up lately.
+
+  static void fields(auto& self, auto& visit) { visit(self.healthy, self.late, self.lagging); }
+};
+
+/// At `time`, the log had nothing after `head`.
+struct Current {
+  std::uint64_t time = 0;  ///< In microseconds, on the receiver's clock.
+  Position head;
+
+  static void fields(auto& self, auto& visit) { visit(self.time, self.head); }
 };
 
 struct Finding {
@@ -65,12 +87,13 @@ struct Attach {
   bool leaving = false;    ///< It admits no reader, and wants only to hear that it has left.
   std::string site;
   Lineage lineage;  ///< Of the log that this host's disk has joined, if any.
+  History history;  ///< That of `have`, if it knows.
 
   [[nodiscard]] bool may_follow(Lineage log) const { return lineage == Lineage{} || lineage == log; }
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
-          self.application, self.cached, self.admitted, self.hears_you, self.leaving, self.site,
-          self.lineage);
+          self.application, self.cached, self.admitted, self.hears_you, self.leaving, self.site, self.lineage,
+          self.history);
   }
 };
 
@@ -85,10 +108,13 @@ struct ProgressAck {
   Readiness readiness;
   Holdings holdings;  ///< A keeper's.
   Progress progress;
+  Lag lag;
+  std::uint64_t sent_at = 0;  ///< In microseconds, on the child's clock.
 
+  [[nodiscard]] const Claim& healthy_claim() const { return lag.healthy ? *lag.healthy : claim; }
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
-          self.holdings, self.progress);
+          self.holdings, self.progress, self.lag, self.sent_at);
   }
 };
 
@@ -206,10 +232,12 @@ struct Refuse {
   std::vector<Identity> namesakes;
   std::optional<CheckpointFile> checkpoint;  ///< With kNeedCheckpoint: the newest logged one.
   std::string application;
+  /// With kNeedCheckpoint: the child is a member, and the log was trimmed past it while it was behind.
+  bool overtaken = false;
 
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes, self.checkpoint,
-          self.application);
+          self.application, self.overtaken);
   }
 };
 
@@ -218,8 +246,11 @@ struct Heartbeat {
   Depth depth = 0;
   std::uint64_t sent = 0;  ///< Batches that the child should have.
   Position head;
+  std::optional<Current> current;
 
-  static void fields(auto& self, auto& visit) { visit(self.link, self.depth, self.sent, self.head); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.link, self.depth, self.sent, self.head, self.current);
+  }
 };
 
 struct Dismiss {
@@ -232,8 +263,9 @@ struct Dismiss {
 /// it, nor for an earlier root to step down.
 struct Invite {
   Epoch epoch;
+  std::vector<Address> avoid;  ///< If there are any, it says instead to go round these relays, which lag.
 
-  static void fields(auto& self, auto& visit) { visit(self.epoch); }
+  static void fields(auto& self, auto& visit) { visit(self.epoch, self.avoid); }
 };
 
 /// The answer to a Probe.
@@ -254,10 +286,12 @@ struct Grant {
   std::uint64_t credit = 0;  ///< As in a batch.
   bool direct = false;       ///< Whether to send records straight to the root.
   std::optional<Probed> probed;
+  std::optional<LogPoint> healthy;  ///< As BatchBody::healthy_through,
+  Position standings_at;            ///< for a host whose ledger has the standings of this position.
 
   static void fields(auto& self, auto& visit) {
     visit(self.epoch, self.origin, self.session, self.committed, self.complete, self.credit, self.direct,
-          self.probed);
+          self.probed, self.healthy, self.standings_at);
   }
 };
 

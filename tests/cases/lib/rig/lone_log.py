@@ -6,7 +6,7 @@ import signal
 import struct
 
 from rig.core import folder, gt, need, until
-from rig.system import listed, rule, segment, set_key, stop
+from rig.system import listed, rule, segment, stop
 
 LOG = folder("coordinator0") + "/log"
 
@@ -29,8 +29,8 @@ def make_old_batches(singly=0):
 def stop_before_a_trim():
     """Leaves the host running. A few changes of every rule then make the next coordinator erase the old batches."""
     make_old_batches()
+    gt("settings", "set", "checkpoint_bytes", 1 << 20)
     stop("coordinator0")
-    set_key("checkpoint_bytes", 1 << 20)
 
 
 def stop_with_old_batches(singly=0):

@@ -1,0 +1,22 @@
+// The settings that the log keeps: as fields of a Config, as the log's numbers, and as text.
+#pragma once
+
+#include "cluster/protocol/config.hpp"
+#include "gracetree/cluster_config.hpp"
+
+namespace gracetree::cluster {
+
+protocol::Settings settings_of(const Config& config);
+/// Ignores a key that this release does not know.
+void assign(Config& config, const protocol::Settings& settings);
+
+std::string to_string(Reclaim reclaim);
+std::string spell_setting(std::string_view key, std::uint64_t value);
+
+// These throw Error, saying what is allowed.
+Reclaim parse_reclaim(std::string_view text);
+void require_setting(std::string_view key);
+/// Checks only that the field can hold the value; Config::validate() has the rest.
+std::uint64_t parse_setting(std::string_view key, std::string_view text);
+
+}  // namespace gracetree::cluster

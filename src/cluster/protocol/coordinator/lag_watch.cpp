@@ -1,0 +1,186 @@
+#include "cluster/protocol/coordinator/lag_watch.hpp"
+
+#include "cluster/protocol/coordinator/coverage.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSlowAfter = 700ms;
+constexpr Duration kSlowUntil = 5s;
+constexpr std::size_t kHostsForEachSlowOne = 10;
+
+}  // namespace
+
+LagWatch::LagWatch(RootState& root, const MemberWatch& members)
+    : root_(root),
+      members_(members),
+      meter_(root.config),
+      inherited_(root.ledger.point().position),
+      current_(std::max(root.ledger.healthy_through(), root.ledger.reclaimed_through())),
+      healthy_(root.ledger.healthy_through()) {}
+
+Standing LagWatch::standing(const Member& member) const {
+  const auto found = proposed_.find(member.identity.incarnation);
+  return found != proposed_.end() ? found->second : root_.ledger.standing(member.identity.incarnation);
+}
+
+// One at a time, so that a return which is on its way to the log is never forgotten.
+void LagWatch::propose(const Member& member, bool Standing::*name, bool value) {
+  Standing next = standing(member);
+  if (std::exchange(next.*name, value) != value) proposed_.try_emplace(next.incarnation, next);
+}
+
+void LagWatch::measure(const Claim& all, const Progress& progress, Position complete, Turn& turn) {
+  const Ledger& ledger = root_.ledger;
+  report_.claim = all;
+  report_.progress = progress;
+  report_.lag = {};
+  meter_.measure(ledger, root_.log.head(), root_.children, std::nullopt, turn, report_);
+
+  Claim excused{.passed = ledger.point().position};
+  std::size_t behind = 0;
+  for (const auto& [incarnation, logged] : ledger.standings()) {
+    if (!logged.behind) continue;
+    const Member& member = *ledger.find(incarnation);
+    ++behind;
+    // A member that keeps up again is waited for, or it might never be level with the others.
+    if (standing(member).behind && !claim().cover.contains(member.slot)) excused.cover.insert(member.slot);
+  }
+  current_ = std::max(current_, complete);
+  if (behind > 0) {
+    std::vector<const Claim*> claims{&excused};
+    for (const Child& child : root_.children.all()) {
+      if (child.has_claim()) claims.push_back(&child.report.healthy_claim());
+    }
+    current_ = complete_through(ledger, std::move(claims), current_);
+  }
+  healthy_ = std::max(healthy_, 2 * behind < ledger.members().size() ? current_ : complete);
+}
+
+std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
+  if (pacing.holds_writers) held_at_ = now;
+  if (now - polled_at_ < root_.config.heartbeat / 4) return {};
+  const Duration elapsed = std::min(now - std::exchange(polled_at_, now), root_.config.heartbeat);
+  std::erase_if(proposed_, [this](const auto& each) { return !root_.ledger.accepts(each.second); });
+  name_silent();
+  name_late(now);
+  name_slow(pacing.window, elapsed, now);
+  clear_names(now);
+  route_round_laggards(now);
+  std::vector<Standing> lacking;
+  for (const auto& [incarnation, next] : proposed_) lacking.push_back(next);
+  return lacking;
+}
+
+std::size_t LagWatch::count_answering(bool Standing::*name) const {
+  return static_cast<std::size_t>(std::ranges::count_if(root_.ledger.members(), [&](const Member& member) {
+    return report_.claim.cover.contains(member.slot) && standing(member).*name;
+  }));
+}
+
+void LagWatch::name_silent() {
+  const Ledger& ledger = root_.ledger;
+  answering_ = ledger.members().size();
+  ledger.slots().for_each_not_in(report_.claim.cover, [&](MemberBit slot) {
+    const Member& member = ledger.in_slot(slot);
+    --answering_;
+    if (members_.silent_for(member.identity.incarnation, root_.store.confirmed_at()))
+      propose(member, &Standing::behind, true);
+    return true;
+  });
+}
+
+// The wait lets the reports of a flood's other late hosts come in, and a host that has just moved catch up.
+void LagWatch::name_late(Time now) {
+  const Ledger& ledger = root_.ledger;
+  std::map<Incarnation, Time> late;
+  report_.lag.late.for_each_not_in({}, [&](MemberBit slot) {
+    if (!ledger.slots().contains(slot) || standing(ledger.in_slot(slot)).behind) return true;
+    const Incarnation incarnation = ledger.in_slot(slot).identity.incarnation;
+    late[incarnation] = late_since_.try_emplace(incarnation, now).first->second;
+    return true;
+  });
+  late_since_ = std::move(late);
+  if (late_since_.empty() || 2 * (late_since_.size() + count_answering(&Standing::behind)) > answering_)
+    return;
+  for (const auto& [incarnation, since] : late_since_) {
+    if (now - since >= 2 * root_.config.heartbeat)
+      propose(*ledger.find(incarnation), &Standing::behind, true);
+  }
+}
+
+// Most replicas are busy, or the root's own link is what is slow.
+bool LagWatch::is_flooded(std::uint64_t window) const {
+  std::size_t links = 0;
+  std::size_t full = 0;
+  for (const Child& child : root_.children.all()) {
+    if (!child.has_claim() || root_.ledger.standing(child.incarnation).named()) continue;
+    ++links;
+    if (child.report.offset + window / 4 < root_.log.head().offset) ++full;
+  }
+  return 2 * std::size_t{report_.progress.strained} > answering_ || (full > 1 && 2 * full > links);
+}
+
+void LagWatch::name_slow(std::uint64_t window, Duration elapsed, Time now) {
+  const Ledger& ledger = root_.ledger;
+  const Progress& progress = report_.progress;
+  const std::uint64_t pace = progress.pace.value_or(ledger.point().offset);
+  const bool lags = pace + window / 2 <= ledger.point().offset &&
+                    pace < meter_.head_before(now - root_.config.heartbeat).offset;
+  if (!lags || !ledger.slots().contains(progress.pacesetter) || is_flooded(window))
+    return blamed_for_.clear();
+  const Member& member = ledger.in_slot(progress.pacesetter);
+  const Identity& host = member.identity;
+  const Duration blamed_for = blamed_for_[host.incarnation] += elapsed;
+  if (blamed_for < kSlowAfter || now - held_at_ > root_.config.heartbeat) return;
+  if (standing(member).slow || proposed_.contains(host.incarnation)) return;
+  if (answering_ < 2 || count_answering(&Standing::slow) * kHostsForEachSlowOne >= answering_) return;
+  propose(member, &Standing::slow, true);
+  root_.driver.alert({"slow-host", host.name, host.incarnation, host.name,
+                      root_.config.reclaims_by_host
+                          ? "its link or its replica cannot keep up, and writers no longer wait for it"
+                          : "its link or its replica sets the pace of every writer; mend it, have it leave, "
+                            "or set reclaim to host"});
+}
+
+void LagWatch::clear_names(Time now) {
+  std::map<Incarnation, Time> keeping_up;
+  for (const auto& [incarnation, logged] : root_.ledger.standings()) {
+    const Member& member = *root_.ledger.find(incarnation);
+    if (!claim().cover.contains(member.slot) || report_.lag.lagging.contains(member.slot)) continue;
+    if (logged.behind) {
+      const auto is_level = [&](const Child& child) {
+        const Claim& claim = child.report.healthy_claim();
+        return child.has_claim() && claim.cover.contains(member.slot) &&
+               claim.passed >= std::max(current_, inherited_);
+      };
+      if (std::ranges::any_of(root_.children.all(), is_level)) propose(member, &Standing::behind, false);
+      continue;
+    }
+    const Time since = keeping_up[incarnation] =
+        keeping_up_since_.try_emplace(incarnation, now).first->second;
+    if (now - since >= kSlowUntil) propose(member, &Standing::slow, false);
+  }
+  keeping_up_since_ = std::move(keeping_up);
+}
+
+// The hosts under a relay with a slow link would hear of its name only through that link.
+void LagWatch::route_round_laggards(Time now) {
+  const Ledger& ledger = root_.ledger;
+  if (now - routed_at_ < 3 * root_.config.heartbeat) return;
+  routed_at_ = now;
+  const Position awaited = std::exchange(routed_at_head_, ledger.point().position);
+  if (current_ >= awaited || report_.lag.lagging.empty()) return;
+  for (const Member& member : ledger.members()) {
+    if (standing(member).behind) continue;
+    Invite invite{root_.store.head().epoch};
+    for (const Member* above : ledger.ancestors(member, root_.config)) {
+      if (report_.lag.lagging.contains(above->slot)) invite.avoid.push_back(above->identity.address);
+    }
+    if (!invite.avoid.empty()) root_.driver.send(member.identity.address, to_frame(invite));
+  }
+}
+
+}  // namespace gracetree::protocol

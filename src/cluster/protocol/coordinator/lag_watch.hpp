@@ -1,0 +1,75 @@
+// Names the members that are behind or slow, and finds how far the others have passed.
+//
+// - A name is logged before anything rests on it. It bears on the healthy position and, if blocks are
+// reclaimed
+//   by host, on the caps, the pace and trimming. It never bears on what is in force.
+// - A member stops being behind only once it has passed all that any root has excused it from. So whoever has
+//   not passed a healthy position is named in every ledger from then on, until it has.
+// - A flood makes many hosts late or busy at once. So at most half of those that answer are named for being
+//   late, at most a tenth as slow, and none as slow while most are busy.
+#pragma once
+
+#include "cluster/protocol/coordinator/member_watch.hpp"
+#include "cluster/protocol/coordinator/root_state.hpp"
+#include "cluster/protocol/flow/lag_meter.hpp"
+
+namespace gracetree::protocol {
+
+class LagWatch {
+ public:
+  /// What the pacer makes of the members' progress.
+  struct Pacing {
+    std::uint64_t window = 0;
+    bool holds_writers = false;
+  };
+
+  LagWatch(RootState& root, const MemberWatch& members);
+
+  /// To be called at each poll, with the children's claim and progress, and what is complete.
+  void measure(const Claim& all, const Progress& progress, Position complete, Turn& turn);
+  /// The standings that the log should have and lacks.
+  std::vector<Standing> poll(Pacing pacing, Time now);
+
+  /// Every member has passed this, but for those that are behind.
+  [[nodiscard]] Position current() const { return current_; }
+  /// The same, as long as those are the fewer.
+  [[nodiscard]] Position healthy() const { return healthy_; }
+  /// The claim of the members that answer and are not behind.
+  [[nodiscard]] const Claim& claim() const { return report_.healthy_claim(); }
+  /// The offset that the pacer is to follow.
+  [[nodiscard]] std::optional<std::uint64_t> pace() const {
+    return root_.config.reclaims_by_host ? report_.progress.pace : report_.progress.applied;
+  }
+
+ private:
+  /// What the log has, or is about to have.
+  [[nodiscard]] Standing standing(const Member& member) const;
+  void propose(const Member& member, bool Standing::*name, bool value);
+  [[nodiscard]] std::size_t count_answering(bool Standing::*name) const;
+  void name_silent();
+  void name_late(Time now);
+  void name_slow(std::uint64_t window, Duration elapsed, Time now);
+  [[nodiscard]] bool is_flooded(std::uint64_t window) const;
+  void clear_names(Time now);
+  void route_round_laggards(Time now);
+
+  RootState& root_;
+  const MemberWatch& members_;
+  LagMeter meter_;
+  ProgressAck report_;        ///< What the root would tell a parent.
+  const Position inherited_;  ///< No earlier root excused a member from more.
+  Position current_;
+  Position healthy_;
+
+  std::map<Incarnation, Standing> proposed_;
+  std::map<Incarnation, Time> late_since_;
+  std::map<Incarnation, Duration> blamed_for_;    ///< In this stretch of lag.
+  std::map<Incarnation, Time> keeping_up_since_;  ///< Of slow members.
+  std::size_t answering_ = 0;
+  Time polled_at_ = kLongAgo;
+  Time held_at_ = kLongAgo;
+  Time routed_at_ = kLongAgo;
+  Position routed_at_head_;
+};
+
+}  // namespace gracetree::protocol
