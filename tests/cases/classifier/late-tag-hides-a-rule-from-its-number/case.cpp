@@ -21,7 +21,7 @@ void run_out(pid_t child) {
 
 int main() {
   NumberBucket& bucket = shared<NumberBucket>();
-  const NumberIndex index(&bucket, 1, 0, shared<NumberCosts>());
+  const NumberIndex index(&bucket, 1, 0, shared<NumberCosts>(), shared<std::atomic<std::uint32_t>>());
   const RuleKey namesake{1, {.source_length = 8}}, removed{1}, late{2}, third{3};
   const SlotPosition other_slot{1}, slot{2}, thirds_slot{3};
   int steps = 0;
