@@ -14,6 +14,11 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Making the write path fast, and the miss on bare retirements](fast-writes.md)
 - [Readers that take turns do not climb](gathering.md)
 - [liburcu's interface as a layer over the default domain](liburcu-headers.md)
+- [Processors that idle briefly stay in the tree](lingering.md)
+- [The fewest timers that still name a stall](night-timers.md)
+- [Closures, deferred calls and the first section](deferring-cheaply.md)
+- [DPDK's RCU on a domain](dpdk-layer.md)
+- [Where a segment's pages lie](memory-nodes.md)
 - [Membership as one word of the domain](membership-word.md)
 - [What the models are made of, and what they found](models.md)
 - [One default domain a process](one-default-domain.md)

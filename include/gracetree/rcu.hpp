@@ -3,7 +3,7 @@
 //   { std::scoped_lock region(rcu_default_domain()); use(current.load()); }
 //   rcu_retire(current.exchange(new Config));
 //
-// A region costs one atomic operation. The first use sets about 12 MB aside, for 4,096 threads.
+// A region costs one atomic operation. The first use takes under 1 MB, and each thread about 2 KB.
 // A thread becomes a processor of a private domain at its first lock(), and leaves when it ends. The standard
 // has no way to refuse a retirement. So past 1 GiB of pending objects each one is still accepted, and its
 // thread then waits up to 1 s for the deleters to catch up: in the call, or when its outermost region ends.
