@@ -31,7 +31,7 @@ find_package(PkgConfig REQUIRED)
 
 set(parts src/host src/api)
 if(NOT GRACETREE_HOST_ONLY)
-  list(APPEND parts src/cluster src/classifier src/observe src/cli harness)
+  list(APPEND parts src/cluster src/classifier src/observe src/service src/remote src/cli harness)
   if(GRACETREE_BUILD_BENCH)
     list(APPEND parts bench)
   endif()

@@ -79,9 +79,9 @@ install_pkg_config(gracetree-classifier ARCHIVES gracetree_classifier NEEDS grac
 install(CODE "set(bindir \"${CMAKE_INSTALL_BINDIR}\")
               include(\"${CMAKE_CURRENT_LIST_DIR}/InstallUnits.cmake\")")
 
-install(TARGETS gracetree_cli gracetree-run gracetree-check)
-install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
-install(DIRECTORY harness/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(TARGETS gracetree_cli gracetree-remote gracetree-run gracetree-check)
+install(FILES packaging/alerts.yml src/remote/gracetree.proto DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(DIRECTORY harness/workloads python DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

@@ -7,10 +7,18 @@ gracetree_configure(gracetree_command_line)
 target_compile_definitions(gracetree_command_line PRIVATE GRACETREE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(gracetree_command_line PUBLIC CLI11::CLI11 fmt::fmt)
 
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
-add_executable(gracetree_cli ${sources})
-gracetree_configure(gracetree_cli)
+add_library(gracetree_commands OBJECT ${sources})
+gracetree_configure(gracetree_commands)
+target_link_libraries(gracetree_commands PUBLIC CLI11::CLI11 gracetree_service gracetree_observe)
+
+# remote/api.hpp says why there are two.
+add_executable(gracetree_cli remote/absent.cpp)
+add_executable(gracetree-remote remote/present.cpp)
 set_target_properties(gracetree_cli PROPERTIES OUTPUT_NAME gracetree)
-target_link_libraries(gracetree_cli PRIVATE gracetree_command_line gracetree_classifier gracetree_cluster
-                                            gracetree_observe)
+target_link_libraries(gracetree-remote PRIVATE gracetree_remote)
+foreach(program gracetree_cli gracetree-remote)
+  gracetree_configure(${program})
+  target_link_libraries(${program} PRIVATE gracetree_command_line gracetree_commands)
+endforeach()

@@ -1,4 +1,4 @@
-// gracetree certificates list|renew|rotate|revoke: looks after a cluster's certificates while it runs.
+// gracetree certificates list|renew|rotate|revoke|client: looks after a cluster's certificates while it runs.
 #include "cluster/config/certificates.hpp"
 
 #include <fmt/chrono.h>
@@ -11,6 +11,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/identity/revoking.hpp"
+#include "cluster/config/client_rights.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/x509.hpp"
 #include "cluster/store/etcd/command_line.hpp"
@@ -28,6 +29,9 @@ struct Arguments {
   ClusterOptions cluster;
   std::vector<std::string> names;
   unsigned timeout_s = 10;
+  bool is_client = false;
+  cluster::ClientRights rights;
+  std::string out;
 };
 
 void list(const Arguments& arguments) {
@@ -43,6 +47,12 @@ void list(const Arguments& arguments) {
   show(config.credentials_of(0).authority);
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     show(config.credentials_of(member).certificate);
+  for (const auto& file : cluster::kept_certificates(config)) show(file);
+}
+
+void client(const Arguments& arguments) {
+  cluster::issue_client_credentials(arguments.cluster.config(), arguments.rights).write(arguments.out);
+  fmt::print("wrote the credentials of client {} to {}\n", arguments.rights.name, arguments.out);
 }
 
 void renew(const Arguments& arguments) {
@@ -108,6 +118,12 @@ void rotate(const Arguments& arguments) {
 void revoke(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.names.at(0);
+  const bool is_member = std::ranges::count(config.members, name, &cluster::Member::name) != 0;
+  if (arguments.is_client || (!is_member && exists(cluster::kept_certificate(config, name)))) {
+    revoke_host(config, arguments.cluster, cluster::common_name_of_client(name),
+                std::chrono::seconds(arguments.timeout_s));
+    return fmt::print("revoked the certificates of client {}\n", name);
+  }
   revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
   fmt::print("revoked the certificates of {0}; `gracetree certificates renew {0}` gives it a new one\n",
              name);
@@ -126,8 +142,17 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add("renew", "Issue new certificates; needs ca.key", renew)
       ->add_option("names", arguments->names, "The members; by default all");
   add("rotate", "Take the next of the three steps that replace the authority", rotate);
-  auto* command = add("revoke", "Have every member refuse a host's present certificates", revoke);
-  command->add_option("name", arguments->names, "The host")->required()->expected(1);
+  auto* command = add("client", "Issue the credentials of a remote client; needs ca.key", client);
+  command->add_option("name", arguments->rights.name, "The client, which may read every table")->required();
+  command->add_option("--write", arguments->rights.tables, "A table that it may change; may be repeated")
+      ->allow_extra_args(false);
+  command->add_flag("--admin", arguments->rights.administers,
+                    "Let it change every table, the settings and the hosts");
+  command->add_option("--out", arguments->out, "The folder for its files")->required();
+  command = add("revoke", "Have every member refuse a host's or a client's present certificates", revoke);
+  command->add_flag("--client", arguments->is_client,
+                    "The name is a client's; needed unless it was issued here");
+  command->add_option("name", arguments->names, "The host or client")->required()->expected(1);
   command->add_option("--host", arguments->cluster.host, "The member that tells the others");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the coordinators")
       ->capture_default_str();

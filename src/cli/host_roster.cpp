@@ -4,14 +4,14 @@
 
 #include <fstream>
 
-#include "cli/cluster_options.hpp"
-#include "cli/command.hpp"
+#include "cli/rules_session.hpp"
 #include "cluster/client/roster_client.hpp"
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/newcomers.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/local/local_cluster.hpp"
+#include "service/new_hosts.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -22,6 +22,7 @@ constexpr std::size_t kMaxListBytes = 8 << 20;
 
 struct Arguments {
   ClusterOptions cluster;
+  remote::Servers servers;
   Member host{.address = ""};
   std::string list;
   std::string out;
@@ -54,21 +55,22 @@ void edit_own_file(const Arguments& arguments, std::span<const std::string> drop
   }
 }
 
+void add_through_server(const Arguments& arguments, std::span<const Member> hosts) {
+  const std::filesystem::path out = arguments.out;
+  if (exists(out / "cluster.toml") || exists(out / "tls/ca.crt"))
+    throw cluster::Error(arguments.out + " has a cluster's files already; name a new folder");
+  const auto client = remote_api().connect(arguments.servers, arguments.timeout(), {});
+  cluster::make_directory(out / "tls");
+  service::write_host_files(or_broken([&] { return client->add_hosts(hosts); }), hosts, out);
+}
+
 void add(const Arguments& arguments) {
   if (arguments.list.empty() && arguments.host.name.empty())
     throw cluster::Error("give a name and --address, or a list with --from");
   auto hosts = arguments.list.empty() ? std::vector{arguments.host} : read_list(arguments.list);
-  const auto asked = hosts;
-  const auto config = arguments.cluster.config();
-  cluster::complete_newcomers(config, hosts);
-  cluster::RosterClient root(config, arguments.timeout());
-  cluster::prepare_folder(config, arguments.out);
-  root.add(hosts);
-  for (std::size_t i = 0; i < hosts.size(); ++i) {
-    if (asked[i].port != 0 && asked[i].port != hosts[i].port)
-      throw cluster::Error(cluster::describe_rival(hosts[i].name, hosts[i].address, hosts[i].port));
-  }
-  cluster::write_newcomers(config, arguments.cluster.file, hosts, arguments.out);
+  const bool is_remote = !arguments.servers.addresses.empty();
+  is_remote ? add_through_server(arguments, hosts)
+            : service::add_hosts(arguments.cluster.file, hosts, arguments.out, arguments.timeout());
   const bool one = hosts.size() == 1;
   fmt::print(
       "added {0}\nFrom {1}, give {2} machine cluster.toml, tls/ca.crt, tls/{3}.crt and tls/{3}.key, then run "
@@ -76,7 +78,7 @@ void add(const Arguments& arguments) {
       "  gracetree agent --cluster cluster.toml --name {3}\n",
       one ? hosts.front().name : fmt::format("{} hosts", hosts.size()), arguments.out, one ? "its" : "each",
       one ? hosts.front().name : "NAME");
-  edit_own_file(arguments, {}, hosts);
+  if (!is_remote) edit_own_file(arguments, {}, hosts);
 }
 
 /// Once it is out of the cluster file, `down` would not find it.
@@ -130,6 +132,7 @@ void add_roster_commands(CLI::App& host) {
   auto* command =
       define("add", "Admit hosts to the running cluster, and write their files; needs ca.key", add);
   add_cluster_file(*command, arguments->cluster.file);
+  add_servers(*command, arguments->servers);
   auto* name = command->get_option("name");
   name->needs(
       command->add_option("--address", arguments->host.address, "Its IP address or DNS name")->needs(name));

@@ -1,20 +1,14 @@
 // gracetree rules, and its commands insert, replace, delete, lookup, list and revision.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <iostream>
 #include <memory>
-#include <numeric>
 
 #include "classifier/cluster/client/listing.hpp"
-#include "classifier/in_order.hpp"
-#include "classifier/table/timed_section.hpp"
 #include "classifier/text/input.hpp"
-#include "classifier/text/print_answers.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
-#include "gracetree/processor.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -48,7 +42,7 @@ void change(const Arguments& arguments, const Verb& verb) {
   const RuleEdit edit = parse_typed_edit(
       {.operation = verb.operation, .number = arguments.number, .action = arguments.action}, arguments.words);
   RulesSession session(arguments);
-  ChangeReceipt receipt = session.client().submit(edit, session.edit_options());
+  ChangeReceipt receipt = session.service().change(edit, session.edit_options());
   if (receipt.rejection == Rejection::kAbsent) {
     const bool by_match = verb.operation == Operation::kErase && edit.match;
     throw InputError(fmt::format("there is no rule {}{}", edit.number, by_match ? " with that match" : ""));
@@ -66,34 +60,10 @@ void lookup(const Arguments& arguments) {
   if (is_file && arguments.verbose) throw InputError("--verbose is for one packet, not a file");
   const WidePacket packet = is_file ? WidePacket{} : parse_wide_packet(text);
   RulesSession session(arguments);
-  const Table& table = session.client().table();
-  Processor processor(table.domain(), fmt::format("rules-command/{}", getpid()));
-  RuleLine answer;
-  try {
-    if (is_file) {
-      print_answers(table, processor, text, stdout, arguments.timeout());
-      return;
-    }
-    const classifier::TimedSection section(processor, arguments.timeout());
-    if (const Rule* rule = table.lookup_wide(packet)) answer = line_of(*rule);
-  } catch (const cluster::Error& error) {
-    throw Broken(error.what());
-  }
+  if (is_file) return or_broken([&] { session.service().print_answers(text); });
+  const RuleLine answer = or_broken([&] { return session.service().look_up({&packet, 1}); }).at(0);
   const bool whole = arguments.verbose && answer.key.number != 0;
   fmt::print("{}\n", whole ? format_rule_line(answer) : fmt::to_string(answer.key.number));
-}
-
-RuleClient::Listing current_rules(const Arguments& arguments) {
-  RulesSession session(arguments);
-  // Unlike catch_up(), an empty record is taken by a full log.
-  RulesSession::require_applied(
-      classifier::RuleClient::interpret(session.client().cluster().submit({})),
-      "cannot learn whether this host has every change (--local lists its rules as they are)");
-  try {
-    return session.client().list();
-  } catch (const cluster::Error& error) {
-    throw Broken(error.what());
-  }
 }
 
 // It needs no agent and no root, so it can save a table whose log is lost.
@@ -106,36 +76,15 @@ RuleClient::Listing local_rules(const Arguments& arguments) {
   return listing;
 }
 
-// Rules of one number are printed in the order in which they win.
-std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end) {
-  std::vector<std::size_t> order(end - first);
-  std::iota(order.begin(), order.end(), first);
-  const auto key_at = [&](std::size_t index) -> const RuleKey& { return listing.rules[index].key; };
-  if (!std::ranges::is_sorted(order, precedes, key_at)) std::ranges::sort(order, precedes, key_at);
-  std::string text;
-  for (const std::size_t index : order) append_rule_line(text, listing.line(index));
-  return text;
-}
-
 void list(const Arguments& arguments) {
-  constexpr std::size_t kRulesInPiece = 16 * 1024;
-  const RuleClient::Listing listing = arguments.local ? local_rules(arguments) : current_rules(arguments);
-  const std::vector<Rule>& rules = listing.rules;
-  write_output(fmt::format("{}\n", kListBegins));
-  InOrder<std::string> printers(0, write_output);
-  for (std::size_t first = 0, end = 0; first < rules.size(); first = end) {
-    end = std::min(first + kRulesInPiece, rules.size());
-    while (end < rules.size() && rules[end].key.number == rules[end - 1].key.number) ++end;
-    printers.add([&listing, first, end] { return lines_of(listing, first, end); });
-  }
-  printers.finish();
-  write_output(fmt::format("{}\n", kListEnds));
+  if (arguments.local) return service::write_listing(local_rules(arguments), write_output);
+  RulesSession session(arguments);
+  or_broken([&] { session.service().list(write_output); });
 }
 
 void revision(const Arguments& arguments) {
-  const ChangeReceipt receipt = RulesSession(arguments).client().catch_up();
-  RulesSession::require_applied(receipt, "cannot learn the latest revision");
-  fmt::print("{}\n", receipt.revision);
+  RulesSession session(arguments);
+  fmt::print("{}\n", or_broken([&] { return session.service().revision(); }));
 }
 
 const CommandRegistration registration([](CLI::App& app) {
@@ -172,7 +121,8 @@ const CommandRegistration registration([](CLI::App& app) {
   arguments->add_query(rules, "list", "Print the current rules in order of priority, as a rule file")
       .callback([arguments] { list(*arguments); })
       ->add_flag("--local", arguments->local,
-                 "Read the host's table as it is, even if the host has not joined");
+                 "Read the host's table as it is, even if the host has not joined")
+      ->excludes("--server");
   arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
     revision(*arguments);
   });

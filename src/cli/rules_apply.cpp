@@ -1,8 +1,6 @@
 // gracetree rules apply: streams changes, and prints their verdicts in order.
 #include <fmt/format.h>
 
-#include <condition_variable>
-#include <deque>
 #include <future>
 #include <iostream>
 #include <memory>
@@ -11,74 +9,14 @@
 #include "classifier/text/input.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
+#include "service/receipt_queue.hpp"
 
 namespace gracetree::cli {
 namespace {
 
 using namespace classifier;
 
-// Changes without a verdict. The agent holds them back, in order, while the cluster has no room.
-constexpr std::size_t kWindow = 16 * 1024;
-// Their edits, of under 64 bytes each; one with details counts as several. The client refuses at once what
-// would leave over 32 MiB unanswered.
-constexpr std::size_t kEditsInWindow = 256 * 1024;
-
-// The verdicts that are not yet printed. One thread adds places, any fills them, and one prints.
-class Verdicts {
- public:
-  // Waits while the window is full. Throws if printing has failed.
-  std::uint64_t add(std::size_t edits) {
-    std::unique_lock lock(mutex_);
-    has_room_.wait(lock,
-                   [this] { return (waiting_.size() < kWindow && edits_ < kEditsInWindow) || closed_; });
-    if (closed_) throw std::runtime_error("cannot write the output");
-    waiting_.push_back({.edits = edits});
-    edits_ += edits;
-    return first_ + waiting_.size() - 1;
-  }
-
-  void fill(std::uint64_t place, ChangeReceipt receipt) {
-    const std::lock_guard lock(mutex_);
-    waiting_[place - first_].receipt = std::move(receipt);
-    if (place == first_) has_verdict_.notify_one();
-  }
-
-  // No more will be added.
-  void close() {
-    const std::lock_guard lock(mutex_);
-    closed_ = true;
-    has_verdict_.notify_one();
-    has_room_.notify_one();
-  }
-
-  // The verdicts that are next in order. Empty once all are taken.
-  std::vector<ChangeReceipt> take() {
-    std::unique_lock lock(mutex_);
-    has_verdict_.wait(lock,
-                      [this] { return waiting_.empty() ? closed_ : waiting_.front().receipt.has_value(); });
-    std::vector<ChangeReceipt> ready;
-    for (; !waiting_.empty() && waiting_.front().receipt; waiting_.pop_front(), ++first_) {
-      ready.push_back(std::move(*waiting_.front().receipt));
-      edits_ -= waiting_.front().edits;
-    }
-    has_room_.notify_one();
-    return ready;
-  }
-
- private:
-  struct Place {
-    std::size_t edits = 0;
-    std::optional<ChangeReceipt> receipt;
-  };
-
-  std::mutex mutex_;
-  std::condition_variable has_room_;
-  std::condition_variable has_verdict_;
-  std::deque<Place> waiting_;
-  std::size_t edits_ = 0;
-  std::uint64_t first_ = 0;
-  bool closed_ = false;
-};
+using Verdicts = service::ReceiptQueue;
 
 std::string refusal_line(std::string_view reason) {
   constexpr std::string_view kSaidAlready = "refused: ";
@@ -127,10 +65,8 @@ ChangeReceipt naming_edit(ChangeReceipt receipt) {
 }
 
 void submit(RulesSession& session, Verdicts& verdicts, const StreamedChange& change) {
-  RuleClient& client = session.client();
-  std::size_t edits = change.edits.size();
-  for (const RuleEdit& edit : change.edits) edits += edit.details ? edit.details->size() / 32 : 0;
-  const std::uint64_t place = verdicts.add(edits);
+  service::Service& client = session.service();
+  const std::uint64_t place = verdicts.add(change.edits);
   if (!change.fault.empty())
     return verdicts.fill(place, {.effect = Effect::kRefused, .reason = change.fault});
   if (change.edits.size() <= 1) {

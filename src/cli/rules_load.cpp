@@ -68,13 +68,13 @@ void load(const Arguments& arguments) {
   }
   RulesSession session(arguments);
   const std::string what = "load " + arguments.file;
-  if (!arguments.dry_run) {
-    return session.finish(session.client().load(lines, options_of(arguments, progress)), what,
-                          fmt::format("loaded {} rules", lines.size()));
-  }
   LoadPreview preview;
-  RulesSession::require_applied(session.client().preview(lines, preview, options_of(arguments, progress)),
-                                "cannot " + what);
+  const ChangeReceipt receipt = or_broken([&] {
+    return session.service().load(lines, options_of(arguments, progress),
+                                  arguments.dry_run ? &preview : nullptr);
+  });
+  if (!arguments.dry_run) return session.finish(receipt, what, fmt::format("loaded {} rules", lines.size()));
+  RulesSession::require_applied(receipt, "cannot " + what);
   fmt::print(
       "would load {} rules over revision {}: {} inserted, {} deleted, {} with another action, {} "
       "renumbered\n",
@@ -84,7 +84,8 @@ void load(const Arguments& arguments) {
 void roll_back(const Arguments& arguments) {
   ProgressLines progress;
   RulesSession session(arguments);
-  const ChangeReceipt receipt = session.client().roll_back(options_of(arguments, progress));
+  const ChangeReceipt receipt =
+      or_broken([&] { return session.service().roll_back(options_of(arguments, progress)); });
   session.finish(receipt, "roll back",
                  fmt::format("rolled back the last load, discarding {} later edit{}", receipt.discarded,
                              receipt.discarded == 1 ? "" : "s"));

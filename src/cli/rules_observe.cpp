@@ -10,13 +10,12 @@
 #include "classifier/text/times.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
-#include "gracetree/classifier/watch.hpp"
 
 namespace gracetree::cli {
 namespace {
 
 using namespace classifier;
-using namespace std::chrono_literals;
+using service::PrintedChange;
 
 struct Arguments : RulesOptions {
   std::optional<std::uint64_t> from_revision;
@@ -29,20 +28,20 @@ std::string_view word_for(ChangeKind kind) {
 }
 
 // Authors and edits have no control characters, so in_quotes() makes JSON's strings of them.
-void append_json(std::string& text, const WatchedChange& change) {
+void append_json(std::string& text, const PrintedChange& change) {
   fmt::format_to(std::back_inserter(text), R"({{"revision":{},"time":"{}","author":{},"kind":"{}","edits":[)",
                  change.revision, format_time(change.time), in_quotes(change.author), word_for(change.kind));
-  for (const RuleEdit& edit : change.edits) text.append(in_quotes(format_edit(edit))) += ',';
+  for (const std::string& edit : change.edits) text.append(in_quotes(edit)) += ',';
   if (text.ends_with(',')) text.pop_back();
   text += "]}\n";
 }
 
 // As `rules apply` takes it.
-void append_text(std::string& text, const WatchedChange& change) {
+void append_text(std::string& text, const PrintedChange& change) {
   fmt::format_to(std::back_inserter(text), "# revision {}: {} by {} at {}\n", change.revision,
                  word_for(change.kind), change.author, format_time(change.time));
   if (change.edits.size() > 1) text += "begin\n";
-  for (const RuleEdit& edit : change.edits) text.append(format_edit(edit)) += '\n';
+  for (const std::string& edit : change.edits) text.append(edit) += '\n';
   if (change.edits.size() > 1) text += "commit\n";
 }
 
@@ -51,45 +50,20 @@ bool has_lost_its_reader() {
   return poll(&output, 1, 0) > 0;
 }
 
-// The session ends here, so that a watcher that is stopped keeps no connection to the agent.
-std::unique_ptr<RuleWatch> begin_watch(const Arguments& arguments) {
-  RulesSession session(arguments);
-  const std::optional<std::uint64_t> from = arguments.from_revision;
-  std::uint64_t latest = session.client().table().revision();
-  if (!from || from > latest) {
-    const ChangeReceipt now = session.client().catch_up();
-    RulesSession::require_applied(now, "cannot learn the latest revision");
-    latest = now.revision;
-  }
-  if (from > latest) throw InputError(fmt::format("the table is only at revision {}", latest));
-  return session.client().watch(from.value_or(latest));
-}
-
 void watch(const Arguments& arguments) {
-  constexpr std::size_t kBytesInWrite = 32 << 10;
-  const std::unique_ptr<RuleWatch> changes = begin_watch(arguments);
-  std::string text;
-  try {
-    for (;;) {
-      const std::optional<WatchedChange> change = changes->next(text.empty() ? 200ms : 0ms);
-      if (change) (arguments.json ? append_json : append_text)(text, *change);
-      if (!change || text.size() >= kBytesInWrite) write_output(std::exchange(text, {}));
-      if (!change && has_lost_its_reader()) return;
-    }
-  } catch (const cluster::Error& error) {
+  RulesSession session(arguments);
+  const auto print = [&](std::uint64_t /*revision*/, std::span<const PrintedChange> changes) {
+    std::string text;
+    for (const PrintedChange& change : changes) (arguments.json ? append_json : append_text)(text, change);
     write_output(text);
-    throw Broken(error.what());
-  }
+    return !changes.empty() || !has_lost_its_reader();
+  };
+  or_broken([&] { session.service().watch(arguments.from_revision, print); });
 }
 
 void counters(const Arguments& arguments) {
   RulesSession session(arguments);
-  RuleCounts counts;
-  try {
-    counts = session.client().counters();
-  } catch (const cluster::Error& error) {
-    throw Broken(error.what());
-  }
+  const RuleCounts counts = or_broken([&] { return session.service().counters(); });
   std::vector<std::string> rules;
   for (const auto& [key, packets, bytes] : counts.rules) {
     rules.push_back(

@@ -29,6 +29,14 @@ bool has_host_here(const cluster::Config& config) {
   return false;
 }
 
+std::string user_name() {
+  const passwd* const user =
+      getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread has started
+  return user != nullptr && std::strlen(user->pw_name) <= 32 ? user->pw_name : std::to_string(getuid());
+}
+
+}  // namespace
+
 // Where no host answers, the agent of this machine's host may be restarting.
 cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Config& config) {
   const auto deadline = std::chrono::steady_clock::now() + options.timeout();
@@ -51,18 +59,10 @@ cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Con
   }
 }
 
-std::string user_name() {
-  const passwd* const user =
-      getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread has started
-  return user != nullptr && std::strlen(user->pw_name) <= kMaxNameBytes ? user->pw_name
-                                                                        : std::to_string(getuid());
-}
-
-}  // namespace
-
 CLI::App& RulesOptions::add_query(CLI::App& rules, const std::string& name, const std::string& help) {
   CLI::App& command = *rules.add_subcommand(name, help);
   cluster.add_to(command);
+  add_servers(command, servers);
   command.add_option("--table", scope.table, "The table")->capture_default_str();
   command.add_option("--timeout", timeout_seconds, "Seconds to wait for each step")
       ->check(CLI::Range(0.001, 1e6))
@@ -97,10 +97,13 @@ void write_output(std::string_view text) {
 }
 
 RulesSession::RulesSession(const RulesOptions& options)
-    : timeout_(options.timeout()),
-      wait_(options.wait),
+    : wait_(options.wait),
       wait_healthy_(options.wait_healthy),
       edit_options_{.emergency = options.emergency} {
+  if (!options.servers.addresses.empty()) {
+    service_ = remote_api().connect(options.servers, options.timeout(), options.scope);
+    return;
+  }
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
   try {
@@ -112,8 +115,7 @@ RulesSession::RulesSession(const RulesOptions& options)
           "out until the cluster's agents have been restarted\n",
           config.members[host].name);
     }
-    client_.emplace(config, host, cluster::ClientOptions{.timeout = timeout_, .wait_for_room = true},
-                    options.scope);
+    service_ = service::connect_to_host(config, host, options.timeout(), options.scope);
   } catch (const cluster::Error& error) {
     throw Broken(error.what());
   }
@@ -125,7 +127,8 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
   const Rejection why = receipt.rejection;
   const bool is_mistake = why == Rejection::kMalformed || why == Rejection::kExists ||
                           why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
-                          why == Rejection::kNoRoom || why >= Rejection::kNoTable;
+                          why == Rejection::kNoRoom ||
+                          (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters);
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);
 }
@@ -146,7 +149,7 @@ void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, s
 
 std::string RulesSession::holders_line() try {
   std::vector<std::string> names;
-  for (const auto& [host, silent, processors] : client_->cluster().status().holders) {
+  for (const auto& [host, silent, processors] : service_->holders()) {
     names.push_back(host + (silent               ? " (silent)"
                             : processors.empty() ? ""
                                                  : fmt::format(" (processor {:?})", processors.front())));
@@ -156,21 +159,14 @@ std::string RulesSession::holders_line() try {
   return {};  // The refusal itself must still be told.
 }
 
-cluster::Position RulesSession::awaited_through() {
-  const cluster::Progress progress = client_->cluster().progress();
-  return wait_healthy_ ? progress.healthy : progress.in_force;
-}
-
 void RulesSession::wait_if_asked(cluster::Position position) {
-  cluster::Client& client = client_->cluster();
-  if (wait_healthy_ && client.wait_healthy(position, timeout_)) {
-    const auto names =
-        client.progress().in_force < position ? client.hosts_behind() : std::vector<std::string>{};
-    if (std::exchange(left_out_, names) != names && !names.empty())
-      std::cerr << fmt::format("gracetree: did not wait for {}\n", fmt::join(names, ", "));
-    return;
-  }
-  if (!wait_healthy_ && (!wait_ || client.wait_in_force(position, timeout_))) return;
+  if (!wait_ && !wait_healthy_) return;
+  const service::Waited waited = or_broken(
+      [&] { return service_->wait(position, wait_ ? service::Hosts::kAll : service::Hosts::kHealthy); });
+  awaited_through_ = waited.through;
+  if (std::exchange(left_out_, waited.left_out) != waited.left_out && !left_out_.empty())
+    std::cerr << fmt::format("gracetree: did not wait for {}\n", fmt::join(left_out_, ", "));
+  if (waited.reached) return;
   throw Broken(
       fmt::format("accepted at position {}, but not in force yet; `gracetree status` says who holds it",
                   static_cast<std::uint64_t>(position)));

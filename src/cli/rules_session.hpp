@@ -1,15 +1,17 @@
-// What the `gracetree rules` commands share: their common options, and a connection to one host.
+// What the `gracetree rules` commands share: their common options, and a connection to a host or a server.
 #pragma once
 
 #include <chrono>
 
 #include "cli/cluster_options.hpp"
-#include "gracetree/classifier/cluster.hpp"
+#include "cli/command.hpp"
+#include "cli/remote/api.hpp"
 
 namespace gracetree::cli {
 
 struct RulesOptions {
   ClusterOptions cluster;
+  remote::Servers servers;
   classifier::RuleScope scope;
   double timeout_seconds = 10;
   bool wait = false;
@@ -36,13 +38,23 @@ void add_rules_generate_command(CLI::App& rules);
 // Writes to standard output at once, or throws.
 void write_output(std::string_view text);
 
+cluster::MemberIndex choose_host(const RulesOptions& options, const cluster::Config& config);
+
+// Gives what `work` does, and throws a failure of the cluster as Broken.
+template <typename Work>
+auto or_broken(Work work) try {
+  return work();
+} catch (const cluster::Error& error) {
+  throw Broken(error.what());
+}
+
 // Failures of the cluster are thrown as Broken.
 class RulesSession {
  public:
   // Waits until the host has joined, since it may not be read before then.
   explicit RulesSession(const RulesOptions& options);
 
-  classifier::RuleClient& client() { return *client_; }
+  service::Service& service() { return *service_; }
   const classifier::ChangeOptions& edit_options() const { return edit_options_; }
 
   // Throws unless the change was applied. `what` begins the message.
@@ -56,17 +68,17 @@ class RulesSession {
   // A line for standard error that names the hosts which hold frees, if the root knows of any.
   std::string holders_line();
   // What the waits have reached.
-  cluster::Position awaited_through();
+  cluster::Position awaited_through() const { return awaited_through_; }
   // Waits for the position as --wait or --wait-healthy says.
   void wait_if_asked(cluster::Position position);
 
  private:
-  const std::chrono::milliseconds timeout_;
   const bool wait_;
   const bool wait_healthy_;
   const classifier::ChangeOptions edit_options_;
   std::vector<std::string> left_out_;  // as last printed
-  std::optional<classifier::RuleClient> client_;
+  cluster::Position awaited_through_{};
+  std::unique_ptr<service::Service> service_;
 };
 
 }  // namespace gracetree::cli

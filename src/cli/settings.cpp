@@ -3,8 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/cluster_options.hpp"
-#include "cli/command.hpp"
+#include "cli/rules_session.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -13,12 +12,23 @@ struct Arguments {
   ClusterOptions cluster;
   std::string key;
   std::string value;
+  remote::Servers servers;
+
+  // Gives `work` a cluster::Client or a remote::Client.
+  auto ask(auto work) const {
+    if (servers.addresses.empty()) {
+      const auto config = cluster.config();
+      cluster::Client client(config, cluster.member(config));
+      return work(client);
+    }
+    const auto client = remote_api().connect(servers, cluster::ClientOptions{}.timeout, {});
+    return or_broken([&] { return work(*client); });
+  }
 };
 
 void get(const Arguments& arguments) {
   if (!arguments.key.empty()) cluster::require_setting(arguments.key);
-  const auto config = arguments.cluster.config();
-  const auto settings = cluster::Client(config, arguments.cluster.member(config)).settings();
+  const auto settings = arguments.ask([](auto& client) { return client.settings(); });
   if (!arguments.key.empty()) return fmt::print("{}\n", settings.at(arguments.key));
   for (const auto& [key, value] : settings) fmt::print("{} = {}\n", key, value);
 }
@@ -28,8 +38,7 @@ void set(Arguments arguments) {
   if (arguments.key.ends_with("_bytes") && arguments.value.ends_with('B'))
     CLI::AsSizeValue(true)(arguments.value);
   const std::uint64_t value = cluster::parse_setting(arguments.key, arguments.value);
-  const auto config = arguments.cluster.config();
-  cluster::Client(config, arguments.cluster.member(config)).set_setting(arguments.key, arguments.value);
+  arguments.ask([&](auto& client) { client.set_setting(arguments.key, arguments.value); });
   fmt::print("{} = {}\n", arguments.key, cluster::spell_setting(arguments.key, value));
 }
 
@@ -39,6 +48,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = settings->add_subcommand("get", "Show one setting, or all");
   command->add_option("KEY", arguments->key, "Its name in the cluster file");
   arguments->cluster.add_to(*command);
+  add_servers(*command, arguments->servers);
   command->callback([arguments] { get(*arguments); });
   command = settings->add_subcommand("set", "Change one on every member, with no restart");
   command->add_option("KEY", arguments->key, "Its name in the cluster file")->required();
@@ -47,6 +57,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
                    "A number, a size such as 500MB, or for reclaim cluster or host")
       ->required();
   arguments->cluster.add_to(*command);
+  add_servers(*command, arguments->servers);
   command->callback([arguments] { set(*arguments); });
 });
 

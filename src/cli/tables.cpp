@@ -19,22 +19,20 @@ struct Arguments : RulesOptions {
 
 void create(const Arguments& arguments) {
   RulesSession session(arguments);
-  session.finish(session.client().create_table(arguments.name),
+  session.finish(or_broken([&] { return session.service().create_table(arguments.name); }),
                  "create table " + classifier::quoted(arguments.name), "created table " + arguments.name);
 }
 
 void erase(const Arguments& arguments) {
   RulesSession session(arguments);
-  session.finish(session.client().delete_table(arguments.name),
+  session.finish(or_broken([&] { return session.service().delete_table(arguments.name); }),
                  "delete table " + classifier::quoted(arguments.name), "deleted table " + arguments.name);
 }
 
 void list(const Arguments& arguments) {
   RulesSession session(arguments);
-  RulesSession::require_applied(RuleClient::interpret(session.client().cluster().submit({})),
-                                "cannot learn whether this host has every change");
   auto all = nlohmann::ordered_json::array();
-  for (const TableInfo& table : list_tables(session.client().table().domain())) {
+  for (const TableInfo& table : or_broken([&] { return session.service().tables(); })) {
     all.push_back({{"name", table.name},
                    {"rules", table.rules},
                    {"revision", table.revision},

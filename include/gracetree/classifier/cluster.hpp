@@ -41,6 +41,7 @@ enum class Rejection : std::uint8_t {
   kTableExists = 10,   // a table has the new name
   kTooManyTables = 11,    // see kMaxNamedTables
   kTooManyCounters = 12,  // see kMaxCounters
+  kSessionEnded = 13,     // see RuleClient::begin_session()
 };
 
 enum class Effect : std::uint8_t {
@@ -131,6 +132,7 @@ struct RuleScope {
   std::string table{kMainTableName};
   // For watchers: up to 63 bytes of UTF-8, with no control characters. It goes with each change, unchecked.
   std::string author{};
+  std::uint64_t session = 0;  // 0 for none
 };
 
 // Submits changes through the agent of one host on this machine. Thread-safe, like cluster::Client, whose
@@ -187,6 +189,11 @@ class RuleClient {
   // The sums over all the hosts, for the rules that have counters on this one. It needs no root. Throws
   // cluster::Error if this host's agent does not answer.
   RuleCounts counters();
+
+  // For a program that passes on others' changes, as `gracetree serve` does. The receipt's position is a new
+  // session for RuleScope. Changes of the session `previous` are refused from there on, whoever has them. So
+  // are those of a session that is older than the 512 newest that have been ended.
+  ChangeReceipt begin_session(std::uint64_t previous = 0);
 
   // Any client may change the tables. One whose own table is deleted gets kNoTable from then on.
   ChangeReceipt create_table(std::string_view name);

@@ -25,23 +25,34 @@ Family families_of(const Table& table, Processor& processor, std::chrono::millis
 
 std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
                             std::FILE* out, std::chrono::milliseconds timeout) {
+  std::vector<const Rule*> answers;
+  const auto look_up = [&](std::span<const WidePacket> batch, std::vector<std::uint32_t>& numbers) {
+    answers.resize(batch.size());
+    numbers.resize(batch.size());
+    const TimedSection section(processor, timeout);
+    table.lookup_wide(batch, answers);
+    std::ranges::transform(answers, numbers.begin(),
+                           [](const Rule* rule) { return rule != nullptr ? rule->key.number : 0; });
+  };
+  return print_answers(look_up, families_of(table, processor, timeout), packets, out);
+}
+
+std::uint64_t print_answers(const LookUp& look_up, Family wanted, const std::filesystem::path& packets,
+                            std::FILE* out) {
   constexpr std::size_t kRecordsAtOnce = 4096;
   std::vector<WidePacket> batch;
   std::vector<bool> is_ip;
-  std::vector<const Rule*> answers(kRecordsAtOnce);
+  std::vector<std::uint32_t> numbers;
   std::string text;
   std::uint64_t records = 0;
   std::uint64_t unclassified = 0;
 
   const auto flush = [&] {
     text.clear();
-    {
-      const TimedSection section(processor, timeout);
-      table.lookup_wide(batch, answers);
-      for (std::size_t i = 0; i < batch.size(); ++i) {
-        const fmt::format_int number(is_ip[i] && answers[i] != nullptr ? answers[i]->key.number : 0);
-        text.append(number.data(), number.size()) += '\n';
-      }
+    look_up(batch, numbers);
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      const fmt::format_int number(is_ip[i] ? numbers.at(i) : 0);
+      text.append(number.data(), number.size()) += '\n';
     }
     records += batch.size();
     batch.clear();
@@ -59,7 +70,7 @@ std::uint64_t print_answers(const Table& table, Processor& processor, const std:
   };
 
   try {
-    for_each_packet(packets, add, families_of(table, processor, timeout));
+    for_each_packet(packets, add, wanted);
   } catch (const InputError&) {
     flush();
     throw;

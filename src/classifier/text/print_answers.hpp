@@ -16,4 +16,10 @@ namespace gracetree::classifier {
 std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
                             std::FILE* out, std::chrono::milliseconds timeout = std::chrono::seconds(10));
 
+// The same, with any means of finding the rules' numbers for up to 4,096 packets. `wanted` is as in
+// for_each_packet().
+using LookUp = std::function<void(std::span<const WidePacket>, std::vector<std::uint32_t>& numbers)>;
+std::uint64_t print_answers(const LookUp& look_up, Family wanted, const std::filesystem::path& packets,
+                            std::FILE* out);
+
 }  // namespace gracetree::classifier

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/config/client_rights.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/lock.hpp"
 #include "cluster/io/x509.hpp"
@@ -86,6 +87,14 @@ class Authority {
   std::string issue_passing(const std::string& name) {
     const auto key = x509::make_key();
     return certify(name, *key, "DNS:operator.gracetree.invalid", signer()) + x509::to_pem(*key);
+  }
+
+  ClientCredentials issue_client(const ClientRights& rights) {
+    const auto key = x509::make_key();
+    const auto certificate =
+        x509::to_pem(*x509::sign(common_name_of_client(rights.name), *key, rights.extensions(), &signer()));
+    replace_file(kept_certificate(config_, rights.name), certificate, 0644);
+    return {x509::read_all_as_pem(trusted_file()), certificate, x509::to_pem(*key), hosts_name(config_)};
   }
 
   AuthorityStep advance(const std::function<void(AuthorityStep)>& announce) {
@@ -287,6 +296,10 @@ std::string issue_passing_credentials(const Config& config, const std::string& n
   return Authority(config, Authority::IfMissing::kRefuse).issue_passing(name);
 }
 
+ClientCredentials issue_client_credentials(const Config& config, const ClientRights& rights) {
+  return Authority(config, Authority::IfMissing::kRefuse).issue_client(rights);
+}
+
 bool is_admitted_by_etcd(X509& certificate) {
   return x509::names_address(certificate, std::string(kCoordinatorsName));
 }
@@ -325,6 +338,7 @@ bool erase_certificates(const Config& config) {
     fs::remove(config.credentials_of(member).certificate);
     fs::remove(config.credentials_of(member).key);
   }
+  for (const auto& file : kept_certificates(config)) fs::remove(file);
   for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
   remove_if_empty(folder);
   return has_key;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/config/client_rights.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/io/files.hpp"
 
@@ -12,6 +13,10 @@ namespace gracetree::cluster {
 bool may_name_a_host(const Config& config, std::string_view name) {
   const auto coordinators = std::span(config.members).first(config.coordinator_count());
   return is_plain_name(name) && std::ranges::count(coordinators, name, &Member::name) == 0;
+}
+
+bool may_be_revoked(const Config& config, std::string_view name) {
+  return may_name_a_host(config, name) || is_a_clients(name);
 }
 
 Revocations::Revocations(const Config& config, MemberIndex self)

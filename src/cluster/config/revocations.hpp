@@ -14,6 +14,8 @@ namespace gracetree::cluster {
 
 /// A name from the network becomes that of a file, and a coordinator's certificate cannot be revoked.
 bool may_name_a_host(const Config& config, std::string_view name);
+/// The same, or the common name of a remote client.
+bool may_be_revoked(const Config& config, std::string_view name);
 
 class Revocations {
  public:

@@ -427,7 +427,7 @@ void Transport::hand_over(Peer& peer, MemberId from, StreamKind kind) {
 
 void Transport::receive_revocation(std::string_view body) {
   const std::chrono::sys_seconds time(std::chrono::seconds(take<std::int64_t>(body)));
-  if (may_name_a_host(config_, body)) learn_revocation(std::string(body), time);
+  if (may_be_revoked(config_, body)) learn_revocation(std::string(body), time);
 }
 
 void Transport::learn_revocation(const std::string& host, std::chrono::sys_seconds time) {

@@ -120,6 +120,13 @@ Certificates read_certificates(const fs::path& file) {
   return all;
 }
 
+Certificate from_pem(std::string_view text) {
+  const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  Certificate read(buffer ? PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr) : nullptr);
+  ERR_clear_error();
+  return read;
+}
+
 std::string read_all_as_pem(const fs::path& file) {
   std::string text;
   for (const auto& each : read_certificates(file)) text += to_pem(*each);
@@ -137,6 +144,19 @@ std::string to_pem(const X509& certificate) {
 
 std::string common_name(const X509& certificate) {
   return common_name_in(X509_get_subject_name(&certificate));
+}
+
+std::vector<std::string> uris_of(const X509& certificate) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> uris;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    const GENERAL_NAME& name = *sk_GENERAL_NAME_value(names.get(), i);
+    if (name.type == GEN_URI)
+      uris.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(name.d.ia5)),
+                        ASN1_STRING_length(name.d.ia5));
+  }
+  return uris;
 }
 
 std::string issuers_name(const X509& certificate) {

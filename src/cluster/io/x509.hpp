@@ -34,12 +34,15 @@ Certificate prolong(const Signer& authority);
 /// Null, or empty, if the file is missing or holds no such thing. A failed read throws.
 Key read_key(const std::filesystem::path& file);
 Certificates read_certificates(const std::filesystem::path& file);
+Certificate from_pem(std::string_view text);
 /// The certificates of `file`, without its comments or its kind of line ends.
 std::string read_all_as_pem(const std::filesystem::path& file);
 std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509& certificate);
 
 std::string common_name(const X509& certificate);
+/// Among its alternative names.
+std::vector<std::string> uris_of(const X509& certificate);
 std::string issuers_name(const X509& certificate);
 /// "IP:" or "DNS:", and then the address in one spelling.
 std::string alternative_name(const std::string& address);

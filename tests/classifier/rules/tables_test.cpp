@@ -125,6 +125,22 @@ TEST_P(Tables, ShareTheRoom) {
   EXPECT_TRUE(member_.change(edits, in_table(2, room)).took_effect());
 }
 
+TEST_P(Tables, NoEndedSessionIsEverForgotten) {
+  member_.position = 2000;
+  EXPECT_EQ(rejection_of(member_.change({}, {.session = 3000, .ends_session = true})), Rejection::kMalformed);
+  for (std::uint64_t step = 0; step < 600; ++step)
+    member_.change({}, {.session = 2 + step * 7 % 600 * 2, .ends_session = true});
+  AnyMember restored = another();
+  restored.restore(member_.snapshot());
+  for (std::uint64_t session = 1; session < 1300; ++session) {
+    const bool ended = session <= 2 * (600 - 511) || (session % 2 == 0 && session <= 1200);
+    for (AnyMember* member : {&member_, &restored})
+      ASSERT_EQ(rejection_of(member->change({}, {.session = session})),
+                ended ? Rejection::kSessionEnded : Rejection::kNone)
+          << session;
+  }
+}
+
 TEST_P(Tables, ASnapshotReplacesThemAll) {
   AnyMember behind = another();
   for (AnyMember* member : {&member_, &behind}) {

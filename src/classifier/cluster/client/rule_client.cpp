@@ -45,6 +45,8 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
       return fmt::format("a cluster has at most {} tables beside main", kMaxNamedTables);
     case Rejection::kTooManyCounters:
       return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
+    case Rejection::kSessionEnded:
+      return "the writer's session has ended; send the change again";
     default:
       return "the change is not valid";
   }
@@ -275,8 +277,11 @@ class RuleClient::Impl {
 
   std::string header(std::optional<std::uint64_t> if_revision) const {
     const Conditions room = limits.now();
-    return encode_change(
-        {.revision = if_revision, .room = room.room, .spare = room.spare, .author = scope.author});
+    return encode_change({.revision = if_revision,
+                          .room = room.room,
+                          .spare = room.spare,
+                          .author = scope.author,
+                          .session = scope.session});
   }
 
   ChangeReceipt change_tables(TableOperation operation, std::string_view name) {
@@ -291,6 +296,7 @@ class RuleClient::Impl {
     Conditions conditions = limits.now();
     conditions.operation = operation;
     conditions.table_name = name;
+    conditions.session = scope.session;
     return interpret(client.submit({.update = encode_change(conditions)}));
   }
 
@@ -411,6 +417,7 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   conditions.revision = if_revision;
   conditions.table = table.id();
   conditions.author = scope.author;
+  conditions.session = scope.session;
   conditions.assumed_block = largest_block(edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of small ones too large for the cap.
@@ -533,6 +540,11 @@ std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
 
 RuleCounts RuleClient::counters() {
   return add_up_counters(impl_->cluster_file, impl_->client, impl_->current_table());
+}
+
+ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
+  const std::string update = previous != 0 ? encode_change({.session = previous, .ends_session = true}) : "";
+  return interpret(impl_->client.submit({.update = update, .emergency = previous != 0}));
 }
 
 ChangeReceipt RuleClient::create_table(std::string_view name) {

@@ -18,6 +18,8 @@ constexpr std::uint32_t kBlockUnit = 16;
 // Format 5 has one more byte, whose two lowest bits are the TableOperation.
 constexpr unsigned kHasTable = 4;
 constexpr unsigned kHasAuthor = 8;
+constexpr unsigned kHasSession = 16;
+constexpr unsigned kEndsSession = 32;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -67,7 +69,8 @@ bool needs_details(const RuleEdit& edit) {
 
 unsigned table_byte(const Conditions& conditions) {
   return static_cast<unsigned>(conditions.operation) | (conditions.table != kMainTable ? kHasTable : 0) |
-         (conditions.author.empty() ? 0 : kHasAuthor);
+         (conditions.author.empty() ? 0 : kHasAuthor) | (conditions.session != 0 ? kHasSession : 0) |
+         (conditions.ends_session ? kEndsSession : 0);
 }
 
 void encode_table_and_author(Encoder& out, const Conditions& conditions) {
@@ -75,15 +78,18 @@ void encode_table_and_author(Encoder& out, const Conditions& conditions) {
   if (conditions.table != kMainTable) out.number(conditions.table);
   if (conditions.changes_tables()) out.text(conditions.table_name);
   if (!conditions.author.empty()) out.text(conditions.author);
+  if (conditions.session != 0) out.number(conditions.session);
 }
 
 void decode_table_and_author(Decoder& in, Conditions& conditions) {
   const unsigned has = in.byte();
   conditions.operation = static_cast<TableOperation>(has & 3);
-  require_format(has < 2 * kHasAuthor, "the record has an unknown field");
+  require_format(has < 2 * kEndsSession, "the record has an unknown field");
   if ((has & kHasTable) != 0) conditions.table = in.number();
   if (conditions.changes_tables()) conditions.table_name = in.text();
   if ((has & kHasAuthor) != 0) conditions.author = in.text();
+  if ((has & kHasSession) != 0) conditions.session = in.number<std::uint64_t>();
+  conditions.ends_session = (has & kEndsSession) != 0;
   require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
 }
 

@@ -28,6 +28,8 @@ struct Conditions {
   TableOperation operation = TableOperation::kEdit;  // kCreate and kDelete have a name, and no edits
   std::string_view table_name = {};
   std::string_view author = {};
+  std::uint64_t session = 0;
+  bool ends_session = false;  // and does nothing else
 
   bool changes_tables() const {
     return operation == TableOperation::kCreate || operation == TableOperation::kDelete;

@@ -14,11 +14,13 @@ constexpr int kFormat = 64;  // where an image has its own
 }  // namespace
 
 void TableList::write(std::ostream& out) const {
-  if (last_id == kMainTable) return;
+  if (last_id == kMainTable && ended_sessions.empty()) return;
   std::string body;
   Encoder encoder(body);
   encoder.number(last_id);
   encoder.number(peak);
+  encoder.number(ended_sessions.size());
+  for (const std::uint64_t session : ended_sessions) encoder.number(session);
   for (const auto& [id, name] : names) {
     encoder.number(id);
     encoder.text(name);
@@ -34,6 +36,8 @@ TableList TableList::read(std::istream& in) {
   require_format(in.read(body.data(), std::ssize(body)).good(), "the list of tables ends early");
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
+  for (std::uint32_t left = decoder.number(); left > 0; --left)
+    list.ended_sessions.push_back(decoder.number<std::uint64_t>());
   while (!decoder.done()) {
     const TableId id = decoder.number();
     const std::string& name = list.names[id] = decoder.text();

@@ -1,10 +1,11 @@
-// What a snapshot starts with once the cluster has had a named table. The image of `main` follows, and then
-// those of the listed tables. Any other snapshot is just the image of `main`.
+// What a snapshot starts with once the cluster has had a named table, or has ended a session. The image of
+// `main` follows, and then those of the listed tables. Any other snapshot is just the image of `main`.
 #pragma once
 
 #include <iosfwd>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "gracetree/classifier/rule.hpp"
 
@@ -15,6 +16,7 @@ struct TableList {
   TableId last_id = kMainTable;
   std::uint32_t peak = 0;
   std::map<TableId, std::string> names = {};
+  std::vector<std::uint64_t> ended_sessions = {};
 
   void write(std::ostream& out) const;
   // Throws FormatError.

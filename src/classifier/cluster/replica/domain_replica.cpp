@@ -34,7 +34,7 @@ class DomainReplica final : public cluster::Replica {
                           decode_change(record.update, decoded.conditions, edits_);
       decoded.end = edits_.size();
       if (!decoded.is_change)
-        decoded.conditions = {.table = record.staged != nullptr ? record.staged->part : kMainTable};
+        decoded.conditions = record.staged != nullptr ? address_of_switch(record) : Conditions{};
     }
   }
 
@@ -148,8 +148,24 @@ class DomainReplica final : public cluster::Replica {
     std::size_t edits_end = 0;
   };
 
+  static Conditions address_of_switch(const cluster::Record& record) {
+    std::vector<RuleEdit> none;
+    return {.table = record.staged->part,
+            .session = decode_change(record.update, none).value_or(Conditions{}).session};
+  }
+
+  Verdict end_session(std::uint64_t session, Position position) {
+    if (Position{session} >= position) return rejected(Rejection::kMalformed, 0);
+    tables_.ended_sessions().add(session);
+    return {};
+  }
+
   Verdict route(const cluster::Record& record, const Decoded& decoded) {
     const Conditions& conditions = decoded.conditions;
+    if (conditions.session != 0) {
+      if (conditions.ends_session) return end_session(conditions.session, record.position);
+      if (tables_.ended_sessions().has(conditions.session)) return rejected(Rejection::kSessionEnded, 0);
+    }
     if (conditions.changes_tables()) [[unlikely]] {
       end_tables_batches();
       return tables_.decide(record, conditions);

@@ -124,17 +124,20 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
 }
 
 void TableSet::snapshot(std::ostream& out) {
+  TableList list{.ended_sessions = ended_sessions_.all()};
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
-    TableList list{directory->last_id, directory->peak};
+    list.last_id = directory->last_id;
+    list.peak = directory->peak;
     for (const TableSlot& slot : directory->slots) {
       if (const auto [id, name] = slot.occupant(); id != kMainTable) list.names[id] = name.view();
     }
-    list.write(out);
   }
+  list.write(out);
   for (const auto& [id, table] : all()) table->snapshot(out);
 }
 
 void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {
+  ended_sessions_.become(list.ended_sessions);
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "classifier/cluster/records/table_list.hpp"
+#include "classifier/cluster/replica/ended_sessions.hpp"
 #include "classifier/cluster/replica/replica.hpp"
 
 namespace gracetree::classifier {
@@ -18,6 +19,7 @@ class TableSet {
 
   const Domain& domain() const { return commons_.domain; }
   TableReplica& main() const { return *main_; }
+  EndedSessions& ended_sessions() { return ended_sessions_; }
   const Tables& all();
   // These two give null if there is no such table.
   TableReplica* find(TableId id);
@@ -44,6 +46,7 @@ class TableSet {
 
   Commons commons_;
   const std::shared_ptr<TableReplica> main_;
+  EndedSessions ended_sessions_{commons_.domain};
   std::uint64_t directory_bytes_ = 0;
   std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.
 

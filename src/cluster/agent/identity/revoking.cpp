@@ -8,6 +8,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/session.hpp"
+#include "cluster/config/client_rights.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
@@ -25,7 +26,7 @@ constexpr auto kRetryPause = 100ms;
 
 /// Returns whether it is on this member's disk.
 bool revoke_here(Context& context, const std::string& host, std::int64_t time) {
-  if (!may_name_a_host(context.config, host)) return false;
+  if (!may_be_revoked(context.config, host)) return false;
   try {
     context.transport.revoke(host, std::chrono::sys_seconds(std::chrono::seconds(time)));
     return true;
@@ -59,7 +60,7 @@ void serve_revocations(Context& context) {
       });
   context.verbs["revoke"] = [&context](const json& request, const GiveResult& answer) {
     const std::string host = request.at("host");
-    if (std::ranges::count(context.directory().hosts(), host, &Member::name) == 0)
+    if (!is_a_clients(host) && std::ranges::count(context.directory().hosts(), host, &Member::name) == 0)
       throw Error(fmt::format("the cluster has no member named {:?}", host));
     const std::int64_t time = request.at("time");
     revoke_here(context, host, time);
@@ -116,7 +117,8 @@ std::optional<std::string> revoke_certificates(const Config& config, MemberIndex
     return fmt::format(
         "the revocation of {} is not confirmed, since {} did not tell {} that they have stored it; it may "
         "still take effect. Run `gracetree certificates revoke {}` on a member that reaches the coordinators",
-        name, fmt::join(lacking, ", "), config.members[through].name, name);
+        name, fmt::join(lacking, ", "), config.members[through].name,
+        is_a_clients(name) ? "--" + name : name);
   }
   std::this_thread::sleep_until(time + 1020ms);  // The next certificate is not covered.
   return std::nullopt;

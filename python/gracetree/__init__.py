@@ -1,0 +1,11 @@
+"""A client of gracetree's remote API. See docs/remote.md.
+
+    with gracetree.Client("host0:7500,host1:7500", "credentials", table="ddos") as rules:
+        receipt = rules.change("insert 7 dst 2001:db8::7 proto udp sport 53 action 0 expires-in 10m")
+        if receipt:
+            rules.wait(receipt.position)
+"""
+from .client import Client
+from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Unavailable, Waited
+
+__all__ = ["Client", "Count", "Counters", "Error", "Event", "Listing", "Receipt", "Table", "Unavailable", "Waited"]

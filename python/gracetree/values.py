@@ -1,0 +1,70 @@
+"""What the calls give. gracetree.proto describes each field; the name of an enumeration's value is in lower case."""
+from dataclasses import dataclass
+from typing import Literal
+
+
+class Error(Exception):
+    """The call was wrong or not allowed, or a watch cannot go on. Nothing has changed."""
+
+
+class Unavailable(Error):
+    """No server could answer in time. Nothing has changed."""
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """True if the change was applied. An unknown one takes effect once or never, and not after the client's next."""
+    effect: Literal["applied", "refused", "unknown"]
+    rejection: str = "not_judged"
+    edit: int = 0
+    revision: int = 0
+    position: int = 0
+    discarded: int = 0
+    reason: str = ""
+
+    def __bool__(self) -> bool:
+        return self.effect == "applied"
+
+
+@dataclass(frozen=True)
+class Waited:
+    reached: bool
+    left_out: list[str]
+
+    def __bool__(self) -> bool:
+        return self.reached
+
+
+@dataclass(frozen=True)
+class Listing:
+    revision: int
+    rules: list[str]
+
+
+@dataclass(frozen=True)
+class Event:
+    revision: int
+    kind: Literal["edits", "expiry", "load", "rollback"]
+    time_ms: int
+    author: str
+    edits: list[str]
+
+
+@dataclass(frozen=True)
+class Count:
+    number: int
+    packets: int
+    bytes: int
+
+
+@dataclass(frozen=True)
+class Counters:
+    rules: list[Count]
+    missing_hosts: list[str]
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    revision: int
+    rules: int

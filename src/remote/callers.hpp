@@ -1,0 +1,37 @@
+// Who calls a server, and the connections to its host that their calls use. Any thread may call.
+#pragma once
+
+#include <mutex>
+
+#include "cluster/config/client_rights.hpp"
+#include "service/service.hpp"
+
+namespace gracetree::remote {
+
+// The certificate is no client's, or is no longer good.
+class Stranger : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class Callers {
+ public:
+  Callers(cluster::Config config, cluster::MemberIndex host) : config_(std::move(config)), host_(host) {}
+
+  // For a certificate that a handshake has verified. Throws Stranger.
+  cluster::ClientRights rights_of(std::string_view pem);
+  std::shared_ptr<service::HostService> connect(const classifier::RuleScope& scope,
+                                                std::chrono::milliseconds timeout);
+  // Makes the next calls look again at revocations, the authority, and the host's domain and tables.
+  void forget();
+
+ private:
+  using Key = std::tuple<std::string, std::string, std::uint64_t, std::chrono::milliseconds>;
+
+  const cluster::Config config_;
+  const cluster::MemberIndex host_;
+  std::mutex mutex_;  // Guards the two maps.
+  std::map<std::string, cluster::ClientRights, std::less<>> rights_;
+  std::map<Key, std::shared_ptr<service::HostService>> services_;
+};
+
+}  // namespace gracetree::remote

@@ -1,0 +1,99 @@
+#include "remote/change_stream.hpp"
+
+#include "remote/convert.hpp"
+
+namespace gracetree::remote {
+
+using namespace classifier;
+
+void ChangeStream::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
+  v1::Change change;
+  for (const RuleEdit& edit : edits) change.add_edits(format_edit(edit));
+  if (options.if_revision) change.set_if_revision(*options.if_revision);
+  change.set_emergency(options.emergency);
+  const std::size_t bytes = change.ByteSizeLong();
+  if (bytes > kMaxMessageBytes - 2 * kPieceBytes)
+    return done(RuleClient::interpret({cluster::Outcome::kTooLarge}));
+  const std::lock_guard lock(mutex_);
+  if (unsent_.empty()) changed_.notify_one();
+  Batch& batch =
+      unsent_.empty() || unsent_.back().bytes >= kPieceBytes / 16 ? unsent_.emplace_back() : unsent_.back();
+  *batch.message.add_changes() = std::move(change);
+  batch.dones.push_back(std::move(done));
+  batch.bytes += bytes;
+}
+
+void ChangeStream::run(const std::stop_token& stop) {
+  const auto await_work = [&] {
+    std::unique_lock lock(mutex_);
+    return changed_.wait(lock, stop, [this] { return !unsent_.empty(); });
+  };
+  while (await_work()) {
+    try {
+      send_on(link_.route(), stop);
+    } catch (const InputError& error) {
+      refuse_unsent({.effect = Effect::kRefused, .rejection = Rejection::kMalformed, .reason = error.what()});
+    } catch (const std::exception& error) {
+      refuse_unsent({.effect = Effect::kRefused, .reason = error.what()});
+    }
+  }
+}
+
+void ChangeStream::refuse_unsent(const ChangeReceipt& refusal) {
+  std::unique_lock lock(mutex_);
+  const std::deque<Batch> batches = std::exchange(unsent_, {});
+  lock.unlock();
+  for (const Batch& batch : batches) {
+    for (const Done& done : batch.dones) done(refusal);
+  }
+}
+
+void ChangeStream::send_on(const Link::Route& route, const std::stop_token& stop) {
+  grpc::ClientContext context;
+  const std::unique_ptr<Stream> stream = route.stub.Apply(&context);
+  std::unique_lock lock(mutex_);
+  stream_is_over_ = false;
+  std::jthread receiver([&] { receive_from(*stream); });
+  const auto has_news = [this] { return stream_is_over_ || !unsent_.empty(); };
+  for (bool first = true, written = true; written && changed_.wait(lock, stop, has_news) && !stream_is_over_;
+       first = false) {
+    Batch batch = std::move(unsent_.front());
+    unsent_.pop_front();
+    std::ranges::move(batch.dones, std::back_inserter(unanswered_));
+    lock.unlock();
+    if (first) *batch.message.mutable_scope() = route.scope;
+    written = stream->Write(std::exchange(batch.message, {}));
+    lock.lock();
+  }
+  lock.unlock();
+  stream->WritesDone();
+  receiver.join();
+  const grpc::Status status = stream->Finish();
+  if (status.ok() && unanswered_.empty()) return;
+  const ChangeReceipt lost = link_.lose(status);
+  for (const Done& done : std::exchange(unanswered_, {})) done(lost);
+}
+
+void ChangeStream::receive_from(Stream& stream) {
+  const auto end_stream = [this] {
+    const std::lock_guard lock(mutex_);
+    stream_is_over_ = true;
+    changed_.notify_one();
+  };
+  std::vector<Done> dones;
+  for (v1::Receipts in; stream.Read(&in); dones.clear()) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (; std::ssize(dones) < in.receipts_size() && !unanswered_.empty(); unanswered_.pop_front())
+        dones.push_back(std::move(unanswered_.front()));
+    }
+    for (int i = 0; i < std::ssize(dones); ++i) {
+      const ChangeReceipt receipt = link_.receive(in.receipts(i));
+      if (link_.wants_to_move()) end_stream();
+      dones[i](receipt);
+    }
+  }
+  end_stream();
+}
+
+}  // namespace gracetree::remote

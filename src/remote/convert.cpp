@@ -1,0 +1,113 @@
+#include "remote/convert.hpp"
+
+#include <endian.h>
+
+namespace gracetree::remote {
+namespace {
+
+using namespace classifier;
+
+static_assert(static_cast<int>(Rejection::kSessionEnded) == v1::Receipt::SESSION_ENDED &&
+              static_cast<int>(ChangeKind::kRollback) == v1::Watched::Event::ROLLBACK);
+
+std::string bytes_of(Address address, bool ipv6) {
+  const std::array<std::uint64_t, 2> halves = {htobe64(address.high), htobe64(address.low)};
+  return {reinterpret_cast<const char*>(halves.data()), ipv6 ? 16U : 4U};
+}
+
+Address address_in(const std::string& bytes) {
+  std::array<std::uint64_t, 2> halves{};
+  bytes.copy(reinterpret_cast<char*>(halves.data()), sizeof halves);
+  return {be64toh(halves[0]), be64toh(halves[1])};
+}
+
+template <typename Number>
+void take(Number& field, std::uint32_t value, std::uint32_t highest) {
+  if (value > highest) throw InputError("a field of a packet is out of range");
+  field = static_cast<Number>(value);
+}
+
+}  // namespace
+
+void fill(v1::Receipt& out, const ChangeReceipt& receipt) {
+  if (receipt.effect != Effect::kUnknown)
+    out.set_effect(receipt ? v1::Receipt::APPLIED : v1::Receipt::REFUSED);
+  out.set_rejection(static_cast<v1::Receipt::Rejection>(receipt.rejection));
+  out.set_edit(receipt.edit);
+  out.set_revision(receipt.revision);
+  out.set_position(static_cast<std::uint64_t>(receipt.position));
+  out.set_discarded(receipt.discarded);
+  if (!receipt.reason.empty()) out.set_reason(receipt.reason);
+}
+
+ChangeReceipt value_of(const v1::Receipt& receipt) {
+  return {.effect = receipt.effect() == v1::Receipt::APPLIED   ? Effect::kApplied
+                    : receipt.effect() == v1::Receipt::REFUSED ? Effect::kRefused
+                                                               : Effect::kUnknown,
+          .rejection = static_cast<Rejection>(receipt.rejection()),
+          .edit = receipt.edit(),
+          .revision = receipt.revision(),
+          .position = cluster::Position{receipt.position()},
+          .discarded = receipt.discarded(),
+          .reason = receipt.reason()};
+}
+
+void fill(v1::Packet& out, const WidePacket& packet) {
+  out.set_source(bytes_of(packet.source(), packet.is_ipv6()));
+  out.set_destination(bytes_of(packet.destination(), packet.is_ipv6()));
+  out.set_source_port(packet.basic.source_port);
+  out.set_destination_port(packet.basic.destination_port);
+  out.set_protocol(packet.basic.protocol);
+  out.set_flags_set(packet.basic.tcp_flags.set);
+  out.set_flags_clear(packet.basic.tcp_flags.clear);
+  out.set_first_fragment(packet.first_fragment);
+  out.set_later_fragment(packet.basic.later_fragment);
+  if (packet.length >= 0) out.set_length(packet.length);
+  if (packet.interface >= 0) out.set_interface(packet.interface);
+  if (packet.dscp >= 0) out.set_dscp(packet.dscp);
+  if (packet.icmp_code >= 0) out.set_icmp_code(packet.icmp_code);
+}
+
+WidePacket value_of(const v1::Packet& packet) {
+  if (!packet.text().empty()) return parse_wide_packet(packet.text());
+  const std::size_t size = packet.source().size();
+  if ((size != 4 && size != 16) || packet.destination().size() != size)
+    throw InputError("a packet's addresses both have 4 bytes, or both 16");
+  if (packet.first_fragment() && packet.later_fragment())
+    throw InputError("a fragment is the first or a later one");
+  const Address source = address_in(packet.source());
+  const Address destination = address_in(packet.destination());
+  WidePacket out = size == 4
+                       ? WidePacket{{source.ipv4(), destination.ipv4()}}
+                       : WidePacket{.source6 = source, .destination6 = destination, .family = Family::kIpv6};
+  take(out.basic.source_port, packet.source_port(), UINT16_MAX);
+  take(out.basic.destination_port, packet.destination_port(), UINT16_MAX);
+  take(out.basic.protocol, packet.protocol(), UINT8_MAX);
+  take(out.basic.tcp_flags.set, packet.flags_set(), UINT8_MAX);
+  take(out.basic.tcp_flags.clear, packet.flags_clear(), UINT8_MAX);
+  out.first_fragment = packet.first_fragment();
+  out.basic.later_fragment = packet.later_fragment();
+  if (packet.has_length()) take(out.length, packet.length(), highest_value(Field::kLength));
+  if (packet.has_interface()) take(out.interface, packet.interface(), highest_value(Field::kInterface));
+  if (packet.has_dscp()) take(out.dscp, packet.dscp(), highest_value(Field::kDscp));
+  if (packet.has_icmp_code()) take(out.icmp_code, packet.icmp_code(), highest_value(Field::kIcmpCode));
+  return out;
+}
+
+void fill(v1::Watched::Event& out, const service::PrintedChange& change) {
+  out.set_revision(change.revision);
+  out.set_kind(static_cast<v1::Watched::Event::Kind>(change.kind));
+  out.set_time_ms(change.time.time_since_epoch().count());
+  out.set_author(change.author);
+  out.mutable_edits()->Add(change.edits.begin(), change.edits.end());
+}
+
+service::PrintedChange value_of(const v1::Watched::Event& event) {
+  return {event.revision(),
+          static_cast<ChangeKind>(event.kind()),
+          LogTime(std::chrono::milliseconds(event.time_ms())),
+          event.author(),
+          {event.edits().begin(), event.edits().end()}};
+}
+
+}  // namespace gracetree::remote

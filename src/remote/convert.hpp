@@ -1,0 +1,31 @@
+// Between the project's values and the API's messages.
+#pragma once
+
+#include <gracetree.pb.h>
+
+#include "service/service.hpp"
+
+namespace gracetree::remote {
+
+inline constexpr int kMaxMessageBytes = 64 << 20;
+inline constexpr std::size_t kPieceBytes = 1 << 20;
+inline constexpr int kMaxPackets = 4096;
+// Each end gives up a peer that leaves a ping unanswered.
+inline constexpr int kPingMilliseconds = 1000;
+
+void fill(v1::Receipt& out, const classifier::ChangeReceipt& receipt);
+classifier::ChangeReceipt value_of(const v1::Receipt& receipt);
+
+void fill(v1::Packet& out, const classifier::WidePacket& packet);
+// Throws InputError.
+classifier::WidePacket value_of(const v1::Packet& packet);
+
+void fill(v1::Watched::Event& out, const service::PrintedChange& change);
+service::PrintedChange value_of(const v1::Watched::Event& event);
+
+template <typename Message>
+std::optional<std::uint64_t> if_revision_of(const Message& message) {
+  return message.has_if_revision() ? std::optional(message.if_revision()) : std::nullopt;
+}
+
+}  // namespace gracetree::remote

@@ -1,0 +1,39 @@
+// The two ends of the remote API, with none of gRPC's types. gracetree.proto has what passes between them.
+#pragma once
+
+#include "service/service.hpp"
+
+namespace gracetree::remote {
+
+struct Servers {
+  std::vector<std::string> addresses;  // ADDRESS:PORT
+  std::string credentials;             // a folder that `gracetree certificates client` wrote
+};
+
+// It uses one server at a time, and moves to the next when that one fails. For one thread, but for wait().
+class Client : public service::Service {
+ public:
+  using Texts = std::map<std::string, std::string>;
+
+  virtual Texts settings() = 0;
+  virtual void set_setting(std::string_view key, std::string_view value) = 0;
+  // Gives the new hosts' files, by name.
+  virtual Texts add_hosts(std::span<const cluster::Member> hosts) = 0;
+};
+
+// Dials at the first call.
+std::unique_ptr<Client> connect(const Servers& target, std::chrono::milliseconds timeout,
+                                const classifier::RuleScope& scope);
+
+struct Serving {
+  std::filesystem::path cluster_file;
+  std::string host;
+  std::string listen;  // ADDRESS:PORT
+  // Called with the port once the server is ready, and then again each time that it returns true. It should
+  // wait for about a second.
+  std::function<bool(int port)> goes_on;
+};
+
+void serve(const Serving& serving);
+
+}  // namespace gracetree::remote

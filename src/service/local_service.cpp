@@ -1,0 +1,162 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <numeric>
+
+#include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/in_order.hpp"
+#include "classifier/table/timed_section.hpp"
+#include "classifier/text/input.hpp"
+#include "classifier/text/print_answers.hpp"
+#include "service/service.hpp"
+
+namespace gracetree::service {
+namespace {
+
+using namespace classifier;
+using namespace std::chrono_literals;
+
+// Rules of one number are printed in the order in which they win.
+std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end) {
+  std::vector<std::size_t> order(end - first);
+  std::iota(order.begin(), order.end(), first);
+  const auto key_at = [&](std::size_t index) -> const RuleKey& { return listing.rules[index].key; };
+  if (!std::ranges::is_sorted(order, precedes, key_at)) std::ranges::sort(order, precedes, key_at);
+  std::string text;
+  for (const std::size_t index : order) append_rule_line(text, listing.line(index));
+  return text;
+}
+
+PrintedChange printed(WatchedChange change) {
+  PrintedChange text{change.revision, change.kind, change.time, std::move(change.author), {}};
+  for (const RuleEdit& edit : change.edits) text.edits.push_back(format_edit(edit));
+  return text;
+}
+
+class LocalService final : public HostService {
+ public:
+  LocalService(const cluster::Config& config, cluster::MemberIndex host, std::chrono::milliseconds timeout,
+               const RuleScope& scope)
+      : client_(config, host, {.timeout = timeout, .wait_for_room = true}, scope),
+        timeout_(timeout),
+        name_(scope.table) {}
+
+  const Table& table() const override { return client_.table(); }
+
+  void submit(std::span<const RuleEdit> edits, RuleClient::Done done, const ChangeOptions& options) override {
+    client_.submit(edits, std::move(done), options);
+  }
+  ChangeReceipt load(Lines lines, const LoadOptions& options, LoadPreview* preview) override {
+    return preview != nullptr ? client_.preview(lines, *preview, options) : client_.load(lines, options);
+  }
+  ChangeReceipt roll_back(const LoadOptions& options) override { return client_.roll_back(options); }
+
+  Waited wait(cluster::Position position, Hosts hosts) override {
+    cluster::Client& client = client_.cluster();
+    const bool all = hosts == Hosts::kAll;
+    Waited waited{all ? client.wait_in_force(position, timeout_) : client.wait_healthy(position, timeout_)};
+    const cluster::Progress progress = client.progress();
+    waited.through = all ? progress.in_force : progress.healthy;
+    if (!all && waited.reached && progress.in_force < position) waited.left_out = client.hosts_behind();
+    return waited;
+  }
+  std::vector<cluster::Holder> holders() override { return client_.cluster().status().holders; }
+
+  std::uint64_t revision() override {
+    const ChangeReceipt receipt = client_.catch_up();
+    if (receipt.rejection == Rejection::kNoTable) refuse_table(name_);
+    if (!receipt) throw cluster::Error("cannot learn the latest revision: " + receipt.reason);
+    return receipt.revision;
+  }
+  std::uint64_t list(const Write& write) override {
+    catch_up(" (--local lists its rules as they are)");
+    const RuleClient::Listing listing = client_.list();
+    write_listing(listing, write);
+    return listing.revision;
+  }
+  std::vector<TableInfo> tables() override {
+    catch_up("");
+    return list_tables(
+        Domain::open(client_.table().domain().name(), {.create = false, .housekeeping = false}));
+  }
+
+  std::vector<RuleLine> look_up(std::span<const WidePacket> packets) override {
+    const Table& table = client_.table();
+    std::vector<RuleLine> lines;
+    Processor processor(table.domain(), processor_name());
+    for (std::array<const Rule*, Table::kMaxBurst> answers; lines.size() < packets.size();) {
+      const auto burst =
+          packets.subspan(lines.size(), std::min(answers.size(), packets.size() - lines.size()));
+      const TimedSection section(processor, timeout_);
+      table.lookup_wide(burst, answers);
+      for (const Rule* rule : std::span(answers).first(burst.size()))
+        lines.push_back(rule != nullptr ? line_of(*rule) : RuleLine{});
+    }
+    if (!table.exists()) refuse_table(name_);
+    return lines;
+  }
+  void print_answers(const std::filesystem::path& packets) override {
+    Processor processor(client_.table().domain(), processor_name());
+    classifier::print_answers(client_.table(), processor, packets, stdout, timeout_);
+  }
+
+  void watch(std::optional<std::uint64_t> after, const Watcher& watcher) override {
+    constexpr std::size_t kEditsAtOnce = 256;
+    const std::uint64_t latest = after && after <= client_.table().revision() ? *after : revision();
+    if (after > latest) throw InputError(fmt::format("the table is only at revision {}", latest));
+    std::uint64_t through = after.value_or(latest);
+    const std::unique_ptr<RuleWatch> changes = client_.watch(through);
+    for (std::vector<PrintedChange> ready; watcher(through, ready);) try {
+        ready.clear();
+        for (std::size_t edits = 0; edits < kEditsAtOnce; edits += 1 + ready.back().edits.size()) {
+          std::optional<WatchedChange> change = changes->next(ready.empty() ? 200ms : 0ms);
+          if (!change) break;
+          through = ready.emplace_back(printed(*std::move(change))).revision;
+        }
+      } catch (const cluster::Error&) {
+        watcher(through, ready);
+        throw;
+      }
+  }
+  RuleCounts counters() override { return client_.counters(); }
+
+  ChangeReceipt create_table(std::string_view name) override { return client_.create_table(name); }
+  ChangeReceipt delete_table(std::string_view name) override { return client_.delete_table(name); }
+
+ private:
+  static std::string processor_name() { return fmt::format("rules-command/{}", getpid()); }
+
+  // Unlike RuleClient::catch_up(), an empty record is taken by a full log.
+  void catch_up(std::string_view advice) {
+    if (const ChangeReceipt receipt = RuleClient::interpret(client_.cluster().submit({})); !receipt)
+      throw cluster::Error(
+          fmt::format("cannot learn whether this host has every change{}: {}", advice, receipt.reason));
+  }
+
+  RuleClient client_;
+  const std::chrono::milliseconds timeout_;
+  const std::string name_;
+};
+
+}  // namespace
+
+std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, cluster::MemberIndex host,
+                                             std::chrono::milliseconds timeout, const RuleScope& scope) {
+  return std::make_unique<LocalService>(config, host, timeout, scope);
+}
+
+void write_listing(const RuleClient::Listing& listing, const Service::Write& write) {
+  constexpr std::size_t kRulesInPiece = 16 * 1024;
+  const std::vector<Rule>& rules = listing.rules;
+  write(fmt::format("{}\n", kListBegins));
+  InOrder<std::string> printers(0, write);
+  for (std::size_t first = 0, end = 0; first < rules.size(); first = end) {
+    end = std::min(first + kRulesInPiece, rules.size());
+    while (end < rules.size() && rules[end].key.number == rules[end - 1].key.number) ++end;
+    printers.add([&listing, first, end] { return lines_of(listing, first, end); });
+  }
+  printers.finish();
+  write(fmt::format("{}\n", kListEnds));
+}
+
+}  // namespace gracetree::service

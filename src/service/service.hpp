@@ -1,0 +1,89 @@
+// What an operator or a controller can ask of a cluster, through a host on this machine or through a server.
+#pragma once
+
+#include <future>
+
+#include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/watch.hpp"
+
+namespace gracetree::service {
+
+using classifier::ChangeReceipt;
+
+enum class Hosts : std::uint8_t { kAll, kHealthy };
+
+struct Waited {
+  bool reached = false;
+  cluster::Position through{};          // how far those hosts have come
+  std::vector<std::string> left_out{};  // the hosts that were not waited for
+};
+
+// A classifier::WatchedChange, with its edits as text.
+struct PrintedChange {
+  std::uint64_t revision = 0;
+  classifier::ChangeKind kind{};
+  classifier::LogTime time{};
+  std::string author;
+  std::vector<std::string> edits;
+};
+
+// The calls are for one table, and are as in RuleClient or cluster::Client. They throw InputError for the
+// caller's mistakes, and cluster::Error if the cluster cannot answer.
+class Service {
+ public:
+  using Lines = std::span<const classifier::RuleLine>;
+  using Write = std::function<void(std::string_view)>;
+  // Gets the changes through a revision. It is called first with none, and so every 0.2 s while none come.
+  // It returns whether to go on.
+  using Watcher = std::function<bool(std::uint64_t revision, std::span<const PrintedChange>)>;
+
+  virtual ~Service() = default;
+
+  virtual void submit(std::span<const classifier::RuleEdit> edits, classifier::RuleClient::Done done,
+                      const classifier::ChangeOptions& options) = 0;
+  ChangeReceipt change(const classifier::RuleEdit& edit, const classifier::ChangeOptions& options = {}) {
+    const auto promise = std::make_shared<std::promise<ChangeReceipt>>();
+    auto future = promise->get_future();
+    submit(
+        {&edit, 1}, [promise](const ChangeReceipt& receipt) { promise->set_value(receipt); }, options);
+    return future.get();
+  }
+  // With a `preview`, it changes nothing.
+  virtual ChangeReceipt load(Lines lines, const classifier::LoadOptions& options,
+                             classifier::LoadPreview* preview) = 0;
+  virtual ChangeReceipt roll_back(const classifier::LoadOptions& options) = 0;
+  virtual Waited wait(cluster::Position position, Hosts hosts) = 0;
+  // Who holds frees. A server does not tell.
+  virtual std::vector<cluster::Holder> holders() { return {}; }
+
+  // These three count every change that was accepted before the call.
+  virtual std::uint64_t revision() = 0;
+  // Writes a rule file, and gives its revision.
+  virtual std::uint64_t list(const Write& write) = 0;
+  virtual std::vector<classifier::TableInfo> tables() = 0;
+
+  // A packet that no rule matches gets number 0.
+  virtual std::vector<classifier::RuleLine> look_up(std::span<const classifier::WidePacket> packets) = 0;
+  virtual void print_answers(const std::filesystem::path& packets) = 0;
+  // By default from the latest revision.
+  virtual void watch(std::optional<std::uint64_t> after, const Watcher& watcher) = 0;
+  virtual classifier::RuleCounts counters() = 0;
+
+  virtual ChangeReceipt create_table(std::string_view name) = 0;
+  virtual ChangeReceipt delete_table(std::string_view name) = 0;
+};
+
+class HostService : public Service {
+ public:
+  virtual const classifier::Table& table() const = 0;
+};
+
+// Waits until the host has joined. Any number of threads may share the result.
+std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, cluster::MemberIndex host,
+                                             std::chrono::milliseconds timeout,
+                                             const classifier::RuleScope& scope);
+
+// As Service::list() does.
+void write_listing(const classifier::RuleClient::Listing& listing, const Service::Write& write);
+
+}  // namespace gracetree::service

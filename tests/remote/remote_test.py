@@ -1,0 +1,258 @@
+#!/usr/bin/python3
+"""The remote API, with two hosts that each have a server. Usage: remote_test.py BUILD [TEST...]"""
+import json
+import os
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import unittest
+from pathlib import Path
+from subprocess import PIPE
+
+SOURCE = Path(__file__).resolve().parents[2]
+BUILD = Path(sys.argv.pop(1)).resolve()
+GRACETREE = BUILD / "gracetree"
+os.environ.update(PYTHONPATH=str(SOURCE / "python"), PYTHONDONTWRITEBYTECODE="1")
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.environ["PYTHONPATH"])
+import gracetree  # noqa: E402
+
+
+def run(*words, text=None):
+    """The output, or the exit code and the error."""
+    done = subprocess.run([GRACETREE, *words], input=text, capture_output=True, text=True, timeout=200)
+    return done.stdout if done.returncode == 0 else f"exit {done.returncode}: {done.stdout}{done.stderr}"
+
+
+class Fleet(unittest.TestCase):
+    def setUp(self):
+        os.chdir(self.enterContext(tempfile.TemporaryDirectory()))
+        os.environ["GRACETREE_CLUSTER"] = os.path.abspath("cluster.toml")
+        self.addCleanup(run, "down", "--erase")
+        self.assertRegex(run("up", "--hosts", "2", "--heap", "1GiB"), "^2 hosts")
+        run("tables", "create", "ddos")
+        run("certificates", "client", "detector", "--write", "ddos", "--out", "detector")
+        run("certificates", "client", "boss", "--admin", "--out", "boss")
+        self.servers = [self.start(GRACETREE, "serve", "--listen", "127.0.0.1:0", "--host", host)
+                        for host in ("host0", "host1")]
+        self.addresses = ",".join(server.stdout.readline().split()[2].rstrip(",") for server in self.servers)
+
+    def start(self, *words):
+        process = self.enterContext(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, text=True, bufsize=1))
+        self.addCleanup(process.kill)
+        return process
+
+    def as_client(self, name):
+        return "--server", self.addresses, "--credentials", name
+
+    def remote(self, *words, client="detector", text=None):
+        return run("rules", *words, "--table", "ddos", *self.as_client(client), text=text)
+
+    def connect(self, client="detector", table="ddos"):
+        return self.enterContext(gracetree.Client(self.addresses, client, table, timeout=60))
+
+    def await_that(self, condition):
+        deadline = time.monotonic() + 60
+        while not condition():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
+
+
+class Commands(Fleet):
+    def test_they_do_what_local_ones_do(self):
+        Path("rules").write_text(run("rules", "generate", "--count", "20000"))
+        Path("trace").write_text(run("rules", "generate", "--count", "20000", "--trace"))
+        self.assertRegex(self.remote("load", "rules", "--wait", "--step", "2"), "^loaded 20000 rules: in force")
+        wide = "dst 2001:db8::/48 proto udp sport 53,123 length 400-1500 dscp 0 interface 0 counter comment 'é'"
+        self.assertRegex(self.remote("insert", "1", wide, "--wait-healthy", "--emergency"), "on the healthy hosts")
+        packet = "dst 2001:db8::1 proto udp sport 53 length 400 dscp 0 interface 0"
+        self.assertEqual(self.remote("lookup", packet), "1\n")
+        for words in (["list"], ["revision"], ["lookup", "trace"], ["lookup", "-v", packet], ["counters", "--json"],
+                      ["load", "rules", "--dry-run"], ["load", "rules", "--if-revision", "0"], ["delete", "3"],
+                      ["insert", "1", wide], ["watch", "--from-revision", "9"]):
+            self.assertEqual(self.remote(*words), run("rules", *words, "--table", "ddos"), words)
+        edits = "delete 1\nnonsense 1\nbegin\ndelete 2\ndelete 1\ncommit\ndelete 2\n"
+        self.assertRegex(self.remote("apply", "-", "--wait", text=edits),
+                         "^exit 1: ok 3\nrefused .*\nrefused edit 2: there is no such rule\nok 4\n$")
+        self.assertRegex(self.remote("rollback"), "^rolled back the last load, discarding 3 later edits")
+
+        boss = self.as_client("boss")
+        self.assertRegex(run("tables", "create", "more", *boss), "^created")
+        self.assertRegex(run("tables", "delete", "ddos", *boss), "^deleted")
+        self.assertEqual(run("tables", "list", "--json", *boss), run("tables", "list", "--json"))
+        self.assertRegex(self.remote("list"), "^exit 2: .*there is no table")
+        self.assertEqual(run("settings", "set", "reclaim", "host", *boss), "reclaim = host\n")
+        self.assertEqual(run("settings", "get", *boss), run("settings", "get"))
+        self.assertRegex(run("host", "add", "new", "--address", "127.0.0.1", "--out", "new", *boss), "^added new")
+        self.start(GRACETREE, "agent", "--cluster", "new/cluster.toml", "--name", "new")
+        self.assertEqual(run("rules", "revision", "--table", "more", "--host", "new", "--timeout", "60"), "0\n")
+        run("down", "--erase")
+
+
+class Rights(Fleet):
+    def test_a_client_changes_only_its_tables_until_it_is_revoked(self):
+        detector = self.as_client("detector")
+        Path("rules").write_text("any\n")
+        for words in ("rules insert 1 any", "rules load rules", "rules rollback", "tables create a",
+                      "tables delete ddos", "settings set reclaim host", "host add a --address 127.0.0.1 --out a"):
+            self.assertRegex(run(*words.split(), *detector), "^exit 2: .*client detector (may not|is not)", words)
+        client = self.connect()
+        self.assertRegex(client.delete_table("ddos").reason, "is not an administrator")
+        self.assertEqual(run("rules", "revision", *detector), "0\n")
+
+        shutil.copytree("detector", "member")
+        for kind in ("crt", "key"):
+            shutil.copy(next(Path().rglob(f"host0.{kind}")), f"member/client.{kind}")
+        self.assertRegex(self.remote("list", client="member"), "^exit 2: .*not a client's")
+
+        watcher = client.watch()
+        self.assertTrue(client.change("insert 1 any"))
+        self.assertRegex(run("certificates", "revoke", "detector"), "^revoked")
+        self.assertRaisesRegex(gracetree.Error, "revoked", list, watcher)
+        for self.addresses in self.addresses.split(","):
+            self.await_that(lambda: "revoked" in self.remote("revision"))
+            self.assertRegex(self.remote("delete", "1"), "^exit 2: .*revoked")
+        run("certificates", "client", "detector", "--write", "ddos", "--out", "detector")
+        self.assertRegex(self.remote("delete", "1"), "^deleted")
+
+
+class Failover(Fleet):
+    def test_a_change_in_a_paused_server_cannot_follow_a_later_one(self):
+        writer = self.start(GRACETREE, "rules", "apply", "-", "--table", "ddos", "--timeout", "60",
+                            *self.as_client("detector"))
+        watcher = self.start(GRACETREE, "rules", "watch", "--from-revision", "0", "--json", "--table", "ddos",
+                             *self.as_client("detector"))
+
+        def send(edit):
+            writer.stdin.write(edit + "\n")
+            return writer.stdout.readline()
+        self.assertEqual(send("insert 1 any action 1"), "ok 1\n")
+        seen = [watcher.stdout.readline()]
+        self.servers[0].send_signal(signal.SIGSTOP)
+        os.waitpid(self.servers[0].pid, os.WUNTRACED)
+        self.assertEqual(send("replace 1 action 2"), "unknown\n")
+        self.assertEqual(send("replace 1 action 3"), "ok 2\n")
+        seen.append(watcher.stdout.readline())
+        self.servers[0].send_signal(signal.SIGCONT)
+        self.servers[1].kill()
+        self.assertRegex(self.remote("insert", "2", "any"), "revision 3")
+        seen.append(watcher.stdout.readline())
+        self.assertEqual([json.loads(line)["edits"] for line in seen],
+                         [["insert 1 any action 1"], ["replace 1 action 3"], ["insert 2 any"]])
+
+        self.servers[0].terminate()
+        self.assertEqual(self.servers[0].wait(), 0)
+        self.assertRegex(self.remote("delete", "1", "--timeout", "0.2"), "^exit 1: .*cannot delete rule 1: no server")
+        self.assertEqual(run("rules", "revision", "--table", "ddos"), "3\n")
+
+    def test_an_ended_session_changes_nothing_through_any_server(self):
+        from gracetree.link import Link, message
+        link = Link(self.addresses.split(","), Path("boss"), "ddos", "", 60)
+        self.addCleanup(link.close)
+        old = {**link.scope, "session": link.call("Begin", message("Scope", **link.scope)).id}
+        load = message("LoadPiece", options={"scope": old}, text=b"any\n", last=True)
+        self.assertEqual(link.call("Load", iter([load])).receipt.revision, 1)
+        link.move()
+        link.call("Begin", message("Scope", **old))
+        link.move()
+        changes = message("Changes", scope=old, changes=[{"edits": ["delete 1"]}])
+        for receipt in (next(link.call("Apply", iter([changes]))).receipts[0], link.call("Load", iter([load])).receipt,
+                        link.call("RollBack", message("RollBackRequest", scope=old)),
+                        link.call("DeleteTable", message("Scope", **old))):
+            self.assertEqual(receipt.rejection, receipt.SESSION_ENDED)
+        load.last, load.options.scope.session = False, 0
+        self.assertRaisesRegex(Exception, "before its last piece", link.call, "Load", iter([load]))
+        self.assertEqual(self.remote("revision"), "1\n")
+
+
+def ipv6_packet(next_header, payload):
+    addresses = b"".join(socket.inet_pton(socket.AF_INET6, each) for each in ("2001:db8:53::1", "2001:db8::7"))
+    return struct.pack("!IHBB", 6 << 28, len(payload), next_header, 64) + addresses + payload
+
+
+class Python(Fleet):
+    def forward(self, packets):
+        domain = tomllib.loads(Path("cluster.toml").read_text())["host"][1]["domain"]
+        text = "".join(packet.hex() + "\n" for packet in packets)
+        return subprocess.check_output([BUILD / "remote_test_forwarder", domain], input=text, text=True).split()
+
+    def test_a_detector_stops_an_attack_while_the_policy_is_reloaded(self):
+        first = ipv6_packet(44, struct.pack("!BBHIHHHH", 17, 0, 1, 7, 53, 4000, 2008, 0) + bytes(1200))
+        later = ipv6_packet(44, struct.pack("!BBHI", 17, 0, 1208, 7) + bytes(800))
+        traffic = [first, later, ipv6_packet(6, struct.pack("!HH", 4000, 443) + bytes(16))] * 100
+        detector, policy = self.connect(), self.connect("boss", "main")
+        events = detector.watch()
+        self.assertTrue(policy.load("any action 1"))
+        self.assertTrue(detector.change("insert 10 dst 2001:db8::7 proto udp sport 53 expires-in 10m counter",
+                                        "insert 11 dst 2001:db8::7 proto udp fragment later expires-in 10m counter"))
+        self.assertTrue(policy.wait(policy.load(["any action 2"], if_revision=1).position))
+        self.assertEqual(self.forward(traffic), ["0", "0", "2"] * 100)
+        self.assertEqual(detector.counters(), gracetree.Counters(
+            [gracetree.Count(10, 100, 100 * len(first)), gracetree.Count(11, 100, 100 * len(later))], []))
+        self.assertEqual(detector.look_up("dst 2001:db8::7 proto udp fragment later", "dst ::1"), [11, 0])
+
+        receipts = detector.apply([["replace 10 expires-in 1s", "replace 11 expires-in 1s"], "delete 9", "delete"])
+        self.assertEqual([each.rejection for each in receipts], ["not_judged", "absent", "malformed"])
+        self.assertEqual([(event.kind, event.author.split("@")[0]) for _, event in zip(range(3), events)],
+                         [("edits", "detector"), ("edits", "detector"), ("expiry", "expiry")])
+        self.assertEqual(detector.list_rules(), gracetree.Listing(3, []))
+        self.assertTrue(policy.wait(policy.roll_back().position))
+        self.assertEqual(self.forward(traffic), ["1"] * 300)
+        self.servers[0].kill()
+        self.servers[0].wait()
+        self.assertEqual(policy.tables(), [gracetree.Table("main", 3, 1), gracetree.Table("ddos", 3, 0)])
+        self.assertTrue(policy.create_table("more"))
+
+    def test_the_package_installs_and_has_the_published_api(self):
+        shutil.copytree(SOURCE / "python", "package")
+        subprocess.check_call([sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-deps",
+                               "--no-build-isolation", "--target", "installed", "./package"])
+        subprocess.check_call(["protoc", "-I", SOURCE / "src/remote", "--descriptor_set_out=api", "gracetree.proto"])
+        self.assertEqual(Path("installed/gracetree/api.binpb").read_bytes(), Path("api").read_bytes())
+        program = f"import gracetree; assert gracetree.Client({self.addresses!r}, 'boss').change('insert 1 any')"
+        subprocess.check_call([sys.executable, "-c", program], env={"PYTHONPATH": "installed"})
+
+
+class FlowSpec(Fleet):
+    def test_routes_become_rules_that_expire_without_the_example(self):
+        api = f"unix://{os.getcwd()}/bgp"
+        self.start("gobgpd", "--api-hosts", api, "--pprof-disable")
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            port = free.getsockname()[1]
+
+        def gobgp(words):
+            return subprocess.run(["gobgp", "--target", api, "global", *words.split()]).returncode == 0
+        self.await_that(lambda: gobgp(f"as 65000 router-id 192.0.2.1 listen-port {port} listen-addresses 127.0.0.1"))
+        reflectors = "match destination 10.0.0.0/24 source-port ==53 ==123 packet-length >=400&<=1500"
+        for route in (f"ipv4-flowspec add {reflectors} then discard",
+                      "ipv4-flowspec add match destination 10.0.0.9/32 then accept",
+                      "ipv4-flowspec add match destination 10.0.1.0/24 tcp-flags =S &!A port !=80 then discard",
+                      "ipv4-flowspec add match destination 10.0.2.0/24 then rate-limit 100",
+                      "ipv4-flowspec add match destination 10.0.3.0/24 protocol udp tcp-flags =S then discard",
+                      "ipv6-flowspec add match destination 2001:db8::/48 fragment is-fragment then discard"):
+            self.assertTrue(gobgp(f"rib -a {route}"))
+        example = self.start(sys.executable, SOURCE / "examples/flowspec_rules.py", *self.as_client("detector"),
+                             "--table", "ddos", "--life", "3", "--gobgp", f"gobgp --target {api}")
+        client = self.connect()
+
+        def actions(*packets):
+            rules = {int(rule.split()[0]): int(rule.split("action ")[1][0]) for rule in client.list_rules().rules}
+            return [rules.get(number) for number in client.look_up(*packets)]
+        packets = ("dst 10.0.0.1 proto udp sport 123 length 400", "dst 10.0.0.1 proto udp sport 123 length 399",
+                   "dst 10.0.0.9 proto udp sport 123 length 400", "dst 10.0.1.1 sport 80 dport 22 tcp-flags syn",
+                   "dst 10.0.1.1 sport 80 dport 80 tcp-flags syn", "dst 10.0.1.1 dport 22 tcp-flags syn,ack",
+                   "dst 10.0.2.1", "dst 2001:db8::1 fragment later")
+        self.await_that(lambda: actions(*packets) == [0, None, 1, 0, None, None, None, 0])
+        self.assertTrue(gobgp(f"rib -a ipv4-flowspec del {reflectors}"))
+        self.await_that(lambda: actions(*packets[:3]) == [None, None, 1])
+        example.kill()
+        self.await_that(lambda: not client.list_rules().rules)
+
+
+unittest.main()
