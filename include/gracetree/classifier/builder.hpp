@@ -54,6 +54,9 @@ class TableBuilder {
 
  private:
   friend struct TableAccess;
+  friend class Writer;
+  bool needs_cluster() const;
+
   class Impl;
   std::unique_ptr<Impl> impl_;
 };

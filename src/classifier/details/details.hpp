@@ -53,6 +53,9 @@ inline bool expires(const PackedDetails* details) {
   return details != nullptr && details->expiry >= PackedDetails::Expiry::kUntil;
 }
 
+// Only a cluster's replica acts on these notes.
+inline bool needs_cluster(const PackedDetails* details) { return expires(details) || has_counter(details); }
+
 // How many of a table's rules have the notes that a replica acts on.
 struct NoteCounts {
   std::uint32_t deadlines = 0;

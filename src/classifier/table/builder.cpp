@@ -100,6 +100,7 @@ class TableBuilder::Impl {
   }
 
   const Index& index() const { return index_; }
+  bool needs_cluster() const { return needs_cluster_; }
   bool inherited() const { return table_.domain().inherited(); }
 
  private:
@@ -210,6 +211,7 @@ class TableBuilder::Impl {
       if (!Edit{.key = rule.key, .bytes = asked_bytes, .details = given}.valid() || rule.version == 0)
         throw Error(fmt::format("cannot build the table: rule {} is not valid", rule.key.number));
       const Details details = merged(nullptr, rule.key.match, given.get());
+      if (classifier::needs_cluster(details.get()) && !needs_cluster_) needs_cluster_ = true;
       const std::uint32_t bytes = block_bytes(asked_bytes, details.get());
       const Block block = builder.add(bytes);
       require(block.status);
@@ -253,6 +255,7 @@ class TableBuilder::Impl {
   // The first worker sets these two before the others start.
   Structure structure_{};
   Index index_;
+  mutable std::atomic<bool> needs_cluster_ = false;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable work_, done_;
@@ -293,6 +296,8 @@ void TableBuilder::find_matching(const Match& match, std::vector<Rule*>& found) 
   });
   sort_found(found);
 }
+
+bool TableBuilder::needs_cluster() const { return impl_->needs_cluster(); }
 
 Index TableAccess::index(TableBuilder& builder) { return builder.impl_->index(); }
 

@@ -1,5 +1,6 @@
 #include "classifier/write/writer.hpp"
 
+#include "classifier/details/details.hpp"
 #include "classifier/index/placement.hpp"
 #include "classifier/table/view.hpp"
 #include "classifier/write/editor.hpp"
@@ -23,6 +24,12 @@ constexpr unsigned kMostTriesOfLanes = kLanesInTable;
 
 // What a writer gets ready to retire before it takes the turn.
 constexpr std::size_t kUsualRuleBytes = 256;
+
+// A firm writer is a replica's.
+bool can_honour(Grip grip, std::span<const Edit> edits) {
+  return grip == Grip::kFirm ||
+         std::ranges::none_of(edits, [](const Edit& edit) { return needs_cluster(edit.details.get()); });
+}
 
 bool suits_a_rule(const Change& how) {
   return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
@@ -104,6 +111,7 @@ Status Writer::settle() {
 }
 
 Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
+  if (!can_honour(grip_, edits)) return result_of(Status::invalid);
   const Result result =
       until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
   if (result) keep_compiled();
@@ -111,7 +119,8 @@ Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
 }
 
 Result Writer::apply(const Edit& edit, const Change& how) {
-  if (!suits_a_rule(how) || table_.domain().inherited()) return result_of(Status::invalid);
+  if (!suits_a_rule(how) || !can_honour(grip_, {&edit, 1}) || table_.domain().inherited())
+    return result_of(Status::invalid);
   bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
   for (unsigned tries = 1;; ++tries) {
     if (by_lane) {
@@ -134,6 +143,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const Totals contents = builder.finish();
+  if (grip_ != Grip::kFirm && builder.needs_cluster()) return result_of(Status::invalid);
   const bool in_section = processor_.in_section();
   Result result;
   // One thread has the turn and makes the swap, so that the swap cannot follow the release of a dead holder's
@@ -150,7 +160,7 @@ Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
 Replacement Writer::prepare(const Edit& edit) {
   Replacement replacement;
   Result& plan = replacement.plan_;
-  if (!edit.valid() || !edit.replaces() || table_.domain().inherited()) {
+  if (!edit.valid() || !edit.replaces() || !can_honour(grip_, {&edit, 1}) || table_.domain().inherited()) {
     plan = result_of(Status::invalid);
     return replacement;
   }

@@ -64,6 +64,21 @@ TEST(NotesAsText, AreRefusedOrStableWhenDamaged) {
   }
 }
 
+TEST(NotesWithNoCluster, AreRefusedUnlessTheyAreComments) {
+  const Table table = Table::create(small_domain());
+  Processor self(table.domain(), "writer");
+  Writer writer(table, self);
+  ASSERT_TRUE(writer.apply({.key = {1}, .details = Details(Notes{.comment = "kept"})}));
+  for (const Notes& notes : {Notes{.expires_in = 1s}, Notes{.counter = true}}) {
+    const Edit edit{.operation = Operation::kReplace, .key = {1}, .details = Details(notes)};
+    TableBuilder next(table, 1, {.threads = 1});
+    next.add(std::array{NewRule{.rule = {{1}, 0, 1}, .details = edit.details}});
+    for (const Result& result :
+         {writer.apply(edit), writer.apply(std::span(&edit, 1)), writer.switch_to(next)})
+      EXPECT_EQ(result.status, Status::invalid);
+  }
+}
+
 class Expiry : public testing::TestWithParam<bool> {
  protected:
   std::string proposal() const {
