@@ -122,7 +122,7 @@ class Client:
             batches = [message("Changes", scope=scope if start == 0 else None,
                                changes=changes[start:start + CHANGES_IN_MESSAGE])
                        for start in range(0, len(changes), CHANGES_IN_MESSAGE)]
-            return self._link.call("Apply", iter(batches))
+            return (receipt for some in self._link.call("Apply", iter(batches)) for receipt in some.receipts)
         return self._link.send(attempt, len(changes))
 
     def _change_tables(self, method: str, name: str) -> Receipt:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import grpc
-from google.protobuf import descriptor_pb2, message_factory
+from google.protobuf import descriptor_pb2, message_factory  # type: ignore
 
 from .values import Error, Receipt, Unavailable
 
@@ -19,10 +19,11 @@ MESSAGES = message_factory.GetMessages([API])
 METHODS = {method.name: method for method in API.service[0].method}
 
 MISTAKES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
-OPTIONS = {"max_receive_message_length": 64 << 20, "enable_http_proxy": 0, "enable_retries": 0,
-           "keepalive_time_ms": 1000, "keepalive_timeout_ms": 3000, "http2.ping_timeout_ms": 3000,
-           "http2.max_pings_without_data": 0, "min_reconnect_backoff_ms": 3000,
-           "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500}
+OPTIONS: dict[str, Any] = {
+    "max_receive_message_length": 64 << 20, "enable_http_proxy": 0, "enable_retries": 0,
+    "keepalive_time_ms": 1000, "keepalive_timeout_ms": 3000, "http2.ping_timeout_ms": 3000,
+    "http2.max_pings_without_data": 0, "min_reconnect_backoff_ms": 3000,
+    "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500}
 
 
 def message(kind: str, **fields: Any) -> Any:
