@@ -17,7 +17,8 @@ namespace gracetree::classifier {
 Status compile(const Table& table, Processor& processor);
 
 // Calls compile() on a thread of its own, for at most a third of the time, whenever changes have made that
-// worthwhile. The thread is a processor only while it compiles, and ends after 10 s without work.
+// worthwhile. It also keeps huge pages ready for a table that grows. The thread is a processor only while it
+// compiles, and ends after 10 s without work.
 class Compiler {
  public:
   // The destructor ends any work at once.

@@ -74,8 +74,9 @@ class Compiler::Impl {
   }
 
   Status compile_once(const std::stop_token& stop) const {
-    if (!header_.tail().old_forest.is_due(table_.domain())) return Status::over_limit;
     try {
+      header_.tail().huge_pages.reserve_if_due(table_.domain(), table_.totals().bytes);
+      if (!header_.tail().old_forest.is_due(table_.domain())) return Status::over_limit;
       Processor processor(table_.domain(), "table-compiler", Admission::exempt);
       return compile(table_, processor, stop);
     } catch (const std::exception&) {

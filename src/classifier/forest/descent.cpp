@@ -12,19 +12,30 @@
 namespace gracetree::classifier {
 namespace {
 
-// The best score among a leaf's entries that hold a key, and a bit for each lane with that score.
-struct LeafResult {
-  Score score;
-  std::uint32_t lanes;
-};
-
 using KeySet = std::uint32_t;
 using PerKey = std::array<std::uint32_t, kKeysAtOnce>;
+
+// With vector stores. For a known value, compilers use a string instruction, which is slow to start.
+template <typename Words>
+void fill(Words& words, std::uint32_t value) {
+  using Eight = std::uint32_t __attribute__((vector_size(32)));
+  asm("" : "+r"(value));
+  const Eight eight = Eight{} + value;
+  for (std::size_t at = 0; at < sizeof words; at += sizeof eight)
+    std::memcpy(reinterpret_cast<std::byte*>(&words) + at, &eight, sizeof eight);
+}
 
 template <typename Visit>
 void for_each_key(std::uint64_t keys, Visit visit) {
   for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
 }
+
+// For one key, the best entry so far in each lane of any leaf. Lanes are compared with each other for many
+// keys at once, which takes far fewer steps than at each leaf.
+struct alignas(64) BestByLane {
+  std::array<Score, kLeafLanes> scores;
+  std::array<SlotPosition, kLeafLanes> positions;
+};
 
 struct Portable {
   static KeySet at_most(const PerKey& values, const PerKey& limits) {
@@ -49,13 +60,27 @@ struct Portable {
   }
 
   template <std::size_t kWords>
-  static LeafResult best(const Leaf<kWords>& leaf, const Key<kWords>& key) {
-    LeafResult best{kNoScore, 1};
+  static void keep_best(const Leaf<kWords>& leaf, const Key<kWords>& key, BestByLane& best) {
     host::for_each_bit(lanes(leaf, key), [&](unsigned lane) {
       const Score score = leaf.score(lane);
-      if (score <= best.score) best = {score, (score == best.score ? best.lanes : 0) | 1U << lane};
+      if (score > best.scores[lane]) return;
+      best.positions[lane] =
+          score < best.scores[lane] ? leaf.positions[lane].load(host::kRelaxed) : Candidates::kTied;
+      best.scores[lane] = score;
     });
-    return best;
+  }
+
+  static std::uint32_t lanes_at_most(const BestByLane& best, Score limit) {
+    std::uint32_t lanes = 0;
+    for (unsigned lane = 0; lane < kLeafLanes; ++lane)
+      lanes |= (best.scores[lane] <= limit ? 1U : 0U) << lane;
+    return lanes;
+  }
+
+  // Lowers the scores of eight keys to their best lanes'.
+  static void lower_eight(const BestByLane* best, Score* scores) {
+    for (unsigned key = 0; key < 8; ++key)
+      scores[key] = std::min(scores[key], std::ranges::min(best[key].scores));
   }
 };
 
@@ -69,6 +94,10 @@ struct Avx2 {
     return _mm256_loadu_si256(static_cast<const __m256i*>(lanes));
   }
 
+  [[gnu::target("avx2")]] static void store(void* to, __m256i lanes) {
+    _mm256_storeu_si256(static_cast<__m256i*>(to), lanes);
+  }
+
   [[gnu::target("avx2")]] static __m256i in_every_lane(const void* key, std::size_t piece) {
     int half = 0;
     std::memcpy(&half, static_cast<const std::byte*>(key) + piece * sizeof half, sizeof half);
@@ -79,12 +108,14 @@ struct Avx2 {
     return static_cast<std::uint32_t>(_mm256_movemask_ps(_mm256_castsi256_ps(lanes)));
   }
 
+  [[gnu::target("avx2")]] static std::uint32_t at_most(__m256i values, __m256i limits) {
+    return top_bits(_mm256_cmpeq_epi32(values, _mm256_min_epu32(values, limits)));
+  }
+
   [[gnu::target("avx2")]] static KeySet at_most(const PerKey& values, const PerKey& limits) {
     KeySet keys = 0;
-    for (unsigned key = 0; key < kKeysAtOnce; key += 8) {
-      const __m256i some = load(&values[key]);
-      keys |= top_bits(_mm256_cmpeq_epi32(some, _mm256_min_epu32(some, load(&limits[key])))) << key;
-    }
+    for (unsigned key = 0; key < kKeysAtOnce; key += 8)
+      keys |= at_most(load(&values[key]), load(&limits[key])) << key;
     return keys;
   }
 
@@ -100,8 +131,12 @@ struct Avx2 {
   [[gnu::target("avx2")]] static __m256i holding(const Leaf<kWords>& leaf, const Key<kWords>& key) {
     constexpr std::size_t kPieces = Leaf<kWords>::kPieces;
     const __m256i ports = _mm256_sub_epi16(in_every_lane(&key, kPieces), load(&leaf.first_ports));
-    __m256i differences = _mm256_subs_epu16(ports, load(&leaf.port_widths)) |
-                          (in_every_lane(&key, kPieces + 1) & load(&leaf.forbidden_signs));
+    // As signs_of().
+    const __m256i signs =
+        _mm256_shuffle_epi8(in_every_lane(&key, kPieces + 1), _mm256_set1_epi32(0x02'0100)) ^
+        _mm256_set1_epi32(-1 << 24);
+    __m256i differences =
+        _mm256_subs_epu16(ports, load(&leaf.port_widths)) | (signs & load(&leaf.forbidden_signs));
     for (std::size_t piece = 0; piece < kPieces; ++piece) {
       differences |= _mm256_srlv_epi32(in_every_lane(&key, piece) ^ load(&leaf.addresses[piece]),
                                        _mm256_cvtepu8_epi32(_mm_loadu_si64(&leaf.free_bits[piece])));
@@ -115,12 +150,35 @@ struct Avx2 {
   }
 
   template <std::size_t kWords>
-  [[gnu::target("avx2")]] static LeafResult best(const Leaf<kWords>& leaf, const Key<kWords>& key) {
-    const __m256i scores = load(&leaf.scores) | ~holding(leaf, key);
-    __m256i least = _mm256_min_epu32(scores, _mm256_permute2x128_si256(scores, scores, 1));
-    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0x4E));
-    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0xB1));
-    return {static_cast<Score>(_mm256_cvtsi256_si32(least)), top_bits(_mm256_cmpeq_epi32(scores, least))};
+  [[gnu::target("avx2")]] static void keep_best(const Leaf<kWords>& leaf, const Key<kWords>& key,
+                                                BestByLane& best) {
+    const __m256i scores = load(&leaf.scores) | ~holding(leaf, key), before = load(&best.scores);
+    const __m256i least = _mm256_min_epu32(scores, before);
+    const __m256i positions =
+        _mm256_blendv_epi8(load(&leaf.positions), load(&best.positions), _mm256_cmpeq_epi32(least, before));
+    store(&best.scores, least);
+    store(&best.positions, positions | _mm256_cmpeq_epi32(scores, before));
+  }
+
+  [[gnu::target("avx2")]] static std::uint32_t lanes_at_most(const BestByLane& best, Score limit) {
+    return at_most(load(&best.scores), in_every_lane(&limit, 0));
+  }
+
+  [[gnu::target("avx2")]] static __m256i least_of_two(const BestByLane* best) {
+    const __m256i a = load(&best[0].scores), b = load(&best[1].scores);
+    return _mm256_min_epu32(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+  }
+
+  [[gnu::target("avx2")]] static __m256i least_of_four(const BestByLane* best) {
+    const __m256i a = least_of_two(best), b = least_of_two(best + 2);
+    return _mm256_min_epu32(_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+  }
+
+  [[gnu::target("avx2")]] static void lower_eight(const BestByLane* best, Score* scores) {
+    const __m256i a = least_of_four(best), b = least_of_four(best + 4);
+    const __m256i least =
+        _mm256_min_epu32(_mm256_blend_epi32(a, b, 0xF0), _mm256_permute2x128_si256(a, b, 0x21));
+    store(scores, _mm256_min_epu32(least, load(scores)));
   }
 };
 #endif
@@ -132,26 +190,31 @@ class Descent {
       : memory_(forest.memory<kWords>()), keys_(keys), found_(found), is_large_(forest.is_large) {}
 
   void run(const Forest::Roots& roots) const {
-    found_.scores.fill(Candidates::kNone);
-    found_.positions.fill({});
     const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
-    alignas(64) PerKey targets{}, bounds{};
+    alignas(64) PerKey targets, bounds;
+    AllBest best;
+    fill(found_.scores, Candidates::kNone);
+    fill(best, kNoScore);
     for (const SharedEdge& shared : roots) {
       const Edge root = shared.load();
-      if (root.target == 0) return;
-      bounds.fill(root.bound);
+      if (root.target == 0) break;
+      fill(bounds, root.bound);
       KeySet wanted = all & Machine::at_most(bounds, found_.scores);
       if (wanted == 0) continue;
-      if (root.is_leaf()) {
-        targets.fill(root.target);
-      } else {
-        wanted = descend(memory_.node(root.target), wanted, targets, bounds);
-      }
-      while (wanted != 0) wanted = test_leaves(wanted, targets);
+      fill(targets, root.target);
+      if (!root.is_leaf()) wanted = descend(memory_.node(root.target), wanted, targets, bounds);
+      if (wanted != 0) test_leaves(wanted, targets, best);
+    }
+    for (std::size_t key = 0; key < keys_.size(); ++key) {
+      const std::uint32_t lanes = Machine::lanes_at_most(best[key], found_.scores[key]);
+      const SlotPosition first = best[key].positions[std::countr_zero(lanes) % kLeafLanes];
+      found_.positions[key] = if_at_most(lanes & (lanes - 1), 0, first, Candidates::kTied);
     }
   }
 
  private:
+  using AllBest = std::array<BestByLane, kKeysAtOnce>;
+
   // Takes the keys from the root to their leaves, and returns those that arrive.
   KeySet descend(Node<kWords>& root, KeySet wanted, PerKey& targets, PerKey& bounds) const {
     const auto follow = [&](std::size_t key, const Node<kWords>& node, const SharedEdge* children) {
@@ -172,28 +235,22 @@ class Descent {
     }
   }
 
-  // Returns the keys that go on to another leaf.
-  KeySet test_leaves(KeySet wanted, PerKey& targets) const {
+  void test_leaves(KeySet wanted, const PerKey& targets, AllBest& best) const {
     for_each_key(is_large_ ? wanted : 0, [&](std::size_t key) {
       for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
         __builtin_prefetch(memory_.base + targets[key] + line);
     });
-    KeySet going = 0;
     for_each_key(wanted, [&](std::size_t key) {
-      const Leaf<kWords>& leaf = memory_.leaf(targets[key]);
-      const auto [score, lanes] = Machine::best(leaf, keys_[key]);
-      const Score before = found_.scores[key];
-      SlotPosition position = leaf.positions[std::countr_zero(lanes)].load(host::kRelaxed);
-      position = if_at_most(lanes & (lanes - 1), 0, position, Candidates::kTied);
-      position = if_at_most(before, score, Candidates::kTied, position);
-      found_.positions[key] = if_at_most(score, before, position, found_.positions[key]);
-      found_.scores[key] = std::min(score, before);
-      if (const Edge next = leaf.next.load(); next.target != 0) [[unlikely]] {
-        targets[key] = next.target;
-        going |= (next.bound <= std::min(score, before) ? 1U : 0U) << key;
+      for (Edge next{targets[key]};;) {
+        const Leaf<kWords>& leaf = memory_.leaf(next.target);
+        Machine::keep_best(leaf, keys_[key], best[key]);
+        next = leaf.next.load();
+        if (next.target == 0) [[likely]]
+          return;
+        if (next.bound != 0 && Machine::lanes_at_most(best[key], next.bound - 1) != 0) return;
       }
     });
-    return going;
+    for (unsigned key = 0; key < kKeysAtOnce; key += 8) Machine::lower_eight(&best[key], &found_.scores[key]);
   }
 
   const TreeMemory<kWords> memory_;

@@ -13,8 +13,7 @@ namespace gracetree::classifier {
 inline constexpr std::size_t kIpv4Words = 2;
 inline constexpr std::size_t kIpv6Words = 5;
 
-// A packet: its two addresses, and then one transport word. That has the two ports, and above them the signs:
-// the protocol, the flags that are set, the flags that are clear, and the protocol's complement.
+// A packet: its two addresses, and then one transport word, which is the second half of a Packet.
 template <std::size_t kWords>
 using Key = std::array<std::uint64_t, kWords>;
 
@@ -102,21 +101,18 @@ struct Entry {
   }
 };
 
-// An ICMP type is left out, since only some rules take it for flags.
-inline std::uint64_t transport_word(const Packet& packet) {
-  constexpr std::uint64_t kPortsAndProtocol = 0xFF'FFFF'FFFF, kWithFlags = kPortsAndProtocol << 16 | 0xFFFF;
-  const std::uint64_t word = std::bit_cast<Key<kIpv4Words>>(packet).back();
-  return (word & (packet.protocol == Packet::kIcmp ? kPortsAndProtocol : kWithFlags)) | ~word >> kSignsShift
-                                                                                                     << 56;
-}
-
-inline Key<kIpv4Words> ipv4_key(const Packet& packet) {
-  return {std::bit_cast<Key<kIpv4Words>>(packet).front(), transport_word(packet)};
-}
+inline Key<kIpv4Words> ipv4_key(const Packet& packet) { return std::bit_cast<Key<kIpv4Words>>(packet); }
 
 inline Key<kIpv6Words> ipv6_key(const WidePacket& packet) {
   return {packet.source6.high, packet.source6.low, packet.destination6.high, packet.destination6.low,
-          transport_word(packet.basic)};
+          ipv4_key(packet.basic).back()};
+}
+
+// A key's signs are its protocol, the flags that are set, those that are clear, and the protocol's
+// complement.
+inline std::uint32_t signs_of(std::uint64_t transport) {
+  const auto upper = static_cast<std::uint32_t>(transport >> kSignsShift);
+  return (upper & 0xFF'FFFF) | ~upper << 24;
 }
 
 template <std::size_t kWords>
@@ -163,7 +159,10 @@ void for_each_entry(const StoredRule& version, Score score, SlotPosition positio
                             {match.source_ports, match.destination_ports},
                             0,
                             position};
-    set_signs(entry, match.protocol, match.protocol_mask, match.tcp_flags, match.tcp_flags_mask);
+    // The key of an ICMP packet has its type for flags, which a rule for several protocols must not see.
+    const std::uint8_t seen = match.protocol_mask == 0xFF ? 0xFF : 0;
+    set_signs(entry, match.protocol, match.protocol_mask, match.tcp_flags & seen,
+              match.tcp_flags_mask & seen);
     return visit(entry);
   }
   const PackedDetails& terms = *version.details();

@@ -69,12 +69,13 @@ void Follower::remove(const Turn& turn, const Index& index, const Place& place) 
   if (lags(forest())) catch_up();
 }
 
-void Follower::after_change(std::uint64_t rules) const {
+void Follower::after_change(const Totals& totals) const {
+  TableHeader::Tail& tail = TableAccess::header(table_).tail();
   const Index index = root_ != nullptr ? root_->index_in(heap_) : Index{};
-  if (!index ||
-      !(first_seen_ != nullptr ? first_seen_->is_worn(index, rules) : gains_from_forest(index, rules)))
-    return;
-  if (std::atomic<bool>& wanted = TableAccess::header(table_).tail().wants_compiling; !wanted) wanted = true;
+  if (!index || tail.wants_compiling) return;
+  const bool wants_plan = first_seen_ != nullptr ? first_seen_->is_worn(index, totals.rules)
+                                                 : gains_from_forest(index, totals.rules);
+  if (wants_plan || tail.huge_pages.are_due(totals.bytes)) tail.wants_compiling = true;
 }
 
 void Follower::before_new_index() const {

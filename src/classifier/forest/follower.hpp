@@ -37,7 +37,7 @@ class Follower {
     if (first_seen_ != nullptr) remove(turn, index, place);
   }
   // Sets Tail::wants_compiling if it is time.
-  void after_change(std::uint64_t rules) const;
+  void after_change(const Totals& totals) const;
   void before_new_index() const;
   // After a writer was killed or passed, perhaps between a slot's erasure and its entries'.
   void after_interruption() const;

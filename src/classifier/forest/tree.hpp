@@ -132,7 +132,7 @@ struct alignas(64) Leaf {
              static_cast<std::uint16_t>(port_widths[lane].load(host::kRelaxed) >> shift);
     };
     return has_port(0) && has_port(16) &&
-           (key.back() >> kSignsShift & forbidden_signs[lane].load(host::kRelaxed)) == 0;
+           (signs_of(key.back()) & forbidden_signs[lane].load(host::kRelaxed)) == 0;
   }
 
   std::array<Lanes<std::uint32_t>, kPieces> addresses;

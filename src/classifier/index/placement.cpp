@@ -94,6 +94,16 @@ constexpr unsigned kFirstRungs = 5 * 5;
 
 bool is_first_rung(const Tuple& tuple) { return tuple == ladder(tuple).front(); }
 
+// In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
+// shapes. Those get tuples of their own, in which no other rules share their keys. They are the first shapes,
+// or in a table of many shapes and millions of rules, the ones that a rare draw hits.
+bool deserves_own_tuple(const Index& index, const RuleKey& key) {
+  constexpr unsigned kFirstShapes = 4;
+  constexpr std::uint32_t kBucketsOfMillions = 3 << 18, kRulesForDraw = 1 << 13;
+  if (!index.lists_more_than(kFirstShapes - 1)) return index.is_large();
+  return index.bucket_count > kBucketsOfMillions && index.sifts() && hash_of(key) % kRulesForDraw == 0;
+}
+
 void lower_bound(TupleEntry& entry, std::uint32_t number) {
   std::uint32_t inverted = entry.inverted_bound.load();
   if (inverted >= ~number) return;
@@ -164,10 +174,7 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
     index.header->wide.admit(WideShape::of(key.match), key.number);
     return index.wide_home(key.match);
   }
-  // In a large table every rule that a lookup reads is a cache miss, and most rules often have one of a few
-  // shapes. So the first shapes get tuples of their own, in which no other rules share their keys.
-  constexpr unsigned kFirstShapes = 4;
-  if (index.is_large() && !index.lists_more_than(kFirstShapes - 1)) {
+  if (deserves_own_tuple(index, key)) {
     // Ranges share prefixes of every length, which would make many shapes of one.
     Tuple shape = Tuple::of(key.match);
     shape.source_port = round_down(shape.source_port, 16);

@@ -6,12 +6,23 @@
 namespace gracetree::classifier {
 
 inline bool matches(const StoredRule& version, const Packet& packet) {
-  if (packet.has_icmp_type() || version.rule.key.match.is_wide()) [[unlikely]]
+  // One test passes the usual rule, which is not wide and has no flags to confuse with an ICMP type.
+  const Match& match = version.rule.key.match;
+  constexpr Match kUnusual{.source_length = 0x80, .tcp_flags_mask = 0xFF};
+  const auto last_word = [](const Match& of) {
+    return std::bit_cast<std::array<std::uint64_t, 3>>(of).back();
+  };
+  if ((last_word(match) & last_word(kUnusual)) != 0 && (match.is_wide() || packet.has_icmp_type()))
+      [[unlikely]]
     return version.contains({packet});
   return version.distance(packet) == 0;
 }
 
-inline bool matches(const StoredRule& version, const WidePacket& packet) { return version.contains(packet); }
+inline bool matches(const StoredRule& version, const WidePacket& packet) {
+  const Match& match = version.rule.key.match;
+  if (match.is_wide() || match.icmp_code_mask != 0) return version.contains(packet);
+  return !packet.is_ipv6() && matches(version, packet.basic);
+}
 
 inline const Packet& basic_part(const Packet& packet) { return packet; }
 inline const Packet& basic_part(const WidePacket& packet) { return packet.basic; }

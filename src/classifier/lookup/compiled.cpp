@@ -6,8 +6,9 @@ namespace gracetree::classifier {
 
 // For the packets at `places(0)` to `places(count - 1)`, which are of one family.
 template <std::size_t kWords, typename AnyPacket, typename Places>
-[[gnu::noinline]] void ForestSearch::improve(const AnyPacket* packets, const Rule** answers, Places places,
-                                             std::size_t count) const {
+[[gnu::noinline, gnu::flatten]] void ForestSearch::search_family(const AnyPacket* packets,
+                                                                 const Rule** answers, Places places,
+                                                                 std::size_t count) const {
   std::array<Key<kWords>, kKeysAtOnce> keys;
   for (std::size_t i = 0; i < count; ++i) {
     if constexpr (kWords == kIpv4Words) {
@@ -21,27 +22,35 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
   if (!has_positions_) [[unlikely]]
     find_positions(found, count);
 
-  const Index index = index_;  // copies, which stay in registers
-  const Scoring scoring = forest_.scoring;
-  std::array<std::uint64_t, kKeysAtOnce> slots;
-  for (std::size_t i = 0; i < count; ++i) slots[i] = index.held_at(found.positions[i]).bits();
-  for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(index.heap + Ref::from_bits(slots[i]).offset());
-  for (std::size_t i = 0; i < count; ++i) {
-    if (found.scores[i] == Candidates::kNone) continue;
-    const Ref held = Ref::from_bits(slots[i]);
-    const AnyPacket& packet = packets[places(i)];
-    const Rule*& answer = answers[places(i)];
-    if (is_block(held) && scoring.of(index.rule(held)->key) == found.scores[i] &&
-        matches(index.stored(held), packet)) [[likely]] {
-      if (outranks(*index.rule(held), answer)) answer = index.rule(held);
-    } else {
-      answer = find(packet, kAnyVersion);
+  const Index index = index_;  // a copy, which stays in registers
+  if (forest_.is_large) {
+    std::array<const Rule*, kKeysAtOnce> rules;
+    for (std::size_t i = 0; i < count; ++i) rules[i] = index.rule(index.held_at(found.positions[i]));
+    for (std::size_t i = 0; i < count; ++i) {
+      __builtin_prefetch(rules[i]);
+      if (kWords == kIpv6Words) __builtin_prefetch(reinterpret_cast<const StoredRule*>(rules[i]) + 1);
     }
   }
+  std::uint64_t unsettled = 0;
+  const auto check = [&](const Scoring scoring) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const Ref held = index.held_at(found.positions[i]);
+      if (is_block(held) && scoring.of(index.rule(held)->key) == found.scores[i] &&
+          matches(index.stored(held), packets[places(i)])) [[likely]] {
+        answers[places(i)] = index.rule(held);
+      } else {
+        unsettled |= found.scores[i] != Candidates::kNone ? host::bit(i) : 0;
+      }
+    }
+  };
+  // The usual case gets a loop of its own.
+  forest_.scoring.narrowness_bits == 0 ? check({}) : check(forest_.scoring);
+  host::for_each_bit(unsettled,
+                     [&](unsigned i) { answers[places(i)] = find(packets[places(i)], kAnyVersion); });
 }
 
 // By number, for a forest whose index has been replaced.
-void ForestSearch::find_positions(Candidates& found, std::size_t count) const {
+[[gnu::noinline]] void ForestSearch::find_positions(Candidates& found, std::size_t count) const {
   const NumberIndex numbers = index_.numbers();
   const std::span<const Score> scores = std::span(found.scores).first(count);
   for (const Score score : scores) __builtin_prefetch(&numbers.home(forest_.scoring.number_of(score)));
@@ -55,21 +64,13 @@ void ForestSearch::find_positions(Candidates& found, std::size_t count) const {
   }
 }
 
-void ForestSearch::find_all(std::span<const Packet> packets, const Rule** answers) const {
-  if (packets.size() == 1) {
-    *answers = find(packets.front(), kAnyVersion);
-    return;
-  }
-  std::fill_n(answers, packets.size(), nullptr);
-  if (!hashed_.empty()) HashSearch(index_, hashed_).find_all(packets, answers);
+void ForestSearch::search_trees(std::span<const Packet> packets, const Rule** answers) const {
   for (std::size_t first = 0; first < packets.size(); first += kKeysAtOnce)
-    improve<kIpv4Words>(&packets[first], answers + first, std::identity{},
-                        std::min(kKeysAtOnce, packets.size() - first));
+    search_family<kIpv4Words>(&packets[first], answers + first, std::identity{},
+                              std::min(kKeysAtOnce, packets.size() - first));
 }
 
-void ForestSearch::find_all(std::span<const WidePacket> packets, const Rule** answers) const {
-  std::fill_n(answers, packets.size(), nullptr);
-  if (!hashed_.empty()) HashSearch(index_, hashed_).find_all(packets, answers);
+void ForestSearch::search_trees(std::span<const WidePacket> packets, const Rule** answers) const {
   for (std::size_t first = 0; first < packets.size(); first += kKeysAtOnce) {
     std::array<std::uint16_t, kKeysAtOnce> ipv4, ipv6;
     std::size_t fours = 0, sixes = 0;
@@ -79,10 +80,10 @@ void ForestSearch::find_all(std::span<const WidePacket> packets, const Rule** an
       sixes += packets[i].is_ipv6() ? 1 : 0;
     }
     if (fours != 0)
-      improve<kIpv4Words>(
+      search_family<kIpv4Words>(
           packets.data(), answers, [&](std::size_t i) { return ipv4[i]; }, fours);
     if (sixes != 0)
-      improve<kIpv6Words>(
+      search_family<kIpv6Words>(
           packets.data(), answers, [&](std::size_t i) { return ipv6[i]; }, sixes);
   }
 }

@@ -16,7 +16,7 @@ class ForestSearch {
         has_positions_(forest.index_id == index.id()) {}
 
   template <typename AnyPacket, typename Wanted>
-  const Rule* find(const AnyPacket& packet, Wanted wanted) const {
+  [[gnu::noinline]] const Rule* find(const AnyPacket& packet, Wanted wanted) const {
     const Rule* winner = hashed_.empty() ? nullptr : HashSearch(index_, hashed_).find(packet, wanted);
     const auto consider = [&](Ref held) {
       if (is_block(held) && beats(index_.stored(held), packet, winner) && wanted(index_.stored(held)))
@@ -35,11 +35,40 @@ class ForestSearch {
     return found_all ? winner : HashSearch(index_, {}).find(packet, wanted);
   }
 
-  // These two take up to kBatch packets, and search among all versions.
-  void find_all(std::span<const Packet> packets, const Rule** answers) const;
-  void find_all(std::span<const WidePacket> packets, const Rule** answers) const;
+  // Takes up to kBatch packets, and searches among all versions.
+  template <typename AnyPacket>
+  void find_all(std::span<const AnyPacket> packets, const Rule** answers) const {
+    if (packets.size() == 1) {
+      *answers = find(packets.front(), kAnyVersion);
+      return;
+    }
+    std::fill_n(answers, packets.size(), nullptr);
+    hashed_.empty() ? search_trees(packets, answers) : search_both(packets, answers);
+  }
 
  private:
+  // The trees are searched while the first tuple's buckets are on their way.
+  template <typename AnyPacket>
+  [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
+    const std::uint32_t first = std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple;
+    const PacketWords mask = index_.header->tuples[first].load_mask();
+    std::array<std::uint32_t, kBatch> homes;
+    for (std::size_t i = 0; i < packets.size(); ++i)
+      homes[i] = index_.home(basic_part(packets[i]), mask, first).bucket;
+    for (const std::uint32_t home : std::span(homes).first(packets.size()))
+      __builtin_prefetch(index_.buckets + home);
+    search_trees(packets, answers);
+    std::array<const Rule*, kBatch> rivals;
+    HashSearch(index_, hashed_).find_all(packets, rivals.data());
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      if (rivals[i] != nullptr && outranks(*rivals[i], answers[i])) answers[i] = rivals[i];
+    }
+  }
+
+  // These leave an answer as it is if no entry holds the packet.
+  void search_trees(std::span<const Packet> packets, const Rule** answers) const;
+  void search_trees(std::span<const WidePacket> packets, const Rule** answers) const;
+
   void visit_candidates(const Packet& packet, const CandidateVisitor& visit) const {
     for_each_candidate(forest_, ipv4_key(packet), visit);
   }
@@ -49,7 +78,7 @@ class ForestSearch {
   }
 
   template <std::size_t kWords, typename AnyPacket, typename Places>
-  void improve(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;
+  void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;
   void find_positions(Candidates& found, std::size_t count) const;
 
   const Index& index_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "classifier/index/index.hpp"
+#include "classifier/table/huge_pages.hpp"
 #include "classifier/table/leftover.hpp"
 #include "classifier/write/turn_queue.hpp"
 #include "gracetree/classifier/writer.hpp"
@@ -245,6 +246,7 @@ struct TableHeader {
     std::array<std::atomic<Seat>, kDesks> seats;
     std::atomic<std::uint64_t> logs_made;  // see LinkLog::id
     std::atomic<bool> wants_compiling;     // advice for a Compiler, from writers
+    HugePages huge_pages;
   };
 
   std::array<Lane, kLanesInTable> lanes;

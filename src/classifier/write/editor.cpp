@@ -63,12 +63,14 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   }
   index_ = header_.index_in(table_.domain().base());
   epoch_ = header_.load_phase().epoch();
+  if (edits.size() > 1 && header_.wants_staging(epoch_)) postponed_.emplace();
   for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
     if (edits.size() > kMostPrefetched && i % kMostPrefetched == 0)
       prefetch_edits(index_, processor_, edits.subspan(i, std::min(kMostPrefetched, edits.size() - i)));
     result = make(edits[i], firm && edits.size() == 1 && !header_.wants_staging(epoch_), expected);
     result.edit = i;
   }
+  if (postponed_) result = mark_postponed(result);
   if (result && edits.empty() && firm) {
     write_totals();
     desk_.totals_in_use.store(journal_.totals, kRelease);
@@ -93,7 +95,7 @@ bool Editor::conclude(bool commit) {
   // This processor's frees may wait behind a gate that opens only once the change is made. So the blocks of a
   // try that failed are left to the next settle(), which another processor can call.
   if (commit || how_.disposal.gate == 0) unlink_dead();
-  Follower(table_, processor_).after_change(after_.rules);
+  Follower(table_, processor_).after_change(after_);
   return true;
 }
 
@@ -138,7 +140,7 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (!edit.valid()) return result_of(Status::invalid);
   Place place;
   const auto in_next_epoch = [this](const StoredRule& version) {
-    return version.lifetime().includes(epoch_ + 1);
+    return version.lifetime().includes(epoch_ + 1) && !(postponed_ && postponed_->contains(&version));
   };
   const Outcome found = find_target(index_, edit, in_next_epoch, place);
   if (expected && place.held.offset() != expected.offset()) return result_of(Status::conflict);
@@ -173,7 +175,7 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
     status = replace_in_place(place, result.after, bytes, details.get());
   } else {
     if (edit.operation != Operation::kErase) status = link(result.after, bytes, details.get());
-    if (status == Status::ok && place.held) status = mark_dead(place);
+    if (status == Status::ok && place.held) status = end_version(place);
   }
   return status == Status::ok ? result : result_of(status);
 }
@@ -213,7 +215,29 @@ Status Editor::mark_dead(const Place& place) {
   const Lifetime life = version.lifetime();
   const bool own = life.birth() == epoch_ + 1;
   const bool entered = begin() && (own ? turn_.kept() : touch(place.position, place.held));
-  return entered && version.change_lifetime(life, life.until(epoch_ + 1)) ? Status::ok : Status::conflict;
+  if (!entered || !version.change_lifetime(life, life.until(epoch_ + 1))) return Status::conflict;
+  // No lookup can see such a version, and each later edit of its rule would pass it. A processor's frees may
+  // wait behind the change's own gate, though.
+  if (!own || how_.disposal.gate != 0) return Status::ok;
+  if (!touch(place.position, place.held)) return Status::conflict;
+  has_vacated_ = true;
+  return vacate({place.position, place.held}) == Status::conflict ? Status::conflict : Status::ok;
+}
+
+// Undoing a mark upsets the lookups that meet it. So while they ask for staging, a change marks nothing until
+// all its edits have passed.
+Status Editor::end_version(const Place& place) {
+  if (!postponed_ || index_.stored(place.held).lifetime().birth() == epoch_ + 1) return mark_dead(place);
+  postponed_->emplace(&index_.stored(place.held), place);
+  return Status::ok;
+}
+
+Result Editor::mark_postponed(Result result) {
+  for (const auto& [version, place] : *postponed_) {
+    if (result && mark_dead(place) != Status::ok) result = result_of(Status::conflict);
+  }
+  postponed_.reset();
+  return result;
 }
 
 // These two return false if the turn is lost.
@@ -284,7 +308,7 @@ Status Editor::unlink_listed() {
     if (!turn_.kept()) return Status::conflict;  // the mark may be a successor's
     if (dead) status = unlink(touch);
     if (status == Status::conflict) {
-      plug(slot);
+      if (!has_vacated_) plug(slot);
       if (!turn_.kept()) return Status::conflict;
     } else if (status != Status::ok) {
       return status;
@@ -301,6 +325,11 @@ Status Editor::unlink(const Journal::Touch& touch) {
   ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch.load(), kRelease);
   ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
   ring.count.store(count + 1, kRelease);
+  return vacate(touch);
+}
+
+// Takes a dead version out of the index, and retires it.
+Status Editor::vacate(const Journal::Touch& touch) {
   const StoredRule& version = index_.stored(touch.block);
   const auto [disposal, keep_old] = journal_.retirement.load();
   Change how{.disposal = disposal, .keep_old = keep_old};
@@ -345,7 +374,8 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   Result result = result_of(swap(header_.root, header_.root.load(), root));
   leap();  // or else whoever has taken the turn does
   if (result) desk_.wear = desk_.debris = 0;
-  Follower(table_, processor_).after_change(after_.rules);
+  if (result) header_.tail().huge_pages.note_reserved(after_.bytes);
+  Follower(table_, processor_).after_change(after_);
   result.revision = result ? after_.revision : before_.revision;
   return result;
 }

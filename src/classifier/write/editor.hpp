@@ -1,6 +1,8 @@
 // The changes that need the turn. view.hpp says how readers see them whole.
 #pragma once
 
+#include <map>
+
 #include "classifier/details/details.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
@@ -89,6 +91,8 @@ class Editor {
                           const PackedDetails* details);
   Status link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   Status mark_dead(const Place& place);
+  Status end_version(const Place& place);
+  Result mark_postponed(Result result);
   bool begin();
   bool touch(SlotPosition position, Ref block);
   Status swap(Slot& slot, Ref before, Draft& draft);
@@ -96,6 +100,7 @@ class Editor {
   Status unlink_dead();
   Status unlink_listed();
   Status unlink(const Journal::Touch& touch);
+  Status vacate(const Journal::Touch& touch);
   bool add_to_trail(Ref block) const;
   // recovery.cpp
   Status clear_lanes(std::chrono::nanoseconds patience);
@@ -125,6 +130,8 @@ class Editor {
   Totals before_, after_;
   Change how_;
   std::vector<Journal::Touch> overflow_;
+  bool has_vacated_ = false;  // the journal lists slots that this editor has emptied in good order
+  std::optional<std::map<const StoredRule*, Place>> postponed_;  // see end_version()
 };
 
 }  // namespace gracetree::classifier

@@ -90,6 +90,8 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
       ASSERT_NO_FATAL_FAILURE(plan_anew());
       first_index = table_.index().id();
     }
+    if (round % 50 == 25)
+      TableAccess::header(table_).staging_until = TableAccess::header(table_).load_phase().epoch() + 30;
     ASSERT_NO_FATAL_FAILURE(edit(3));
     ASSERT_TRUE(is_served()) << round;
     ASSERT_NO_FATAL_FAILURE(expect_scan(20)) << round;
@@ -148,6 +150,48 @@ TEST_F(OneForest, ACompilerReplacesAForestThatIsFull) {
   while (!is_served() && std::chrono::steady_clock::now() < limit) ASSERT_NO_FATAL_FAILURE(expect_scan(5));
   EXPECT_TRUE(is_served());
   expect_scan(100);
+}
+
+// Hashing searches such rules one by one, since their ranges share no prefixes.
+TEST_F(OneForest, PortRulesForOneNetworkAreCutApart) {
+  std::vector<NewRule> rules;
+  const auto range = [](int i) {
+    return PortRange{static_cast<std::uint16_t>(i * i * i),
+                     static_cast<std::uint16_t>((i + 1) * (i + 1) * (i + 1) - 1)};
+  };
+  for (std::uint16_t i = 0; i < 1024; ++i)
+    rules.push_back({sealed_rule({i + 1U, {0, 0xCB00'7100, range(i / 32), range(i % 32), 0, 24, 17, 0xFF}})});
+  TableBuilder builder(table_, rules.size());
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(is_served());
+  const Forest& forest = *serving_forest(table_);
+  const TreeMemory<kIpv4Words> memory = forest.memory<kIpv4Words>();
+  for (const NewRule& added : rules) {
+    unsigned steps = 0;
+    for (const SharedEdge& root : forest.roots[0]) {
+      Edge edge = root.load();
+      for (; edge.is_node(); ++steps) {
+        Node<kIpv4Words>& node = memory.node(edge.target);
+        edge = node.children()[node.child_for(ipv4_key(added.rule.key.match.last_packet()))].load();
+      }
+      for (; edge.is_leaf(); ++steps) edge = memory.leaf(edge.target).next.load();
+    }
+    ASSERT_LE(steps, 16U) << added.rule.key.number;
+  }
+}
+
+TEST_F(OneForest, AWriterCompilesALargeTableByItself) {
+  const Generator generator({1, 66'000, kSmallRules, Style::kPolicy});
+  for (std::uint32_t index = 0; index < generator.size(); ++index)
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, generator.key(index)}));
+  const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(4);
+  while (!is_served() && std::chrono::steady_clock::now() < limit)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  ASSERT_TRUE(is_served());
+  const Guard guard(processor_);
+  for (std::uint32_t index = 0; index < generator.size(); index += 7)
+    ASSERT_EQ(table_.lookup(generator.packet(index))->key, generator.key(index));
 }
 
 TEST_F(OneForest, TheSameRulesInAnyOrderLoadAsTheSameTrees) {
