@@ -32,7 +32,7 @@ Progress HostRole::progress() const {
   const protocol::Position in_force = std::max({in_force_, quiet_through_, std::min(marks_.freed, logged)});
   protocol::Position healthy = std::max(in_force, host_ ? host_->healthy_through() : protocol::Position{});
   if (member() != nullptr && ledger != nullptr && ledger->last_record() <= healthy)
-    healthy = std::max(healthy, marks_.passed);
+    healthy = std::max(healthy, std::min(marks_.passed, ledger->point().position));
   return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
           to_public(in_force), to_public(std::min(marks_.freed, in_force)), to_public(healthy)};
 }

@@ -216,6 +216,35 @@ TEST(Room, OfTheLeastHeapTakesInsertionsAndLoads) {
   EXPECT_GT(member.fill(10'000, 64, 1000), 20'000);
 }
 
+void advance(Member& member, const std::string& snapshot, std::uint64_t position) {
+  std::istringstream in(snapshot);
+  member.replica->advance_to(in, Position{position});
+}
+
+TEST(Room, ThatLacksASecondTableLeavesReadersTheirOldOne) {
+  SizedMember ahead(64 * kMiB);
+  SizedMember behind(64 * kMiB);
+  ahead.fill(1, 4096, 100);
+  behind.restore(ahead.snapshot());
+  const TableSummary old = behind.table.summary();
+  ahead.apply({{Operation::kErase, 1}});
+  EXPECT_THROW(advance(behind, ahead.snapshot(), ahead.position), Error);
+  EXPECT_EQ(behind.table.summary().digest, old.digest);
+}
+
+TEST(Room, ForTwoTablesIsEnoughToRepeatAnAdvance) {
+  SizedMember ahead(64 * kMiB);
+  SizedMember behind(64 * kMiB);
+  ASSERT_TRUE(ahead.load(image_of(lines_for(5500), 4096), ahead.room).took_effect());
+  behind.restore(ahead.snapshot());
+  ahead.apply({{Operation::kErase, 1}});
+  for (int attempt = 0; attempt < 3; ++attempt) advance(behind, ahead.snapshot(), ahead.position);
+  EXPECT_EQ(behind.snapshot(), ahead.snapshot());
+  EXPECT_EQ(behind.domain.barrier(50ms), Status::timed_out) << "the old table waits for its gate";
+  behind.position = ahead.position;
+  behind.expect_no_leak();
+}
+
 TEST(Room, IsJudgedAlikeAfterARestoreOrARestart) {
   SizedMember first(64 * kMiB);
   const std::uint32_t rules = first.fill(1, 4096, 100);

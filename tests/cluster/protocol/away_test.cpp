@@ -121,6 +121,41 @@ TEST(ProtocolAway, NoPositionIsHealthyWithoutMostHostsThoughWritersGoOn) {
   EXPECT_LE(world.host(0).ledger().healthy_through(), last);
 }
 
+TEST(ProtocolAway, WhileMostHostsHaveStalledReadersOnlyTheirOwnWritersAreRefused) {
+  World world(with_small_caps(true));
+  world.start();
+  for (std::uint32_t index = 1; index < 9; ++index) world.host(index).stall_reader(true);
+  world.run_for(15s);
+  EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
+  EXPECT_GT(world.host(1).writer().refused(Refusal::kRetiredLimit), 0U);
+}
+
+TEST(ProtocolAway, ASiteThatWasCutOffComesBackThroughItsOwnRelays) {
+  sim::Setup setup = with_small_caps(true);
+  setup.hosts = 90;
+  setup.writers = 1;
+  setup.sites = 3;
+  setup.config.fanout = 4;
+  setup.config.cache_bytes = 200'000;
+  World world(setup);
+  world.start();
+  world.run_for(3s);
+  std::vector<Address> site;
+  for (std::uint32_t index = 0; index < setup.hosts; ++index) {
+    if (world.site_of(world.host(index).address()) == world.site_of(world.host(1).address()))
+      site.push_back(world.host(index).address());
+  }
+  const std::size_t children = world.root()->cluster_status().children;
+  world.partition(site, Cut::kBothWays);
+  EXPECT_LT(longest_healthy_wait(world, 10s), 2s);
+  EXPECT_EQ(named(world, &MemberStatus::behind).size(), 30U);
+  world.heal();
+  EXPECT_LT(longest_healthy_wait(world, 6s), 100ms);
+  EXPECT_THAT(named(world, &MemberStatus::behind), IsEmpty());
+  EXPECT_EQ(world.root()->cluster_status().children, children);
+  EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
+}
+
 TEST(ProtocolAway, AHostThatIsBehindCannotVetoALoad) {
   World world(with_small_caps(true));
   world.start();

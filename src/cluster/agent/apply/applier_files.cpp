@@ -175,7 +175,12 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
 void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
   enqueue([this, at_least, finished = std::move(finished)] {
     const Readers readers = may_have_readers(domain_) ? Readers::kPresent : Readers::kNone;
-    finish_catching_up(attempt("catch up", [&] { restore_at_least(at_least, readers); }), finished);
+    const bool worked = attempt("catch up", [&] { restore_at_least(at_least, readers); });
+    finish_catching_up(worked, finished);
+    if (!worked || readers == Readers::kNone) return;
+    // The host owes a claim, and no batch may follow.
+    grace_.follow(followed_ = resume_.point().position, true, false);
+    announce();
   });
 }
 
@@ -303,8 +308,6 @@ void Applier::restore_at_least(protocol::Position position, Readers readers) {
   context_.log.info("moving its readers from position {} to a checkpoint at {}",
                     resume_.point().position.value, checkpoint.point.position.value);
   restore(checkpoint, readers);
-  grace_.follow(followed_ = checkpoint.point.position, true, false);
-  announce();
 }
 
 void Applier::restore(const CheckpointFile& checkpoint, Readers readers) {

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSlowAfter = 700ms;
+constexpr Duration kStillFor = 2s;
 constexpr Duration kSlowUntil = 5s;
 constexpr std::size_t kHostsForEachSlowOne = 10;
 
@@ -29,7 +30,25 @@ Standing LagWatch::standing(const Member& member) const {
 // One at a time, so that a return which is on its way to the log is never forgotten.
 void LagWatch::propose(const Member& member, bool Standing::*name, bool value) {
   Standing next = standing(member);
-  if (std::exchange(next.*name, value) != value) proposed_.try_emplace(next.incarnation, next);
+  if (next.*name == value) return;
+  next.*name = value;
+  proposed_.try_emplace(next.incarnation, next);
+  listed_at_.reset();
+}
+
+void LagWatch::list_behind() {
+  const Ledger& ledger = root_.ledger;
+  const Position changed_at = std::max(ledger.standings_changed_at(), ledger.members_changed_at());
+  if (listed_at_ == changed_at) return;
+  listed_at_ = changed_at;
+  excusable_ = {};
+  behind_ = 0;
+  for (const auto& [incarnation, logged] : ledger.standings()) {
+    if (!logged.behind) continue;
+    const Member& member = *ledger.find(incarnation);
+    ++behind_;
+    if (standing(member).behind) excusable_.insert(member.slot);
+  }
 }
 
 void LagWatch::measure(const Claim& all, const Progress& progress, Position complete, Turn& turn) {
@@ -39,24 +58,23 @@ void LagWatch::measure(const Claim& all, const Progress& progress, Position comp
   report_.lag = {};
   meter_.measure(ledger, root_.log.head(), root_.children, std::nullopt, turn, report_);
 
-  Claim excused{.passed = ledger.point().position};
-  std::size_t behind = 0;
-  for (const auto& [incarnation, logged] : ledger.standings()) {
-    if (!logged.behind) continue;
-    const Member& member = *ledger.find(incarnation);
-    ++behind;
+  list_behind();
+  const Position before = std::exchange(current_, std::max(current_, complete));
+  if (behind_ > 0) {
     // A member that keeps up again is waited for, or it might never be level with the others.
-    if (standing(member).behind && !claim().cover.contains(member.slot)) excused.cover.insert(member.slot);
-  }
-  current_ = std::max(current_, complete);
-  if (behind > 0) {
+    Claim excused{.passed = ledger.point().position};
+    excusable_.for_each_not_in(claim().cover, [&](MemberBit slot) {
+      excused.cover.insert(slot);
+      return true;
+    });
     std::vector<const Claim*> claims{&excused};
     for (const Child& child : root_.children.all()) {
       if (child.has_claim()) claims.push_back(&child.report.healthy_claim());
     }
     current_ = complete_through(ledger, std::move(claims), current_);
   }
-  healthy_ = std::max(healthy_, 2 * behind < ledger.members().size() ? current_ : complete);
+  healthy_ = std::max(healthy_, 2 * behind_ < ledger.members().size() ? current_ : complete);
+  if (current_ != before || current_ == ledger.point().position) moved_at_ = turn.now();
 }
 
 std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
@@ -103,10 +121,12 @@ void LagWatch::name_late(Time now) {
     return true;
   });
   late_since_ = std::move(late);
-  if (late_since_.empty() || 2 * (late_since_.size() + count_answering(&Standing::behind)) > answering_)
-    return;
+  if (late_since_.empty()) return;
+  const std::size_t left_out = late_since_.size() + count_answering(&Standing::behind);
+  const bool are_few = 2 * left_out <= answering_;
+  if (left_out >= answering_) return;
   for (const auto& [incarnation, since] : late_since_) {
-    if (now - since >= 2 * root_.config.heartbeat)
+    if (are_few ? now - since >= 2 * root_.config.heartbeat : now - std::max(since, moved_at_) >= kStillFor)
       propose(*ledger.find(incarnation), &Standing::behind, true);
   }
 }

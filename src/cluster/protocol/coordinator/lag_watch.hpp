@@ -6,7 +6,8 @@
 // - A member stops being behind only once it has passed all that any root has excused it from. So whoever has
 //   not passed a healthy position is named in every ledger from then on, until it has.
 // - A flood makes many hosts late or busy at once. So at most half of those that answer are named for being
-//   late, at most a tenth as slow, and none as slow while most are busy.
+//   late, at most a tenth as slow, and none as slow while most are busy. But a flood moves: hosts that have
+//   stood still for seconds are named as long as one host is left.
 #pragma once
 
 #include "cluster/protocol/coordinator/member_watch.hpp"
@@ -46,6 +47,7 @@ class LagWatch {
   [[nodiscard]] Standing standing(const Member& member) const;
   void propose(const Member& member, bool Standing::*name, bool value);
   [[nodiscard]] std::size_t count_answering(bool Standing::*name) const;
+  void list_behind();
   void name_silent();
   void name_late(Time now);
   void name_slow(std::uint64_t window, Duration elapsed, Time now);
@@ -60,6 +62,11 @@ class LagWatch {
   const Position inherited_;  ///< No earlier root excused a member from more.
   Position current_;
   Position healthy_;
+
+  Time moved_at_;                      ///< When `current_` last rose, or was at the head.
+  MemberSet excusable_;                ///< Behind, with no return proposed,
+  std::size_t behind_ = 0;             ///< and how many are behind at all,
+  std::optional<Position> listed_at_;  ///< as of this change of the ledger.
 
   std::map<Incarnation, Standing> proposed_;
   std::map<Incarnation, Time> late_since_;

@@ -159,6 +159,9 @@ HostStatus HostMachine::status() const {
 Refusal HostMachine::closed(Time now) const {
   if (leaving_ || draining_) return Refusal::kNotMember;
   if (outbox_.has_lost_track() || lacks_ledger()) return Refusal::kUnavailable;
+  // A record's verdict would have to wait for the replica.
+  if (feed_.is_held(now)) return Refusal::kRetiredLimit;
+  if (feed_.restoring()) return Refusal::kBusy;
   return finder_.unrooted_for(now) >= config_.unavailable_after ? Refusal::kUnavailable : Refusal::kNone;
 }
 

@@ -70,6 +70,7 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch, std::uint64_t reti
     unpassed_bytes_ += retired;
   }
   disposable_ = false;
+  held_since_.reset();
   taken_ = batch->point;
   unapplied_.push_back(taken_);
   driver_.apply(Delivery(std::move(batch), freed_));
@@ -126,8 +127,9 @@ std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> he
     return LogPoint{};
   }
   const bool awaits_readers = has_readers_ && std::max(passed_, uncounted_through_) < applied_.position;
-  if (!awaits_readers || !unapplied_.empty()) unheld_at_ = turn.now();
-  if (turn.now() - unheld_at_ > config_.unavailable_after) shed_backlog();
+  const bool only_waits = awaits_readers && unapplied_.empty();
+  held_since_ = only_waits ? held_since_.value_or(turn.now()) : std::optional<Time>();
+  if (is_held(turn.now())) shed_backlog();
   if (restore_ == Restore::kWanted && unapplied_.empty() && !awaits_readers &&
       turn.every(disk_work_at_, config_.link_timeout)) {
     restore_ = Restore::kRunning;

@@ -41,6 +41,10 @@ class ReplicaFeed {
   [[nodiscard]] const LogPoint& applied() const { return applied_; }
   [[nodiscard]] Position passed() const { return passed_; }
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
+  /// Whether it has stopped applying until its own readers move.
+  [[nodiscard]] bool is_held(Time now) const {
+    return held_since_ && now - *held_since_ > config_.unavailable_after && !backlog_.empty();
+  }
   /// Whether restoring this checkpoint would be quicker than applying the log up to it.
   [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;
   /// The offset at which it can take no more. A replica that is whole has room for all the untrimmed log,
@@ -86,7 +90,7 @@ class ReplicaFeed {
   Position uncounted_through_;
   std::deque<std::pair<Position, std::uint64_t>> unpassed_;  ///< Delivered batches' ends and retired bytes.
   std::uint64_t unpassed_bytes_ = 0;
-  Time unheld_at_;  ///< When the replica was last doing more than waiting for its readers.
+  std::optional<Time> held_since_;  ///< Since when the replica has only waited for its readers.
 
   Restore restore_;
   Cache cache_;  ///< kNone once its replay is over.
