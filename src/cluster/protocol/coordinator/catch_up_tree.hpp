@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
 
@@ -20,9 +21,10 @@ class CatchUpTree {
 
   /// The guest that this one should follow, or none if it is to lead. One that asks again has been failed by
   /// its convoy, and starts another.
-  std::optional<Address> leader_for(Address guest, const LogPoint& have, Time now) {
+  std::optional<Address> leader_for(Address guest, const Attach& attach, Time now) {
     std::erase_if(catch_up_tree_, [&](const auto& each) { return now - each.second.since >= open_for_; });
-    Convoy& convoy = catch_up_tree_.try_emplace(have.batches, Convoy{now}).first->second;
+    Convoy& convoy =
+        catch_up_tree_.try_emplace({attach.site, attach.have.batches}, Convoy{now}).first->second;
     std::vector<Address>& guests = convoy.guests;
     if (std::find(guests.begin(), guests.end(), guest) != guests.end()) convoy = {now};
     guests.push_back(guest);
@@ -30,8 +32,8 @@ class CatchUpTree {
   }
 
   /// Nobody can serve this guest now, so none must be sent after it.
-  void disband(Address guest, const LogPoint& have) {
-    const auto found = catch_up_tree_.find(have.batches);
+  void disband(Address guest, const Attach& attach) {
+    const auto found = catch_up_tree_.find({attach.site, attach.have.batches});
     if (found != catch_up_tree_.end() && found->second.guests.front() == guest) catch_up_tree_.erase(found);
   }
 
@@ -46,7 +48,8 @@ class CatchUpTree {
 
   std::size_t followers_;
   Duration open_for_;
-  std::map<std::uint64_t, Convoy> catch_up_tree_;  ///< By the number of batches that they have.
+  /// By their site, and the number of batches that they have.
+  std::map<std::pair<std::string, std::uint64_t>, Convoy> catch_up_tree_;
 };
 
 }  // namespace gracetree::protocol

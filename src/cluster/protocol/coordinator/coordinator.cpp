@@ -53,7 +53,11 @@ class CoordinatorMachine final : public Coordinator {
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
       const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
-      driver_.send(from, to_frame(Refuse{.link = attach->link, .reason = Reason::kNotRoot, .start = start}));
+      driver_.send(
+          from, to_frame(Refuse{.link = attach->link,
+                                .reason = Reason::kNotRoot,
+                                .start = start,
+                                .rest_us = static_cast<std::uint64_t>(crowd_.rest_for(from, now).count())}));
       waiting_.add(from, *attach, now);
       seekers_.note(from, *attach, now);
     } else if (const auto* report = std::get_if<ProgressAck>(&message)) {
@@ -294,6 +298,7 @@ class CoordinatorMachine final : public Coordinator {
   std::unique_ptr<Root> root_;
   WaitingRoom waiting_;
   Seekers seekers_;
+  Crowd crowd_;
   Sightings sightings_;
   std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;

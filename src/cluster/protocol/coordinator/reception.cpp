@@ -9,6 +9,7 @@ void Reception::admit(Address from, const Attach& attach, Time now) {
     if (refuse->reason <= Reason::kNeedCheckpoint || refuse->reason == Reason::kNameTaken)
       refuse->namesakes = root_.ledger.namesakes(attach.name, attach.incarnation);
     if (refuse->reason <= Reason::kNeedCheckpoint) sent_away_[from] = {now, attach.have.batches};
+    refuse->rest_us = crowd_.rest_for(from, now).count();
     root_.driver.send(from, to_frame(std::move(*refuse)));
     return;
   }
@@ -135,12 +136,12 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
 
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
   if (!attach.insist) {
-    std::optional<Address> relay = catch_up_tree_.leader_for(from, attach.have, now);
+    std::optional<Address> relay = catch_up_tree_.leader_for(from, attach, now);
     if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay(attach.site);
     if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};
   }
   if (root_.children.count_guests(root_.ledger, from) < root_.config.fanout) return std::nullopt;
-  catch_up_tree_.disband(from, attach.have);
+  catch_up_tree_.disband(from, attach);
   return Refuse{.reason = Reason::kBusy};
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "cluster/protocol/coordinator/catch_up_tree.hpp"
+#include "cluster/protocol/coordinator/crowd.hpp"
 #include "cluster/protocol/coordinator/loss_watch.hpp"
 
 namespace gracetree::protocol {
@@ -50,6 +51,7 @@ class Reception {
   MemberWatch& watch_;
   LossWatch& losses_;
   CatchUpTree catch_up_tree_;
+  Crowd crowd_;
   std::minstd_rand random_;
   std::map<Address, Time> ahead_since_;
   std::map<Address, Rival> rivals_;

@@ -6,6 +6,7 @@ namespace {
 /// No tree is this deep, so a depth that counts up to it reveals a cycle.
 constexpr Depth kMaxDepth = 24;
 constexpr unsigned kMaxFailedRedirects = 3;
+constexpr std::uint64_t kLongestRestUs = 8'000'000;
 
 /// A parent must not take a restarted child for the one it knew, even a keeper, which has no incarnation.
 Link first_link(const Identity& self, Time now) {
@@ -87,6 +88,8 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
   unanswered_since_.erase(from);
   refused_at_[from] = now;
   if (refuse.link != link_) return false;
+  if (from < config_.coordinators && refuse.rest_us != 0)
+    rest_ = Duration(std::min(refuse.rest_us, kLongestRestUs));
   if (from == parent_ && refuse.reason == Reason::kLogDiffers) {
     lose_parent(now);
     asked_at_ = now;
@@ -193,8 +196,12 @@ std::vector<Address> ParentFinder::guest_candidates(Turn& turn) {
     redirect_.reset();
     ++failed_redirects_;
   }
+  // A crowd that started together spreads out over the second half of its rest.
+  const Duration rest = rest_ - rest_ * stagger_.count() / (2 * config_.heartbeat.count());
+  if (!redirect_ && !turn.due(asked_coordinator_at_ + rest)) return {};
   if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
   if (redirect_) return {*redirect_};
+  asked_coordinator_at_ = turn.now();
   // The hint lasts one round unless the root answers again.
   if (const std::optional<Address> hint = std::exchange(root_hint_, std::nullopt)) return {*hint};
   std::vector<Address> candidates;

@@ -84,6 +84,8 @@ class ParentFinder {
   std::map<Address, Time> unanswered_since_;
   std::map<Address, Time> refused_at_;
   std::optional<Address> root_hint_;
+  Duration rest_{};  ///< Between a guest's requests to coordinators, as one of them last asked.
+  Time asked_coordinator_at_ = kLongAgo;
   std::optional<Address> redirect_;
   Time redirected_at_;
   unsigned failed_redirects_ = 0;

@@ -234,10 +234,12 @@ struct Refuse {
   std::string application;
   /// With kNeedCheckpoint: the child is a member, and the log was trimmed past it while it was behind.
   bool overtaken = false;
+  /// From a coordinator: the least time between a guest's requests to any of them.
+  std::uint64_t rest_us = 0;
 
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes, self.checkpoint,
-          self.application, self.overtaken);
+          self.application, self.overtaken, self.rest_us);
   }
 };
 
