@@ -69,8 +69,10 @@ void Oracle::check_free(Position position) const {
 }
 
 void Oracle::announced(Position through) {
+  if (through <= announced_)
+    return;  // Since that was checked, readers_clear() has let nobody fall behind it.
   check_free(through);
-  announced_ = std::max(announced_, through);
+  announced_ = through;
 }
 
 void Oracle::told_healthy(Position position, const std::function<bool(Incarnation)>& is_named) const {

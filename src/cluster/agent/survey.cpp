@@ -55,7 +55,7 @@ void Surveyor::answer(std::string_view request, Requests::Respond respond) {
   while (!request.empty()) rest.push_back(take<MemberId>(request));
   const auto work = [this, subject, rest = std::move(rest), respond = std::move(respond)] {
     try {
-      asio::post(context_.io, [=, this, own = Survey{own_tallies(subject), {context_.self}}]() mutable {
+      asio::post(context_.io, [=, this, own = Survey{own_tallies(subject), {context_.id()}}]() mutable {
         ask(subject, rest, std::move(own), [respond](const Survey& all) { respond(encode(all)); });
       });
     } catch (const std::exception&) {

@@ -25,7 +25,8 @@ class Attempt {
         options_(options),
         timeout_(std::min(options.timeout, Client::kForever)),
         silence_(std::max(timeout_, kShortestSilence)),
-        opening_(pack(kLoaderWireVersion, config.id, member, random_id(), timeout_.count(), options.part)
+        opening_(pack(kLoaderWireVersion, config.id, config.ids().at(member), random_id(), timeout_.count(),
+                      options.part)
                      .append(options.header)) {}
 
   LoadReceipt run(LoaderFrame kind, const std::function<void(std::ostream&)>& write) {

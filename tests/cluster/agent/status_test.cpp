@@ -26,6 +26,16 @@ TEST(NodeStatus, ShowsWhereARecordWaitedAndHowLongItsFreeTook) {
   EXPECT_TRUE(eventually([&] { return rig[0].agent->status().checkpoint_written > 0; }));
 }
 
+TEST(NodeStatus, ASummaryCountsTheHostsAndNamesOnlyTheSilent) {
+  Rig rig(1, 1);
+  rig.start_all();
+  Client client(rig.config, 0);
+  ASSERT_TRUE(eventually([&] { return client.summary().host_count == 1 && client.summary().hosts.empty(); }));
+  rig.stop(rig.host(0));
+  EXPECT_TRUE(
+      eventually([&] { return client.summary().silent_count == 1 && client.summary().hosts.size() == 1; }));
+}
+
 using NodeStatusCommands = Commands;
 
 TEST_F(NodeStatusCommands, ARemovedSegmentIsReported) {

@@ -220,6 +220,15 @@ TEST_F(Links, RefuseANewcomerWithAnothersId) {
       victim, [&] { open(3, file_of_newcomer("other", 3)).transport.send(0, Channel::kProtocol, "forged"); });
 }
 
+TEST_F(Links, RefuseAStrangerWhoseCertificateIsNotForThisCluster) {
+  auto& victim = open(0, config_);
+  auto stranger = file_of_newcomer("stranger", 77);
+  auto another_cluster = stranger;
+  ++another_cluster.id;
+  renew_certificates(another_cluster, std::array{MemberIndex{3}});
+  expect_refusal(victim, [&] { open(3, stranger).transport.send(0, Channel::kProtocol, "forged"); });
+}
+
 auto this_second() { return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()); }
 
 TEST_F(Links, SendNothingToARevokedHostThatTheyDial) {

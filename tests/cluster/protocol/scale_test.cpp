@@ -67,6 +67,14 @@ INSTANTIATE_TEST_SUITE_P(Faults, ProtocolScaleDrill,
                          testing::Values(int(Drill::kKillRoot), int(Drill::kDestroyHost),
                                          int(Drill::kPartition)));
 
+TEST(ProtocolScale, FiveThousandHostsThatStartTogetherAllJoin) {
+  sim::Setup setup = fleet(5000);
+  setup.sites = 3;
+  World world(setup);
+  ASSERT_NO_THROW(world.start());
+  EXPECT_TRUE(world.alerts.empty());
+}
+
 TEST(ProtocolAge, ACrowdOfClientsAndManyRestartsLeaveNoMark) {
   World world(ageing_setup(6));
   Ageing ageing;

@@ -155,7 +155,7 @@ std::shared_ptr<LoadRequest> LoadDesk::read_request(LoaderLink& link) {
   request->kind = static_cast<LoaderFrame>(type);
   if (request->kind > LoaderFrame::kResume || take<std::uint32_t>(body) != kLoaderWireVersion)
     throw Malformed("the agent speaks another version of the protocol");
-  if (take<std::uint64_t>(body) != context_.config.id || take<MemberIndex>(body) != context_.self)
+  if (take<std::uint64_t>(body) != context_.config.id || take<MemberId>(body) != context_.id())
     throw Error("the agent in that folder is another cluster's or member's");
   request->load = {take<std::uint64_t>(body)};
   request->timeout = std::clamp(std::chrono::milliseconds(take<std::int64_t>(body)), 0ms, kLongestTimeout);
