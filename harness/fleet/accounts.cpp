@@ -83,6 +83,11 @@ void Accounts::came_into_force(std::uint32_t phase, Time due) {
   measured_.verdicts[phase].in_force_times.record((Clock::now() - due).count());
 }
 
+void Accounts::reached_healthy_hosts(std::uint32_t phase, Time due) {
+  const std::lock_guard lock(mutex_);
+  measured_.verdicts[phase].healthy_times.record((Clock::now() - due).count());
+}
+
 void Accounts::synchronized(std::uint32_t phase, bool expedited, Time began, bool accepted) {
   const std::lock_guard lock(mutex_);
   --unanswered_;

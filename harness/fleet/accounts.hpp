@@ -37,6 +37,7 @@ class Accounts {
   void expect_answer() { ++unanswered_; }
   void replaced(const Answer& answer);
   void came_into_force(std::uint32_t phase, workload::Time due);
+  void reached_healthy_hosts(std::uint32_t phase, workload::Time due);
   void synchronized(std::uint32_t phase, bool expedited, workload::Time began, bool accepted);
 
   workload::Time next_tick() const { return next_tick_; }

@@ -14,7 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, at_s, seconds, cpu_s, etcd_cpu_s, mess
                                    private_bytes, etcd_resident_bytes, store_bytes, disk_bytes, stages_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, position, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sightings, begun, freed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdicts, accept_times, refusal_times, in_force_times, unknown, late)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdicts, accept_times, refusal_times, in_force_times, healthy_times,
+                                   unknown, late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Joined, took_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Announced, kind, name, at_s, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Struck, fault, at_s, until_s, victims)

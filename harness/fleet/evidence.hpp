@@ -40,6 +40,7 @@ struct Verdicts {
   workload::Histogram accept_times;
   workload::Histogram refusal_times;
   workload::Histogram in_force_times;  // from when each was due
+  workload::Histogram healthy_times;   // the same, with reclaim = "host"
   std::uint64_t unknown = 0;
   std::uint64_t late = 0;  // in an overload, over a second after the call or the takeover
 
@@ -47,6 +48,7 @@ struct Verdicts {
     accept_times.merge(other.accept_times);
     refusal_times.merge(other.refusal_times);
     in_force_times.merge(other.in_force_times);
+    healthy_times.merge(other.healthy_times);
     unknown += other.unknown;
     late += other.late;
   }
@@ -140,7 +142,7 @@ struct Heartbeat {
   std::uint64_t life = 0;
   bool ready = false;
   bool root = false;
-  std::uint64_t freed_through = 0;
+  std::uint64_t freed_through = 0;  // or in force. With reclaim = "host", only the latter
   std::uint64_t last_update = 0;
   std::uint64_t first_evidence = 0;
   std::vector<std::string> evidence;

@@ -40,6 +40,9 @@ class ClientGateway final : public Gateway {
   void when_in_force(cluster::Position position, const cluster::Client::Done& done) override {
     client_.cluster().when_in_force(position, done);
   }
+  void when_healthy(cluster::Position position, const cluster::Client::Done& done) override {
+    client_.cluster().when_healthy(position, done);
+  }
 
  private:
   static constexpr std::size_t kMaxInFlight = std::size_t{1} << 18;

@@ -28,6 +28,7 @@ class Gateway {
   virtual void synchronize(cluster::Urgency urgency, cluster::Client::Done done) = 0;
   // A baseline tells its writers nothing.
   virtual void when_in_force(cluster::Position /*position*/, const cluster::Client::Done& /*done*/) {}
+  virtual void when_healthy(cluster::Position /*position*/, const cluster::Client::Done& /*done*/) {}
 };
 
 struct NodeSetting {

@@ -123,6 +123,7 @@ void Findings::take(MemberIndex, const Joined& joined) {
 // A host's own reports are judged as that host heard them.
 void Findings::take(MemberIndex, const Announced& announced) {
   workload::TrackerReport report{announced.kind, announced.name, announced.at_s, announced.detail};
+  if (report.kind == "silent-host" || report.kind == "slow-host") left_out_.insert(report.name);
   if (report.kind == "stall") stalls_at_root_.push_back(report);
   if (report.kind == "silent-host" || report.kind == "breach" || report.kind == "log-lost")
     sum_.reports.push_back(std::move(report));
@@ -162,6 +163,17 @@ void Findings::judge_stalls_at_root(workload::RunReport& report) const {
                                             cause.name, cause.from_s));
     }
   }
+}
+
+void Findings::judge_left_out(workload::RunReport& report) const {
+  report.extra["hosts_left_out"] = static_cast<double>(left_out_.size());
+  std::set<std::string> blameless = left_out_;
+  for (const auto& [index, fault] : faults_) {
+    for (const std::string& victim : fault.victims) blameless.erase(victim.substr(0, victim.find('/')));
+  }
+  if (rules_.outside_faults || blameless.empty()) return;
+  report.problems.push_back(
+      fmt::format("the root left out {}, which had no fault", fmt::join(blameless, ", ")));
 }
 
 // Each accepted change must have a revision of the final table to itself. One that shares it was lost. A
@@ -267,6 +279,8 @@ void Findings::describe_verdicts(std::size_t phase, workload::RunReport& report)
     out.extra_latencies["accepted_us"] = verdicts.accept_times.percentiles();
   if (verdicts.in_force_times.count() != 0)
     out.extra_latencies["in_force_us"] = verdicts.in_force_times.percentiles();
+  if (verdicts.healthy_times.count() != 0)
+    out.extra_latencies["healthy_us"] = verdicts.healthy_times.percentiles();
   if (verdicts.refusal_times.count() != 0)
     out.extra_latencies["refused_us"] = verdicts.refusal_times.percentiles();
   if (verdicts.unknown != 0) out.extra["replaces_unknown"] = static_cast<double>(verdicts.unknown);
@@ -335,6 +349,7 @@ workload::RunReport Findings::report() const {
     require_every_fault(report);
   }
 
+  if (rules_.leaves_hosts_out) judge_left_out(report);
   judge_replicas(report);
   double from_s = 0;
   for (std::size_t phase = 0; phase < workload_.phases.size(); ++phase) {

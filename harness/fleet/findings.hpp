@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ class Findings {
     bool outside_faults = false;
     // The replicas keep no serials, only a count of their changes.
     bool shipped_agent = false;
+    // Writers go on without the hosts that the root names, so it may name only those that have a fault.
+    bool leaves_hosts_out = false;
   };
 
   // `names` has one for each member.
@@ -57,6 +60,7 @@ class Findings {
   void take(MemberIndex, const Finished&) {}
 
   void judge_stalls_at_root(workload::RunReport& report) const;
+  void judge_left_out(workload::RunReport& report) const;
   void require_every_fault(workload::RunReport& report) const;
   void judge_revisions(const Settled& replica, workload::RunReport& report) const;
   void judge_replicas(workload::RunReport& report) const;
@@ -80,6 +84,7 @@ class Findings {
   SerialSet revisions_;
   std::map<std::size_t, workload::FaultReport> faults_;
   std::vector<workload::TrackerReport> stalls_at_root_;
+  std::set<std::string> left_out_;
   FreeFrontier frontier_;
   Timeline timeline_;
   std::uint64_t lags_judged_ = 0;

@@ -55,6 +55,9 @@ struct MemberState {
   FreeTimes frees;
   AppliedSerials applied;
 
+  // Written by the writers: a position that one of them has lately been told is in force.
+  std::atomic<std::uint64_t> in_force;
+
   [[nodiscard]] bool started() const { return start.load() != workload::Time{}; }
   [[nodiscard]] double seconds_at(workload::Time time) const {
     return workload::seconds(time - start.load());

@@ -1,6 +1,7 @@
 #include "harness/fleet/observer.hpp"
 
 #include "harness/fleet/starting_table.hpp"
+#include "harness/fleet/stored_table.hpp"
 #include "harness/runner/kernel_counts.hpp"
 
 namespace gracetree::fleet {
@@ -160,7 +161,7 @@ std::uint64_t count_leaks(const Part& part, const Domain& domain) {
     if (domain.barrier(10s) != Status::ok) part.tell(problem("the last frees did not run"));
     const Census census = domain.census();
     const std::uint64_t in_heap = census.live_blocks + census.draft_blocks + census.freeing_blocks;
-    const std::uint64_t in_table = classifier::Table::open(domain).value().summary().blocks;
+    const std::uint64_t in_table = stored_summary(domain).blocks;
     leaks = std::max(in_heap, in_table) - std::min(in_heap, in_table);
     if (leaks == 0) break;
   }

@@ -7,6 +7,7 @@
 #include "harness/fleet/member_domain.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/fleet/serials.hpp"
+#include "harness/fleet/stored_table.hpp"
 
 namespace gracetree::fleet {
 namespace {
@@ -47,15 +48,16 @@ class ShippedAgent final : public Observed {
   cluster::RootTimes stage_times() override { return stage_times_; }
 
   bool open_to_readers() override {
-    if (!part_.workload.machine.is_coordinator(part_.member) && table().totals().rules == 0) return false;
+    if (!part_.workload.machine.is_coordinator(part_.member) && stored_totals(domain_).rules == 0)
+      return false;
     board_.ready = true;
     return true;
   }
 
   Settled settle() override {
     const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch;
-    return {.table_digest = table().summary().digest,
-            .records = table().revision() - loaded_at,
+    return {.table_digest = stored_summary(domain_).digest,
+            .records = stored_totals(domain_).revision - loaded_at,
             .loaded_at = loaded_at,
             .leaked_blocks = count_leaks(part_, domain_)};
   }
@@ -73,14 +75,12 @@ class ShippedAgent final : public Observed {
       if (!board_.ready || now < next_tick) continue;
       next_tick = now + kTickPeriod;
       board_.last_update =
-          static_cast<std::uint64_t>(classifier::Mark::unpack(table().totals().mark).position);
+          static_cast<std::uint64_t>(classifier::Mark::unpack(stored_totals(domain_).mark).position);
       if (!part_.workload.machine.is_coordinator(part_.member)) note_lag(now);
     }
   }
 
  private:
-  [[nodiscard]] classifier::Table table() const { return classifier::Table::open(domain_).value(); }
-
   // The position is read after `now`, so the next had not been applied then.
   void note_lag(Time now) {
     const cluster::ResumeState* resume = cluster::ResumeState::find(domain_);

@@ -131,9 +131,13 @@ workload::RunReport direct(Launch launch, const Fabric& fabric, const Arguments&
 
   launch.run_id = cluster::random_id();
   const cluster::Config config = launch.config();
+  const bool leaves_hosts_out = config.reclaim == cluster::Reclaim::kHost;
+  if (leaves_hosts_out && !launch.shipped_agent)
+    throw BadWorkload("reclaim: \"host\" needs --check inline, and no partition fault");
   const auto tls = tls_of(config, directors_member(config));
   Director director(launch, config, tls.get(),
-                    {launch.check, fabric.applies_updates(), arguments.outside_faults, launch.shipped_agent});
+                    {launch.check, fabric.applies_updates(), arguments.outside_faults, launch.shipped_agent,
+                     leaves_hosts_out});
   launch.director.port = director.port();
   launch.save(folder.path() / "launch");
   LocalMembers members(folder.path() / "launch", config, members_here);
@@ -157,8 +161,9 @@ int run_here(Launch launch, const Fabric& fabric, const workload::RunArguments& 
   }
 
   const Folder folder(arguments.directory);
-  const cluster::Config config =
+  cluster::Config config =
       cluster::Config::loopback(workload.machine.hosts, folder.path(), workload.machine.coordinators);
+  if (arguments.reclaim == "host") config.reclaim = cluster::Reclaim::kHost;
   if (workload.machine.coordinators > 1) cluster::find_program(config.etcd_program);
   launch.cluster_file = folder.path() / "cluster.toml";
   config.save(launch.cluster_file);
@@ -231,6 +236,9 @@ void add_arguments(CLI::App& program, CLI::App& command, Arguments& arguments,
                     "Write the run's course, in tenths of a second, as CSV");
   group->add_flag("--local-table", arguments.local_table,
                   "Have each member build the starting table, in place of a load");
+  group->add_option("--reclaim", arguments.reclaim, "That setting, where there is no cluster file")
+      ->check(CLI::IsMember({"cluster", "host"}))
+      ->excludes(file);
   group->add_option("--keep", arguments.directory,
                     "Keep the members' logs and disks; local members', in this folder");
 

@@ -14,6 +14,7 @@ struct Arguments {
   std::string director;
   std::string timeline_file;
   std::string directory;
+  std::string reclaim = "cluster";
   bool local_table = false;
   bool outside_faults = false;
 };

@@ -107,9 +107,11 @@ class Supervisor {
     Heartbeat state;
     if (life_) {
       const MemberState& board = life_->board();
+      const bool frees_alone = station_->config.reclaim == cluster::Reclaim::kHost;
       state = {.ready = life_->in_service(),
                .root = board.root && !life_->paused() && !drill_->cut_off(),
-               .freed_through = board.frees.latest(),
+               .freed_through = frees_alone ? board.in_force.load()
+                                            : std::max(board.in_force.load(), board.frees.latest()),
                .last_update = board.last_update};
     }
     const bool changed = std::exchange(was_ready_, state.ready) != state.ready;

@@ -78,8 +78,16 @@ class Writer {
     if (answer.outcome != cluster::Outcome::kOk || classifier::mix(answer.serial) % stride != 0) return;
     submitter_.gateway().when_in_force(
         cluster::Position{answer.position},
+        [this, position = answer.position, phase = answer.phase, due = answer.due](cluster::Receipt receipt) {
+          if (!receipt) return;
+          part_.board->in_force = position;
+          accounts_->came_into_force(phase, due);
+        });
+    if (part_.config.reclaim != cluster::Reclaim::kHost) return;
+    submitter_.gateway().when_healthy(
+        cluster::Position{answer.position},
         [this, phase = answer.phase, due = answer.due](cluster::Receipt receipt) {
-          if (receipt) accounts_->came_into_force(phase, due);
+          if (receipt) accounts_->reached_healthy_hosts(phase, due);
         });
   }
 

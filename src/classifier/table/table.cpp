@@ -8,6 +8,7 @@
 #include "classifier/cluster/member_domains.hpp"
 #include "classifier/forest/forest.hpp"
 #include "classifier/index/search.hpp"
+#include "classifier/table/digest.hpp"
 #include "classifier/table/long_view.hpp"
 #include "classifier/table/upgrade.hpp"
 #include "classifier/threads.hpp"
@@ -43,15 +44,6 @@ void back_indexes(const Domain& domain, const TableHeader& header) {
     if (const Status status = domain.back({domain.get<std::byte>(index), bytes}); status != Status::ok)
       throw Error(fmt::format("cannot open the rule table: {}", to_string(status)));
   }
-}
-
-std::uint64_t digest_of(const Rule& rule) {
-  std::uint64_t digest = mix(hash_of(rule.key) ^ rule.action ^ std::uint64_t{rule.version} << 32);
-  if (const PackedDetails* details = details_of(rule)) {
-    for (const std::uint8_t byte : std::span(reinterpret_cast<const std::uint8_t*>(details), details->size()))
-      digest = mix(digest + byte);
-  }
-  return digest;
 }
 
 // Calls `visit(ref)` for each block that one of `parts` of the index points to, having prefetched it.
@@ -305,7 +297,7 @@ TableSummary Table::summary() const {
     ++summary.blocks;
     if (!header_->shows(current.stored(block))) return;
     ++summary.rules;
-    summary.digest += digest_of(*current.rule(block));
+    summary.digest += digest_of(*current.rule(block), details_of(*current.rule(block)));
   });
   for (const TupleEntry& entry : current.header->tuples) summary.tuples += entry.bound() != kNoNumber ? 1 : 0;
   return summary;

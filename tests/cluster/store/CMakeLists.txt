@@ -49,7 +49,7 @@ plant_restart_bug(has_no_generations "{.kind = Kind::kStartAlone, .generation = 
 plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || random_() % 2 == 0);"
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
-plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})
+plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "reading_vouched_for_.reset();" ${lost})
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)
 gracetree_add_test(cluster_archive_test SOURCES archive_test.cpp LIBRARIES cluster_rig PROCESSORS 4)

@@ -155,11 +155,20 @@ TEST(ShippedAgents, SurviveFaults) {
   EXPECT_THAT(named(report, "silent-host"), testing::Contains("host2"));
 }
 
+TEST(ShippedAgents, TimeTheHealthyHostsWhileOneIsAway) {
+  std::vector<std::string> command = kRunInline;
+  command.insert(command.end(), {"--reclaim", "host"});
+  const Json report = Launch(command, job("6s") + fault("500ms", "pause-host", "2", "5s")).report();
+  expect_every_free_once(report);
+  EXPECT_EQ(report["hosts_left_out"], 1);
+  EXPECT_LT(report["phases"][0]["healthy_us"]["p50"], report["phases"][0]["in_force_us"]["p50"]);
+}
+
 // An operator fences a host that is only paused, so the others free what it has yet to unlink.
-TEST(PlantedBug, ASkippedShippedAgentIsCaughtFromOutside) {
+void expect_a_skip_to_be_caught(const char* reclaim) {
   std::string folder = std::filesystem::temp_directory_path() / "gracetree-fenced-XXXXXX";
   std::vector<std::string> command = kRunInline;
-  command.insert(command.end(), {"--keep", mkdtemp(folder.data())});
+  command.insert(command.end(), {"--reclaim", reclaim, "--keep", mkdtemp(folder.data())});
   Launch launch(command, job("7s") + fault("500ms", "pause-host", "2", "6s"));
   for (bool fenced = false; !fenced && !launch.child().poll();
        sleep_until(Clock::now() + std::chrono::milliseconds(200))) {
@@ -178,6 +187,10 @@ TEST(PlantedBug, ASkippedShippedAgentIsCaughtFromOutside) {
   EXPECT_THAT(launch.report(1).dump(), HasSubstr("host2 was skipped"));
   std::filesystem::remove_all(folder);
 }
+
+TEST(PlantedBug, ASkippedShippedAgentIsCaughtFromOutside) { expect_a_skip_to_be_caught("cluster"); }
+
+TEST(PlantedBug, ASkipIsCaughtThoughHostsFreeAlone) { expect_a_skip_to_be_caught("host"); }
 
 // As on real machines: a cluster file with certificates, and one command for each member.
 class OwnCommands : public testing::Test {
