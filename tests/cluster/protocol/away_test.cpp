@@ -218,6 +218,40 @@ TEST_P(ProtocolSlowHost, ASlowReplicaIsNamed) {
   EXPECT_THAT(alerts_of(world), Contains("slow-host host7"));
 }
 
+TEST_P(ProtocolSlowHost, BothOfTwoSlowHostsInASmallFleetAreNamed) {
+  sim::Setup setup = at_full_rate(GetParam());
+  setup.hosts = 6;
+  World world(setup);
+  world.start();
+  world.host(2).link_bytes_per_second = 600'000;
+  world.host(4).link_bytes_per_second = 601'000;
+  world.run_for(6s);
+  EXPECT_THAT(alerts_of(world), Contains("slow-host host2"));
+  if (GetParam()) {
+    EXPECT_THAT(named(world, &MemberStatus::slow), UnorderedElementsAre("host2", "host4"));
+  }
+}
+
+TEST_P(ProtocolSlowHost, AReplicaThatIsSlowByFitsAndStartsIsNamed) {
+  sim::Setup setup = at_full_rate(GetParam());
+  setup.record_cost = 500ns;
+  World world(setup);
+  world.start();
+  Machine& slow = world.host(7);
+  slow.apply_slowness = 50;
+  for (int fit = 0; fit < 5; ++fit) {
+    slow.pause();
+    world.run_for(350ms);
+    slow.resume();
+    world.run_for(250ms);
+  }
+  if (GetParam() && named(world, &MemberStatus::slow).empty()) {
+    EXPECT_THAT(named(world, &MemberStatus::behind), ElementsAre("host7"));
+  } else {
+    EXPECT_THAT(alerts_of(world), ElementsAre("slow-host host7"));
+  }
+}
+
 TEST_P(ProtocolSlowHost, AFloodNamesNobody) {
   sim::Setup setup = at_full_rate(GetParam());
   setup.record_cost = 20us;

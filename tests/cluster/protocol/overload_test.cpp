@@ -33,16 +33,15 @@ constexpr double kFloodRate = 300'000;
 class ProtocolOverload : public testing::Test {
  protected:
   /// Floods a healthy cluster, checks every target of overload, and returns the flood's figures.
-  static Step flood(World& world, double usual_rate = kUsualRate, const std::string& slow_host = {}) {
+  static Step flood(World& world, double usual_rate = kUsualRate, std::size_t slow_hosts = 0) {
     run_step(world, usual_rate, 2s);
     const Step before = run_step(world, usual_rate, 2s);
     const Step onset = run_step(world, kFloodRate, 3s);
     const Step flooded = run_step(world, kFloodRate, 3s);
     const Step easing = run_step(world, usual_rate, 2s);
     const Step after = run_step(world, usual_rate, 2s);
-    EXPECT_EQ(world.alerts.size(), slow_host.empty() ? 0U : 1U);
-    for (const TimedAlert& each : world.alerts)
-      EXPECT_EQ(each.alert.kind + " " + each.alert.name, "slow-host " + slow_host);
+    EXPECT_EQ(onset.alerts, slow_hosts) << onset;
+    for (const Step& step : {before, flooded, easing, after}) EXPECT_EQ(step.alerts, 0U) << step;
     for (const Step& step : {before, onset, flooded, easing, after}) {
       EXPECT_EQ(step.epoch, 1U) << step;
       EXPECT_LT(step.slowest_answer, 1s) << step;
@@ -82,7 +81,7 @@ TEST_F(ProtocolOverload, OneSlowHostSetsTheRate) {
   Machine& slow = world.host(20);
   slow.slowness = 1;
   slow.apply_slowness = 40;
-  const double rate = flood(world, kUsualRate, slow.name()).accepted_per_second;
+  const double rate = flood(world, kUsualRate, 1).accepted_per_second;
   EXPECT_GT(rate, 8000) << "it applies 10,000 a second";
   EXPECT_LT(rate, 11'000);
 }

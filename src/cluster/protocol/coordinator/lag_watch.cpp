@@ -132,13 +132,14 @@ void LagWatch::name_late(Time now) {
 }
 
 // Most replicas are busy, or the root's own link is what is slow.
-bool LagWatch::is_flooded(std::uint64_t window) const {
+bool LagWatch::is_flooded(std::uint64_t window, Time now) const {
+  const std::uint64_t sent = meter_.head_before(now - root_.config.heartbeat).offset;
   std::size_t links = 0;
   std::size_t full = 0;
   for (const Child& child : root_.children.all()) {
     if (!child.has_claim() || root_.ledger.standing(child.incarnation).named()) continue;
     ++links;
-    if (child.report.offset + window / 4 < root_.log.head().offset) ++full;
+    if (child.report.offset < sent && child.report.offset + window / 4 < root_.log.head().offset) ++full;
   }
   return 2 * std::size_t{report_.progress.strained} > answering_ || (full > 1 && 2 * full > links);
 }
@@ -149,14 +150,21 @@ void LagWatch::name_slow(std::uint64_t window, Duration elapsed, Time now) {
   const std::uint64_t pace = progress.pace.value_or(ledger.point().offset);
   const bool lags = pace + window / 2 <= ledger.point().offset &&
                     pace < meter_.head_before(now - root_.config.heartbeat).offset;
-  if (!lags || !ledger.slots().contains(progress.pacesetter) || is_flooded(window))
-    return blamed_for_.clear();
+  if (is_flooded(window, now)) return blamed_for_.clear();
+  if (!lags || !ledger.slots().contains(progress.pacesetter)) {
+    // A replica that stops for a moment drops out of the pace, so blame only fades.
+    for (auto& [incarnation, time] : blamed_for_) time -= elapsed;
+    std::erase_if(blamed_for_, [](const auto& each) { return each.second <= 0s; });
+    return;
+  }
   const Member& member = ledger.in_slot(progress.pacesetter);
   const Identity& host = member.identity;
   const Duration blamed_for = blamed_for_[host.incarnation] += elapsed;
   if (blamed_for < kSlowAfter || now - held_at_ > root_.config.heartbeat) return;
   if (standing(member).slow || proposed_.contains(host.incarnation)) return;
-  if (answering_ < 2 || count_answering(&Standing::slow) * kHostsForEachSlowOne >= answering_) return;
+  const std::size_t most =
+      std::max(answering_ / kHostsForEachSlowOne, std::min<std::size_t>(2, answering_ / 2));
+  if (count_answering(&Standing::slow) >= most) return;
   propose(member, &Standing::slow, true);
   root_.driver.alert({"slow-host", host.name, host.incarnation, host.name,
                       root_.config.reclaims_by_host

@@ -6,8 +6,8 @@
 // - A member stops being behind only once it has passed all that any root has excused it from. So whoever has
 //   not passed a healthy position is named in every ledger from then on, until it has.
 // - A flood makes many hosts late or busy at once. So at most half of those that answer are named for being
-//   late, at most a tenth as slow, and none as slow while most are busy. But a flood moves: hosts that have
-//   stood still for seconds are named as long as one host is left.
+//   late, at most two or a tenth as slow, and none as slow while most are busy. But a flood moves: hosts that
+//   have stood still for seconds are named as long as one host is left.
 #pragma once
 
 #include "cluster/protocol/coordinator/member_watch.hpp"
@@ -51,7 +51,7 @@ class LagWatch {
   void name_silent();
   void name_late(Time now);
   void name_slow(std::uint64_t window, Duration elapsed, Time now);
-  [[nodiscard]] bool is_flooded(std::uint64_t window) const;
+  [[nodiscard]] bool is_flooded(std::uint64_t window, Time now) const;
   void clear_names(Time now);
   void route_round_laggards(Time now);
 
@@ -70,7 +70,7 @@ class LagWatch {
 
   std::map<Incarnation, Standing> proposed_;
   std::map<Incarnation, Time> late_since_;
-  std::map<Incarnation, Duration> blamed_for_;    ///< In this stretch of lag.
+  std::map<Incarnation, Duration> blamed_for_;    ///< Less the time since with no lag.
   std::map<Incarnation, Time> keeping_up_since_;  ///< Of slow members.
   std::size_t answering_ = 0;
   Time polled_at_ = kLongAgo;

@@ -29,8 +29,9 @@ class ReplicaFeed {
   /// or the cache has failed. `head` is where the parent's log ends, if there is a parent.
   std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
 
-  /// Whether the log that it follows ends at a cached point that the cluster has yet to judge.
-  [[nodiscard]] bool doubts_cache() const { return cache_ == Cache::kUntried || cache_ == Cache::kUnjudged; }
+  /// Whether the log that it follows ends at a cached point that the cluster has yet to judge, or whose
+  /// replay has just failed.
+  [[nodiscard]] bool doubts_cache() const { return cache_ != Cache::kNone && cache_ != Cache::kConfirmed; }
   /// Does nothing unless doubts_cache(). After any verdict but kConfirmed, restart_from() must follow.
   void judge_cache(CacheVerdict verdict);
 
