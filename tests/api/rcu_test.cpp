@@ -233,5 +233,26 @@ TEST(RcuDeathTest, SynchronizeInsideARegionEndsTheProgramRatherThanHanging) {
   EXPECT_DEATH(misuse(), "rcu_synchronize");
 }
 
+TEST(RcuRetire, DeletersOfManyThreadsPassABlockedOneAndABarrierDoesNot) {
+  constexpr int kEach = 2000;
+  std::atomic<int> deleted{0};
+  std::atomic<bool> blocked{true};
+  std::array<std::jthread, 20> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int i = 0; i < kEach; ++i) {
+        if (&thread == threads.data() && i == kEach / 2)
+          rcu_retire(&blocked, [](std::atomic<bool>* flag) { flag->wait(true); });
+        rcu_retire(&deleted, [](std::atomic<int>* count) { ++*count; });
+      }
+    });
+  }
+  while (deleted != kEach * std::ssize(threads)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  const std::future<void> barrier = std::async(std::launch::async, [] { rcu_barrier(); });
+  EXPECT_EQ(barrier.wait_for(std::chrono::milliseconds(30)), std::future_status::timeout);
+  blocked = false;
+  blocked.notify_all();
+}
+
 }  // namespace
 }  // namespace gracetree::scenario

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -169,5 +170,27 @@ TEST(Urcu, ASignalHandlerReadsWhereverItLands) {
   EXPECT_EQ(early, 0);
 }
 #endif
+
+TEST(UrcuDefer, ACallDoesNotJoinARunWhoseGracePeriodHasBegun) {
+  static std::atomic<long> last;
+  const auto defer = [](long number) {
+    defer_rcu([](void* given) { EXPECT_EQ(++last, *std::unique_ptr<long>(static_cast<long*>(given))); },
+              new long(number));
+  };
+  for (long number = 1; number <= 1000; ++number) defer(number);  // so that runs have room
+  rcu_defer_barrier();
+  std::optional<HeldReader> earlier(std::in_place);
+  defer(1001);
+  linger();
+  {
+    const HeldReader later;
+    defer(1002);
+    earlier.reset();
+    linger();
+    EXPECT_LE(last, 1001);
+  }
+  rcu_defer_barrier();
+  EXPECT_EQ(last, 1002);
+}
 
 }  // namespace

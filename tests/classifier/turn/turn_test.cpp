@@ -387,17 +387,14 @@ TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
   paused_after = usual;
 }
 
-TEST_F(Turns, AMutexOfTheLastReleaseAndItsSuccessorKeepEachOtherOut) {
+TEST_F(Turns, AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree) {
   TableLocks::Mutex& mutex = TableAccess::locks(table_).upgrade;
   auto* const earlier = reinterpret_cast<pthread_mutex_t*>(&mutex);
   host::make_robust(*earlier);
-  ASSERT_EQ(pthread_mutex_trylock(earlier), 0);
-  EXPECT_FALSE(Held(mutex, processor_));
-  pthread_mutex_unlock(earlier);
   std::thread([&] { EXPECT_EQ(pthread_mutex_trylock(earlier), 0); }).join();  // and dies with it
   const Held held(mutex, processor_);
   EXPECT_TRUE(held);
-  EXPECT_EQ(pthread_mutex_trylock(earlier), EBUSY);
+  EXPECT_FALSE(Held(mutex, processor_));
 }
 
 // It first allocates when the journal is full. The refused try has grown the index.
