@@ -24,3 +24,9 @@ endforeach()
 add_executable(classifier-floors floors.cpp)
 gracetree_configure(classifier-floors)
 target_link_libraries(classifier-floors PRIVATE gracetree_classifier)
+
+add_executable(classifier-static-forest static_forest/forest.cpp static_forest/forest_builder.cpp static_forest/main.cpp)
+gracetree_configure(classifier-static-forest)
+target_link_libraries(classifier-static-forest PRIVATE gracetree_classifier)
+# GCC would walk the trees with gathers made of single loads.
+set_source_files_properties(static_forest/forest.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-vectorize)

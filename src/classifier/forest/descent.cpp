@@ -134,7 +134,7 @@ struct Avx2 {
     // As signs_of().
     const __m256i signs =
         _mm256_shuffle_epi8(in_every_lane(&key, kPieces + 1), _mm256_set1_epi32(0x02'0100)) ^
-        _mm256_set1_epi32(-1 << 24);
+        _mm256_set1_epi32(~0xFF'FFFF);
     __m256i differences =
         _mm256_subs_epu16(ports, load(&leaf.port_widths)) | (signs & load(&leaf.forbidden_signs));
     for (std::size_t piece = 0; piece < kPieces; ++piece) {

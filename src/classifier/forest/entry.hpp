@@ -165,7 +165,7 @@ void for_each_entry(const StoredRule& version, Score score, SlotPosition positio
               match.tcp_flags_mask & seen);
     return visit(entry);
   }
-  const PackedDetails& terms = *version.details();
+  const PackedDetails& terms = version.wide_terms();
   const Address from = Address{~0ULL, ~0ULL}.first_bits(terms.source_length);
   const Address to = Address{~0ULL, ~0ULL}.first_bits(terms.destination_length);
   if (terms.family != Family::kIpv6) {

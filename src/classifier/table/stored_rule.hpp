@@ -109,9 +109,11 @@ struct StoredRule {
     return lifetime().detailed() ? reinterpret_cast<const PackedDetails*>(this + 1) : nullptr;
   }
 
+  const PackedDetails& wide_terms() const { return *reinterpret_cast<const PackedDetails*>(this + 1); }
+
   // Whether the packet matches, for any rule. The quicker tests below are for rules that are not wide.
   bool contains(const WidePacket& packet) const {
-    return rule.key.match.is_wide() ? details()->contains(packet) : rule.key.match.contains(packet);
+    return rule.key.match.is_wide() ? wide_terms().contains(packet) : rule.key.match.contains(packet);
   }
 
   // All zero exactly if the packet's addresses and ports match.
