@@ -99,8 +99,15 @@ bool Editor::conclude(bool commit) {
   return true;
 }
 
+// Every lookup reads the phase. So a run leaves it mixed from change to change, and writes it once for each.
+Editor::~Editor() {
+  if (in_run_ && journal_.kind.load(kRelaxed) == Journal::Kind::kNone)
+    turn_.set_phase(header_.load_phase().epoch(), false);
+}
+
 bool Editor::begin_run() {
   if (settle({}) != Status::ok) return false;
+  in_run_ = true;
   after_ = table_.totals();
   epoch_ = header_.load_phase().epoch();
   return static_cast<bool>(index_);
@@ -282,7 +289,7 @@ Status Editor::unlink_dead() {
   do {
     if (const Status status = unlink_listed(); status != Status::ok) return status;
   } while (journal_.overflowed.load(kRelaxed) && refill_journal());
-  if (!turn_.set_phase(journal_.epoch.load(), false)) return Status::conflict;
+  if (!turn_.set_phase(journal_.epoch.load(), in_run_)) return Status::conflict;
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return Status::ok;
 }

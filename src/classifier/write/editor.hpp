@@ -61,6 +61,10 @@ class Editor {
         processor_(processor),
         rebuilder_(table, turn, processor) {}
 
+  ~Editor();
+  Editor(const Editor&) = delete;
+  Editor& operator=(const Editor&) = delete;
+
   // Until this gives Status::ok, the other calls must not be made.
   Status settle(std::chrono::nanoseconds patience);
 
@@ -122,6 +126,7 @@ class Editor {
   Journal& journal_;
   Processor& processor_;
   Rebuilder rebuilder_;
+  bool in_run_ = false;
 
   // Of the change in hand.
   Index index_;

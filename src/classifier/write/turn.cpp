@@ -240,8 +240,9 @@ bool Turn::inherit(Clock::duration patience) {
 
 bool Turn::set_phase(Epoch epoch, bool mixed) const {
   std::uint64_t expected = header_.phase.load();
+  const std::uint64_t next = Phase{expected}.in(epoch, mixed).bits();
   return is_named_by(Phase{expected}) &&
-         header_.phase.compare_exchange_strong(expected, Phase{expected}.in(epoch, mixed).bits());
+         (next == expected || header_.phase.compare_exchange_strong(expected, next));
 }
 
 // Release: a replacement that finds the table open sees all that this turn did.
