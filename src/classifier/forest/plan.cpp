@@ -50,9 +50,9 @@ class TreePlanner {
     // An entry may have reached some tips before it was deferred.
     for (auto& vertex : plan_.vertices) {
       if (vertex.node.mask != Key<kWords>{}) continue;
-      vertex.count -= std::ranges::remove_if(std::span(plan_.lists).subspan(vertex.first, vertex.count),
-                                             [this](std::uint32_t id) { return deferred_[id]; })
-                          .size();
+      std::uint32_t* const first = plan_.lists.data() + vertex.first;
+      vertex.count =
+          std::remove_if(first, first + vertex.count, [this](auto id) { return deferred_[id]; }) - first;
     }
     std::erase_if(ids, [this](std::uint32_t id) { return !deferred_[id]; });
     return std::move(plan_);
@@ -87,9 +87,8 @@ class TreePlanner {
   // Returns the vertex.
   std::uint32_t grow(std::span<Piece<kWords>> pieces, const Pattern<kWords>& cell, unsigned depth,
                      double allowance) {
-    const auto gone =
-        std::ranges::remove_if(pieces, [this](const auto& piece) { return deferred_[piece.id]; });
-    pieces = pieces.first(pieces.size() - gone.size());
+    pieces = {pieces.begin(), std::remove_if(pieces.begin(), pieces.end(),
+                                             [this](const auto& piece) { return deferred_[piece.id]; })};
     if (failed_ || pieces.empty()) return 0;
     if (pieces.size() <= kLeafLanes || depth == kMostDepth) return add_tip(pieces);
     Cut& cut = cuts_[depth];

@@ -199,7 +199,7 @@ TEST_F(OneForest, TheSameRulesInAnyOrderLoadAsTheSameTrees) {
   for (std::uint32_t i = 0; i < 2000; ++i) rules.push_back({sealed_rule({1 + i / 4, policy_.match().match})});
   std::set<std::uint64_t> sizes;
   for (int load = 0; load < 3; ++load) {
-    std::ranges::rotate(rules, rules.begin() + 777);
+    std::rotate(rules.begin(), rules.begin() + 777, rules.end());
     TableBuilder builder(table_, rules.size());
     builder.add(rules);
     ASSERT_TRUE(writer_.switch_to(builder));
