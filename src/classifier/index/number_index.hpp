@@ -152,8 +152,12 @@ class NumberIndex {
     const std::uint32_t bucket = multiply_high(static_cast<std::uint32_t>(run >> 32), count_) + number % kRun;
     return {run + number % kRun * 0x9E37'79B9'7F4A'7C15, bucket < count_ ? bucket : bucket % count_, 0};
   }
+  // A child has the tag after its parent's. If two groups on a key's way had one tag, remove() could find the
+  // entry through the wrong group, and lower the counts of buckets that the entry never passed.
   Group child_of(const Group& parent, unsigned side) const {
-    const std::uint64_t hash = mix(mix(std::uint64_t{seed_} << 32 | parent.fork() | side) + parent.tag());
+    static_assert(kMostDepth < UINT8_MAX);
+    const std::uint64_t mixed = mix(mix(std::uint64_t{seed_} << 32 | parent.fork() | side) + parent.tag());
+    const std::uint64_t hash = mixed >> 16 << 16 | (parent.tag() % UINT8_MAX * 257U + 1);
     return {hash, multiply_high(static_cast<std::uint32_t>(hash >> 32), count_), parent.depth + 1};
   }
   Group child_for(const Group& parent, const RuleKey& key) const;

@@ -102,11 +102,13 @@ struct Member : AnyMember {
   void expect_no_leak() const {
     replica->release(Position{position});
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+    // The compiler's thread may begin to hold drafts at any moment, so the reading that ends the wait counts.
+    std::int64_t unlinked = 0;
     do {
       ASSERT_EQ(domain.barrier(), Status::ok);
-    } while (domain.census().live_blocks != table.summary().blocks &&
-             std::chrono::steady_clock::now() < deadline);
-    EXPECT_EQ(domain.census().live_blocks, table.summary().blocks);
+      unlinked = static_cast<std::int64_t>(domain.census().live_blocks - table.summary().blocks);
+    } while (unlinked != 0 && std::chrono::steady_clock::now() < deadline);
+    EXPECT_EQ(unlinked, 0);
   }
 
   Table table;

@@ -41,6 +41,22 @@ class Numbering : public TableFixture {
   }
 };
 
+TEST(NumberIndexAlone, RemovalsLowerOnlyTheCountsThatTheirEntriesRaised) {
+  constexpr std::uint32_t kNamesakes = 50;
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    std::array<NumberBucket, 7> buckets{};
+    NumberCosts costs{};
+    std::atomic<std::uint32_t> doomed_fork = 0;
+    const NumberIndex index(buckets.data(), buckets.size(), seed, costs, doomed_fork);
+    const auto key_of = [](std::uint32_t i) { return RuleKey{1, {.source = i, .source_length = 32}}; };
+    for (std::uint32_t i = 0; i < kNamesakes; ++i) index.add(key_of(i), Index::position_of(i, 0));
+    for (std::uint32_t i = 0; i < kNamesakes; ++i) index.remove(key_of(i), Index::position_of(i, 0));
+    for (const NumberBucket& bucket : buckets) {
+      for (const OverflowCount& count : bucket.overflows) ASSERT_EQ(count, 0) << "seed " << seed;
+    }
+  }
+}
+
 TEST_F(Numbering, BlocksOfAnySpacingAreFoundAtOnce) {
   const std::uint32_t buckets = IndexShape::for_rules(kRules).number_buckets;
   for (const std::uint32_t spacing : {buckets, 3 * buckets + 1, 1U << 16, 100'000U})
