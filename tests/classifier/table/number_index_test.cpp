@@ -51,8 +51,12 @@ TEST(NumberIndexAlone, RemovalsLowerOnlyTheCountsThatTheirEntriesRaised) {
     const auto key_of = [](std::uint32_t i) { return RuleKey{1, {.source = i, .source_length = 32}}; };
     for (std::uint32_t i = 0; i < kNamesakes; ++i) index.add(key_of(i), Index::position_of(i, 0));
     for (std::uint32_t i = 0; i < kNamesakes; ++i) index.remove(key_of(i), Index::position_of(i, 0));
+    for (std::uint32_t i = 0; i < kNamesakes; ++i)
+      index.prune(
+          key_of(i), [](SlotPosition) { return nullptr; }, [] { return true; });
+    ASSERT_EQ(costs.forks, 0);
     for (const NumberBucket& bucket : buckets) {
-      for (const OverflowCount& count : bucket.overflows) ASSERT_EQ(count, 0) << "seed " << seed;
+      for (const OverflowCount& count : bucket.overflows) ASSERT_EQ(int{count}, 0) << "seed " << seed;
     }
   }
 }
