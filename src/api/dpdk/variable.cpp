@@ -26,7 +26,6 @@ struct Handles {
   std::mutex mutex;  // also for each Variable's readers
   std::map<const rte_rcu_qsbr*, std::unique_ptr<Variable>> by_address;
   Lender* lender = nullptr;
-  const Handles* parents = nullptr;  // for a leak checker
 };
 constinit Handles* handles = nullptr;
 
@@ -36,10 +35,11 @@ std::uint64_t random_number() noexcept {
   return number | 1;
 }
 
-// The child of a fork() starts afresh, as a secondary process does.
+// The child of a fork() starts afresh, as a secondary process does. The allocator may be locked here.
 void begin_process() {
   gracetree_dpdk_process = random_number();
-  handles = new Handles{.parents = handles};
+  alignas(Handles) static constinit std::array<std::byte, sizeof(Handles)> storage{};
+  handles = new (storage.data()) Handles;
 }
 
 [[gnu::constructor]] void load() {

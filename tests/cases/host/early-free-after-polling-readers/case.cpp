@@ -15,7 +15,7 @@ extern "C" void evict() asm("_ZNK9gracetree4host4Tree5evictENS0_7ActorIdENS0_9Ch
     __attribute__((weak));
 extern "C" void link_up() asm("_ZNK9gracetree4host4Tree4linkENS0_7ActorIdE") __attribute__((weak));
 
-enum Step { kWrite = 1, kStop, kStopped, kSamplerPaused, kReplicaPaused, kRead, kReading };
+enum Step { kWrite = 1, kWriting, kStop, kStopped, kSamplerPaused, kReplicaPaused, kRead, kReading };
 std::atomic<int>* step;
 
 void await(int wanted, long limit_us = 5'000'000) {
@@ -59,7 +59,8 @@ void replica() {
   };
   for (;;) {
     await(kWrite);
-    for (; *step == kWrite; spin_us(1)) insert_if_absent();
+    *step = kWriting;
+    for (; *step == kWriting; spin_us(1)) insert_if_absent();
     *step = kStopped;
     await(kSamplerPaused);
     call_and_pause(insert_if_absent, link_up, [] {
@@ -88,6 +89,7 @@ int main() {
   int early = 0;
   for (int trial = 0; trial < kTrials; ++trial) {
     *step = kWrite;
+    await(kWriting);
     for (const long begin = now_us(); now_us() - begin < 30'000;) {
       if (!control()) domain.readers();
     }
