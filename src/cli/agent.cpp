@@ -77,8 +77,9 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {
     // SIGHUP comes from a closed terminal or a log rotator, and neither asks for the member to stop.
+    const std::stop_callback wake(finished, [thread = ::pthread_self()] { ::pthread_kill(thread, SIGINT); });
     for (int signal = 0; !finished.stop_requested() && (signal == 0 || signal == SIGHUP);)
-      signal = stop.wait_for(std::chrono::milliseconds(200));
+      signal = stop.wait_for(std::chrono::hours(1));
     agent.stop();
   });
   announce_readiness();

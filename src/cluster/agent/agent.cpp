@@ -270,7 +270,9 @@ class Agent::Impl {
   HostRole host_;
   Surveyor surveyor_;
   std::optional<CoordinatorRole> coordinator_;
-  const protocol::Duration tick_slack_ = context_.protocol_config().heartbeat_slack();
+  const protocol::Duration tick_slack_ = context_.is_coordinator()
+                                             ? context_.protocol_config().heartbeat_slack()
+                                             : context_.protocol_config().child_slack();
   protocol::Time ticked_at_;
   protocol::Time progressed_at_ = now();
   std::optional<Proposer> proposer_;

@@ -107,6 +107,8 @@ struct Config {
   [[nodiscard]] Duration heartbeat_slack() const {
     return coordinators == 1 ? std::min(heartbeat, link_timeout / 5) : Duration(0);
   }
+  /// A child waits a little longer, since its parent's heartbeat will wake it.
+  [[nodiscard]] Duration child_slack() const { return heartbeat_slack() * 9 / 8; }
   /// Throws std::invalid_argument, naming the setting at fault.
   void validate() const;
 };

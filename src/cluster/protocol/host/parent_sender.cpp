@@ -42,7 +42,7 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
                      report.holdings != reported_.holdings || report.lag.late != reported_.lag.late ||
                      report.healthy_claim().cover != reported_.healthy_claim().cover;
   const bool is_due = news || (moved ? turn.due(reported_at_ + config_.heartbeat / 10)
-                                     : turn.due(reported_at_ + config_.heartbeat, config_.heartbeat_slack()));
+                                     : turn.due(reported_at_ + config_.heartbeat, config_.child_slack()));
   if (!is_due) return false;
   report.link = finder_.link();
   report.sent_at = static_cast<std::uint64_t>(turn.now().time_since_epoch().count());
@@ -51,7 +51,7 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
   reported_ = std::move(report);
   reported_at_ = turn.now();
   answer_due_at_.reset();
-  turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());
+  turn.wake_by(turn.now() + config_.heartbeat + config_.child_slack());
   return answers;
 }
 
