@@ -125,7 +125,8 @@ std::string flood_from_c(const Options& options, const Table& table) {
   return fmt::format("{:.0f}/s failed {}", applied / options.seconds, counts.failed.load());
 }
 
-/// Blocks and unblocks random addresses under random numbers, so that the table grows and shrinks in turn.
+/// Blocks and unblocks random pairs of addresses under random numbers, so that the table grows and shrinks in
+/// turn.
 class PulseWriter {
  public:
   explicit PulseWriter(const Options& options) : options_(options), client_(options.config, options.host) {}
@@ -150,7 +151,10 @@ class PulseWriter {
  private:
   RuleEdit next_edit(bool inserts) {
     if (inserts || inserted_.empty()) {
-      const Match match{.source = static_cast<std::uint32_t>(random_()), .source_length = 32};
+      const Match match{.source = static_cast<std::uint32_t>(random_()),
+                        .destination = static_cast<std::uint32_t>(random_()),
+                        .source_length = 32,
+                        .destination_length = 32};
       const auto number = static_cast<std::uint32_t>(1 + random_() % kMaxRuleNumber);
       inserted_.push_back({number, match});
       return {.operation = Operation::kInsert, .number = number, .match = match, .action = 0};

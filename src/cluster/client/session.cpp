@@ -114,7 +114,7 @@ void Session::send_requests() {
 void Session::when(Mark mark, Position position, Client::Done done) {
   asio::dispatch(io_, [this, mark, position, done = std::move(done)]() mutable {
     if (view_.settles(mark, position)) return done(receipt_of_wait(view_, mark, position));
-    waiters(mark).emplace_hint(waiters(mark).end(), position, std::move(done));
+    waiters(mark).add(position, std::move(done));
     watch();
   });
 }
@@ -138,7 +138,10 @@ void Session::watch() {
 
 void Session::end_waits() {
   for (const Mark mark : kMarks) {
-    for (auto& [position, done] : std::exchange(waiters(mark), {})) done({Outcome::kUnknown, position});
+    for (Waiters ending = std::exchange(waiters(mark), {}); !ending.empty();) {
+      const auto [position, done] = ending.take_lowest();
+      done({Outcome::kUnknown, position});
+    }
   }
 }
 
@@ -269,9 +272,9 @@ void Session::update_view() {
   }
   changed_.notify_all();
   for (const Mark mark : kMarks) {
-    for (Waiters& waiting = waiters(mark); !waiting.empty() && view.settles(mark, waiting.begin()->first);) {
-      const auto waiter = waiting.extract(waiting.begin());
-      waiter.mapped()(receipt_of_wait(view, mark, waiter.key()));
+    for (Waiters& waiting = waiters(mark); !waiting.empty() && view.settles(mark, waiting.lowest());) {
+      const auto [position, done] = waiting.take_lowest();
+      done(receipt_of_wait(view, mark, position));
     }
   }
 }

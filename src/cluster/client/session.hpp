@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cluster/client/requests.hpp"
+#include "cluster/client/waiters.hpp"
 #include "cluster/io/ticker.hpp"
 #include "gracetree/identity.hpp"
 #include "host/os/own_thread.hpp"
@@ -68,8 +69,6 @@ class Session {
 
  private:
   using Clock = std::chrono::steady_clock;
-
-  using Waiters = std::multimap<Position, Client::Done>;
 
   struct Call {
     std::string text;

@@ -6,6 +6,8 @@
 
 #include <asio/local/connect_pair.hpp>
 
+#include "cluster/client/waiters.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -29,6 +31,15 @@ TEST(ClientWindow, CallsOfSynchronizeUseNoneOfIt) {
   EXPECT_EQ(refused, 0);
   add(Request::Kind::kSubmit, 1);
   EXPECT_EQ(refused, 1);
+}
+
+TEST(ClientWaiters, LeaveByPositionAndThenInTheOrderOfArrival) {
+  Waiters waiters;
+  std::vector<int> order;
+  for (int arrival = 0; const std::uint64_t position : {5, 9, 2, 5, 7, 9, 2})
+    waiters.add(Position{position}, [&order, number = arrival++](Receipt) { order.push_back(number); });
+  while (!waiters.empty()) waiters.take_lowest().done({});
+  EXPECT_EQ(order, (std::vector{2, 6, 0, 3, 4, 1, 5}));
 }
 
 class LoneRequest : public testing::Test {

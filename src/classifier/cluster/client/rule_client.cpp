@@ -6,6 +6,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/listing.hpp"
+#include "classifier/cluster/client/slabs.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
@@ -366,6 +367,14 @@ class RuleClient::Impl {
   const RoomLimits limits;
   BlocksOnTheirWay on_their_way;
 
+  struct Unanswered {
+    Impl* impl = nullptr;
+    Done done;
+    BlocksOnTheirWay::Blocks blocks;
+    std::uint32_t invalid_edit = 0;
+  };
+  Slabs<Unanswered> unanswered;
+
  private:
   // Or else the old handle, if the table has been deleted.
   Table same_table_in(const Domain& domain) const {
@@ -462,11 +471,13 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
   const Encoded change = impl_->encode(edits, options.if_revision);
+  const auto place = impl_->unanswered.put(
+      {impl_.get(), std::move(done), impl_->on_their_way.add(edits), first_invalid(edits)});
   impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
                         steps_of(edits), options.emergency},
-                       [impl = impl_.get(), done = std::move(done), blocks = impl_->on_their_way.add(edits),
-                        invalid = first_invalid(edits)](const cluster::Receipt& receipt) {
-                         done(impl->receive(receipt, blocks, invalid));
+                       [place](const cluster::Receipt& receipt) {
+                         const Impl::Unanswered own = place.take();
+                         own.done(own.impl->receive(receipt, own.blocks, own.invalid_edit));
                        });
 }
 
