@@ -145,6 +145,14 @@ class PulseWriter {
     while (open_ > 0) std::this_thread::sleep_for(1ms);
   }
 
+  void delete_the_rest() {
+    while (!inserted_.empty()) {
+      std::vector<RuleEdit> edits;
+      while (!inserted_.empty() && edits.size() < 1000) edits.push_back(next_edit(false));
+      client_.submit(edits);
+    }
+  }
+
   std::vector<Clock::duration> waits;
   std::atomic<std::uint64_t> failed{0};
 
@@ -196,7 +204,8 @@ std::string write_pulses(const Options& options) {
   threads.clear();
   std::vector<Clock::duration> waits;
   std::uint64_t failed = 0;
-  for (const PulseWriter& writer : writers) {
+  for (PulseWriter& writer : writers) {
+    writer.delete_the_rest();
     waits.insert(waits.end(), writer.waits.begin(), writer.waits.end());
     failed += writer.failed;
   }
