@@ -22,7 +22,7 @@ RootTimes public_times(const protocol::StageTimes& times) {
 
 Status summary_of(Status status) {
   std::erase_if(status.hosts, [](const HostStatus& host) { return !host.silent && !host.slow; });
-  std::ranges::stable_partition(status.hosts, &HostStatus::slow);
+  std::stable_partition(status.hosts.begin(), status.hosts.end(), std::mem_fn(&HostStatus::slow));
   status.hosts.resize(std::min(status.hosts.size(), kHostsInSummary));
   status.holders.clear();
   for (Report& report : status.reports) report = {.kind = report.kind};

@@ -40,7 +40,7 @@ BatchStore::BatchStore(const fs::path& path)
     : log_(path, [this](Commit commit, Location location, std::string_view body) {
         note(Entry::decode(body), commit, location);
       }) {
-  if (ledger_found_ != ledger_commit_) throw Malformed(path.string() + " has lost its ledger");
+  if (ledger_found_ != ledger_commit_) throw Malformed(path.string() + " is damaged: it has lost its ledger");
 }
 
 void BatchStore::note(const Entry& entry, Commit commit, Location location) {
