@@ -11,9 +11,11 @@ gracetree_audit_client(gracetree-audit-host gracetree clients/host_main.cpp clie
 gracetree_audit_client(gracetree-audit-private gracetree clients/private_main.cpp)
 gracetree_audit_client(gracetree-audit-cluster gracetree_cluster clients/cluster_main.cpp)
 gracetree_audit_client(gracetree-audit-rules gracetree_classifier clients/rules_main.cpp)
+gracetree_audit_client(gracetree-audit-forwarder gracetree_classifier clients/forwarder_main.cpp)
 gracetree_audit_client(gracetree-audit-stepper gracetree clients/stepper_main.cpp)
 add_custom_target(audit_clients DEPENDS gracetree-audit-host gracetree-audit-private gracetree-audit-cluster
-                                        gracetree-audit-rules gracetree-audit-stepper gracetree_cli)
+                                        gracetree-audit-rules gracetree-audit-forwarder gracetree-audit-stepper
+                                        gracetree_cli gracetree-remote)
 
 # The short form. It has deadlines of 2 s, so it runs alone.
 add_test(NAME audit COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR} host-brief cluster-brief

@@ -1,8 +1,9 @@
 """Every run, and every planted bug with the checks that must catch it."""
 from collections import namedtuple
 
-from . import (cluster_runs, command_runs, flood_runs, host_runs, lookup_runs, membership_runs, overload_runs, relapse_runs,
-               skew_runs, stranger_runs, transaction_runs, upkeep_runs)
+from . import (cluster_runs, command_runs, flood_runs, host_runs, lookup_runs, membership_runs, operator_runs, overload_runs,
+               relapse_runs, skew_runs, stranger_runs, transaction_runs, upkeep_runs)
+from .forgeries import FORGERIES
 
 Run = namedtuple("Run", "drive judge")
 
@@ -23,6 +24,8 @@ RUNS = {f"{family}-{drive.__name__.replace('_', '-')}": Run(drive, module.judge)
                                membership_runs.door, membership_runs.caches, upkeep_runs.certificates,
                                upkeep_runs.frozen_root, upkeep_runs.two_of_three, upkeep_runs.failing_replicas]),
     ("transactions", transaction_runs, [transaction_runs.rivals, transaction_runs.failures]),
+    ("operators", operator_runs, [operator_runs.brief, operator_runs.one_host, operator_runs.fleet, operator_runs.largest,
+                                  operator_runs.behind, operator_runs.away]),
     ("flood", flood_runs, [flood_runs.bursts]),
     ("machines", skew_runs, [skew_runs.skewed]),
     ("overload", overload_runs, [overload_runs.starved, overload_runs.new_disks, overload_runs.half_restored]),
@@ -107,4 +110,5 @@ PLANTS = [
     Plant("up-stranger", "leaked-keys", ["guards"]),
     Plant("up-stranger", "open-segment", ["guards"]),
     Plant("rules-loads", "wrong-priority", ["lookups"]),
+    *(Plant("operators-brief", bug, [forgery.check]) for bug, forgery in FORGERIES.items()),
 ]

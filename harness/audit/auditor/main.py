@@ -87,7 +87,7 @@ def parse_options():
         return any(fnmatch(name, pattern) for pattern in options.patterns or ["*"])
 
     def possible(name):
-        return (options.earlier or not name.endswith("upgrade")) and (geteuid() == 0 or name != "up-stranger")
+        return (options.earlier or not name.endswith("upgrade")) and (geteuid() == 0 or not name.startswith(("up-stranger", "operators")))
 
     options.runs = [name for name in RUNS if chosen(name) and possible(name)]
     options.plants = [plant for plant in PLANTS if chosen(f"plant/{plant.run}/{plant.bug}") and possible(plant.run)]
@@ -130,7 +130,7 @@ def main():
     sys.stdout.reconfigure(line_buffering=True)
     print(f"seed {options.seed}")
     if geteuid() != 0 and not options.patterns:
-        print("left out: up-stranger, which needs root")
+        print("left out: up-stranger and operators-*, which need root")
     pool = ProcessPoolExecutor(options.jobs)
     try:
         results = list(audit(options, pool))

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from enum import IntEnum
 from itertools import accumulate
 
-from .policies import EMPTY, Rejection, Table
+from .model import Rejection
+from .policies import EMPTY, Table
 from .record import NEVER, Event, Record
 from .verdict import Judge, group
 

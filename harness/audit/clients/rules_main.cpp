@@ -48,6 +48,8 @@ class WatchedReplica final : public cluster::Replica {
                            std::stop_token stop) override {
     return inner_->stage(file, contents, std::move(stop));
   }
+  Word staged_bytes_on_a_host() const override { return inner_->staged_bytes_on_a_host(); }
+  void prepare_switch(const cluster::StagedFile& file) override { inner_->prepare_switch(file); }
   void discard(cluster::LoadId load) override { inner_->discard(load); }
 
  private:

@@ -1,0 +1,182 @@
+"""Reads what the operators sent and got back, and replays each table on the model.
+
+The watchers say only in which order the changes took effect, and when. What a change does is taken from what was sent.
+"""
+import json
+import re
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from . import model
+from .model import Edit, Rule
+from .policies import WORD, mix
+from .record import Record
+from .site import Call
+from .traffic import STAMP, STAMP_MS
+from .words import Match, matches, milliseconds, read_edit, read_packet, read_rules
+
+Entry = dict[str, Any]  # a line of `rules watch --json`
+
+
+@dataclass
+class Request:
+    """One change, load or rollback of a command. One that is neither refused nor given a revision is unknown."""
+    call: Call
+    kind: str
+    lines: list[str]
+    revision: int | None = None
+    refusal: str | None = None
+    position: int | None = None
+    places: list[int] = field(default_factory=list)  # the revisions at which it took effect
+
+    def __str__(self) -> str:
+        return f"{self.kind} {self.lines[:1]} of {self.call['author']} on {self.call['host']} to {self.call['table']}"
+
+
+def requests_of(call: Call) -> Iterator[Request]:
+    verb = call["words"][1]
+    if verb == "apply":
+        for edits, verdict in zip(call["changes"], call["output"] + ["unknown"] * len(call["changes"])):
+            word, _, rest = verdict.partition(" ")
+            yield Request(call, "edits", edits, int(rest) if word in ("ok", "accepted") else None, rest if word == "refused" else None)
+        return
+    request = Request(call, "edits", call["changes"][0]) if "changes" in call else Request(call, verb, call.get("policy", []))
+    if receipt := re.search(r"at position (\d+), revision (\d+)", "".join(call["output"])):
+        request.position, request.revision = int(receipt[1]), int(receipt[2])
+    elif re.search(r"\brefused:", call["errors"]):
+        request.refusal = call["errors"]
+    yield request
+
+
+class Evidence:
+    """A run's record, with the watchers' lines."""
+
+    def __init__(self, folder: Path):
+        self.record = Record(folder)
+        self.calls: list[Call] = self.record.log["call"]
+        self.packets = [read_packet(line) for line in (folder / "packets").read_text().splitlines()]
+        self.requests = [request for call in self.calls if "author" in call for request in requests_of(call)]
+        read = cache(json.loads)
+        self.watched: dict[int, list[Entry]] = {
+            life.id: [read(line) for line in (folder / f"{life.id}.log").read_bytes().split(b"\n")[:-1] if line.startswith(b"{")]
+            for life in self.record.lives.values() if life.about["role"] == "watcher"}
+
+    def answered(self, *words: str) -> list[Call]:
+        """The commands that begin with these words, and succeeded."""
+        return [call for call in self.calls if tuple(call["words"][:len(words)]) == words and call["status"] == 0]
+
+
+class Timeline:
+    """One table at every revision. The replay stops at the first revision that it cannot explain, and `fault` says why."""
+
+    def __init__(self, evidence: Evidence, table: str):
+        self.name, self._packets = table, evidence.packets
+        self.requests = [request for request in evidence.requests if request.call["table"] == table]
+        self.entries = {entry["revision"]: entry for watcher, entries in evidence.watched.items()
+                        if evidence.record.lives[watcher].about["table"] == table for entry in entries}
+        self.fault: str | None = None
+        self.causes: dict[int, Request] = {}  # by revision
+        self.times = [0]  # by revision
+        self.revisions_of_print: dict[int, list[int]] = defaultdict(list)
+        self._past: dict[int, list[tuple[int, Rule | None]]] = defaultdict(list)
+        self._rules: dict[int, Rule] = {}
+        self._before_load: dict[int, Rule] = {}
+        self._matching: list[set[int]] = [set() for _ in self._packets]
+        self._by_destination = sorted((packet["dst"], index) for index, packet in enumerate(self._packets))
+        self._matched = cache(self._packets_matched)
+        listed = (line for call in evidence.answered("rules", "list") for line in read_rules(call["output"][:STAMP + 1]))
+        self._logged = {line.stated["action"]: line.stated["until"] - STAMP_MS for line in listed if line.number == STAMP}
+        self._find_causes()
+        self._publish(0, {})
+        for revision in range(1, max(self.entries, default=0) + 1):
+            touched = self._effect(revision) if revision in self.entries else "no watcher printed it"
+            if not isinstance(touched, dict):
+                self.fault = f"revision {revision} of {table}, {str(self.entries.get(revision))[:300]}: {touched}"
+                break
+            self.times.append(milliseconds(self.entries[revision]["time"]))
+            self._publish(revision, touched)
+        self.last = len(self.times) - 1
+
+    def rule_at(self, revision: int, number: int) -> Rule | None:
+        past = self._past.get(number, [])
+        place = bisect_right(past, revision, key=lambda pair: pair[0])
+        return past[place - 1][1] if place else None
+
+    def holds(self, revision: int, rules: dict[int, Rule]) -> bool:
+        return all(self.rule_at(revision, number) == rules.get(number) for number in self._past) and rules.keys() <= self._past.keys()
+
+    def _find_causes(self) -> None:
+        sent = {(request.call["author"], request.kind, *request.lines[:request.kind == "edits"]): request for request in self.requests}
+        for request in self.requests:
+            request.places.clear()
+        for revision, entry in self.entries.items():
+            if cause := sent.get((entry["author"].removeprefix("controller/").partition("@")[0], entry["kind"], *entry["edits"][:1])):
+                self.causes[revision] = cause
+                cause.places.append(revision)
+
+    def edits_of(self, revision: int) -> list[Edit]:
+        """As they were sent, or for an expiry as it was printed."""
+        entry = self.entries[revision]
+        lines, time = self.causes[revision].lines if revision in self.causes else entry["edits"], milliseconds(entry["time"])
+        if entry["kind"] != "load":
+            return [read_edit(line).logged_at(time) for line in lines]
+        # A load is logged before its switch. If no list tells when, its deadlines are taken to be the earliest possible.
+        rules = read_rules(lines)
+        time = self._logged.get(rules[0].stated["action"], self.causes[revision].call["wall"][0])
+        return [line.logged_at(time) for line in rules]
+
+    def _came_back(self, rollback: int, number: int, may: bool) -> bool:
+        """Whether a rollback restored a rule that had expired by its switch. It `may` have if the deadline came after the
+        command began. The next edit of that number tells, or else an expiry that passes it over."""
+        is_exact = self._before_load[STAMP].action in self._logged
+        revision, passed_over = rollback, False
+        while (entry := self.entries.get(revision := revision + 1)) and entry["edits"]:
+            for edit in map(read_edit, entry["edits"]):
+                if edit.number == number:
+                    return edit.verb != "insert" and (may or not is_exact)
+            passed_over |= entry["kind"] == "expiry"
+        return may and entry is not None and not passed_over
+
+    def _effect(self, revision: int) -> object:
+        """What each number that the revision touched holds, or else what is wrong."""
+        kind, time = self.entries[revision]["kind"], milliseconds(self.entries[revision]["time"])
+        if kind != "expiry" and revision not in self.causes:
+            return "nobody sent it"
+        if kind in ("edits", "expiry"):
+            return model.changed(self._rules.get, self.edits_of(revision))
+        begin = self.causes[revision].call["wall"][0]
+        if kind == "load":
+            rules, self._before_load = model.loaded(self._rules, self.edits_of(revision)), dict(self._rules)
+            kept = {number: rule for number, rule in rules.items() if rule.until is None or rule.until >= begin}
+        else:
+            kept = {number: rule for number, rule in self._before_load.items()
+                    if rule.until is None or rule.until > time or self._came_back(revision, number, rule.until >= begin)}
+        return dict.fromkeys(self._rules) | kept
+
+    def _packets_matched(self, match: Match) -> list[int]:
+        (low, high), = dict(match).get("dst", [(0, 1 << 128)])
+        near = self._by_destination[bisect_left(self._by_destination, (low, 0)):bisect_left(self._by_destination, (high + 1, 0))]
+        return [index for _, index in near if matches(match, self._packets[index])]
+
+    def _publish(self, revision: int, touched: dict[int, Rule | None]) -> None:
+        for number, rule in touched.items():
+            self._past[number].append((revision, rule))
+            if old := self._rules.pop(number, None):
+                for index in self._matched(old.match):
+                    self._matching[index].remove(number)
+            if rule:
+                self._rules[number] = rule
+                for index in self._matched(rule.match):
+                    self._matching[index].add(number)
+        print_ = 0  # as in clients/forwarder_main.cpp
+        for numbers in self._matching:
+            if numbers:
+                winner = self._rules[number := min(numbers)]
+                print_ += mix(number << 32 | winner.version) + winner.action * 2
+            print_ = mix(print_ % WORD)
+        self.revisions_of_print[print_].append(revision)
