@@ -183,6 +183,12 @@ struct Avx2 {
 };
 #endif
 
+template <std::size_t kWords>
+[[gnu::always_inline]] inline void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
+  for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
+    __builtin_prefetch(memory.base + target + line);
+}
+
 template <std::size_t kWords, typename Machine>
 class Descent {
  public:
@@ -236,10 +242,7 @@ class Descent {
   }
 
   void test_leaves(KeySet wanted, const PerKey& targets, AllBest& best) const {
-    for_each_key(is_large_ ? wanted : 0, [&](std::size_t key) {
-      for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
-        __builtin_prefetch(memory_.base + targets[key] + line);
-    });
+    for_each_key(is_large_ ? wanted : 0, [&](std::size_t key) { prefetch_leaf(memory_, targets[key]); });
     for_each_key(wanted, [&](std::size_t key) {
       for (Edge next{targets[key]};;) {
         const Leaf<kWords>& leaf = memory_.leaf(next.target);
@@ -262,8 +265,16 @@ class Descent {
 template <std::size_t kWords, typename Machine>
 void descend_alone(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
   const TreeMemory<kWords> memory = forest.memory<kWords>();
+  const Forest::Roots& roots = forest.roots[Forest::family_of(kWords)];
+  // The first trees are the large ones, and a lone key's misses in them can overlap.
+  for (const SharedEdge& root : std::span(roots).first(forest.is_large ? 3 : 0)) {
+    const Edge edge = root.load();
+    if (!edge.is_node()) break;
+    Node<kWords>& node = memory.node(edge.target);
+    prefetch_leaf(memory, node.children()[node.template child_for<Machine::extract>(key)].load().target);
+  }
   Score limit = kWorstScore;
-  for (const SharedEdge& root : forest.roots[Forest::family_of(kWords)]) {
+  for (const SharedEdge& root : roots) {
     Edge edge = root.load();
     if (edge.target == 0) return;
     while (edge.bound <= limit && !edge.is_leaf()) {
