@@ -84,7 +84,8 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   }
   std::ranges::sort(counts, {}, &RuleCount::key);
   // A counter that was removed and added meanwhile may have been seen in two columns.
-  counts.erase(std::ranges::unique(counts, {}, &RuleCount::key).begin(), counts.end());
+  const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
+  counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
   return counts;
 }
 

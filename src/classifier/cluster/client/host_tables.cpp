@@ -39,9 +39,9 @@ RuleCounts add_up_counters(const cluster::Config& config, cluster::Client& clien
   RuleCounts counts{local_counts(table.domain(), table.id()), {missing.begin(), missing.end()}};
   for (RuleCount& rule : counts.rules) {
     const auto key = CounterName{table.id(), rule.key}.tally_key();
-    const auto found = std::ranges::equal_range(tallies.sums, key, {}, &cluster::Tally::key);
-    rule =
-        found.empty() ? RuleCount{rule.key} : RuleCount{rule.key, found[0].amounts[0], found[0].amounts[1]};
+    const auto found = std::ranges::lower_bound(tallies.sums, key, {}, &cluster::Tally::key);
+    const bool counted = found != tallies.sums.end() && found->key == key;
+    rule = counted ? RuleCount{rule.key, found->amounts[0], found->amounts[1]} : RuleCount{rule.key};
   }
   return counts;
 }

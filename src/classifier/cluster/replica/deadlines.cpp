@@ -36,7 +36,8 @@ void Deadlines::note(std::span<const Step> steps, std::uint32_t deadlines) {
   if (heap_.size() <= 2 * std::size_t{deadlines} + kSpareEntries) return;
   // Leaves one entry for each rule. An entry that waits for a retry keeps its time.
   std::ranges::sort(heap_, {}, [](const Entry& entry) { return std::tie(entry.key, entry.due); });
-  heap_.erase(std::ranges::unique(heap_, {}, &Entry::key).begin(), heap_.end());
+  const auto same = [](const Entry& a, const Entry& b) { return a.key == b.key; };
+  heap_.erase(std::unique(heap_.begin(), heap_.end(), same), heap_.end());
   for (Entry& entry : heap_) entry.due = std::max(entry.due, deadline_of(entry.key));
   std::erase_if(heap_, [](const Entry& entry) { return entry.due == kNever; });
   heap_.shrink_to_fit();
