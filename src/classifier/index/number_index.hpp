@@ -71,8 +71,7 @@ static_assert(sizeof(NumberBucket) == 64);
 // What shared numbers cost an index. Rebuilder reads it.
 struct NumberCosts {
   std::atomic<std::uint32_t> forks;
-  std::atomic<std::uint32_t>
-      empty_groups_searched;  // in trees that a paused writer has kept from being pruned
+  std::atomic<std::uint32_t> empty_groups_searched;  // in trees that could not be pruned
 };
 
 class NumberIndex {

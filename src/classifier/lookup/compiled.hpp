@@ -43,22 +43,26 @@ class ForestSearch {
       return;
     }
     std::fill_n(answers, packets.size(), nullptr);
-    hashed_.empty() ? search_trees(packets, answers) : search_both(packets, answers);
+    if (hashed_.empty()) return search_trees(packets, answers);
+    for (std::size_t first = 0; first < packets.size(); first += kInBoth)
+      search_both(packets.subspan(first, std::min(kInBoth, packets.size() - first)), answers + first);
   }
 
  private:
+  static constexpr std::size_t kInBoth = 64;  // packets at once; more would take a signal handler's stack
+
   // The trees are searched while the first tuple's buckets are on their way.
   template <typename AnyPacket>
   [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
     const std::uint32_t first = std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple;
     const PacketWords mask = index_.header->tuples[first].load_mask();
-    std::array<std::uint32_t, kBatch> homes;
+    std::array<std::uint32_t, kInBoth> homes;
     for (std::size_t i = 0; i < packets.size(); ++i)
       homes[i] = index_.home(basic_part(packets[i]), mask, first).bucket;
     for (const std::uint32_t home : std::span(homes).first(packets.size()))
       __builtin_prefetch(index_.buckets + home);
     search_trees(packets, answers);
-    std::array<const Rule*, kBatch> rivals;
+    std::array<const Rule*, kInBoth> rivals;
     HashSearch(index_, hashed_).find_all(packets, rivals.data());
     for (std::size_t i = 0; i < packets.size(); ++i) {
       if (rivals[i] != nullptr && outranks(*rivals[i], answers[i])) answers[i] = rivals[i];
