@@ -1,5 +1,6 @@
 // gracetree agent: runs one member of a cluster, with the classifier's rule table as its replica.
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <thread>
 
@@ -66,13 +67,24 @@ void leave_signposts(const std::string& file) {
   }
 }
 
+/// glibc grows a thread's arena page by page, each time under the kernel's lock on the address space. A load
+/// holds that lock for long, and the applier must not wait for it. See journal/bulk-work-yields.md.
+void grow_arenas_in_large_steps() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): mallopt() locks the allocator
+  ::mallopt(M_TOP_PAD, 48 << 20);
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The first call ends its adapting.
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
 void run_member(const cluster::Config& config, const std::string& file, cluster::MemberIndex self) {
   cluster::raise_open_file_limit();  // A root may hold a connection to every host while they join.
   const StopSignals stop;
+  const bool is_coordinator = config.members[self].role == cluster::Role::kCoordinator;
+  // open_etcd_store() sets the allocator otherwise.
+  if (!is_coordinator || config.coordinator_count() == 1) grow_arenas_in_large_steps();
 
   auto domain = open_own_domain(config, self);
-  const auto replica =
-      classifier::make_replica(domain, {.compact = config.members[self].role == cluster::Role::kCoordinator});
+  const auto replica = classifier::make_replica(domain, {.compact = is_coordinator});
   cluster::Agent agent(config, self, domain, *replica);
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {

@@ -6,6 +6,7 @@
 
 #include "classifier/text/input.hpp"
 #include "cli/rules_session.hpp"
+#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -58,6 +59,7 @@ LoadOptions options_of(const Arguments& arguments, ProgressLines& lines) {
 
 void load(const Arguments& arguments) {
   ProgressLines progress;
+  const host::BulkWork bulk;
   const std::vector<RuleLine> lines =
       read_rule_file(arguments.file, arguments.step,
                      [&](std::uint64_t rules) { progress.show(fmt::format("read {} rules", rules)); });

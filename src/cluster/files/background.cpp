@@ -8,12 +8,16 @@
 #include "host/os/os.hpp"
 
 namespace gracetree::cluster {
+namespace {
 
-using namespace std::chrono_literals;
+// Longer than the ordinary slice, so that the agent's other threads take the core when they wake. Not much
+// longer, since a thread that waits for the core may hold a lock of the kernel's.
+constexpr std::chrono::milliseconds kSlice{5};
+
+}  // namespace
 
 void work_in_background(const Context& context) {
-  // Longer than the ordinary slice, so that the agent's other threads take the core when they wake.
-  host::request_long_slice(5ms);
+  host::request_long_slice(kSlice);
   const auto& own = context.member().housekeeping_cores;
   const auto& cores = own.empty() ? context.config.housekeeping_cores : own;
   if (cores.empty()) return;
@@ -25,7 +29,7 @@ void work_in_background(const Context& context) {
 
 void give_way() {
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 10);  // On Linux, for this thread only.
-  host::request_long_slice(50ms);
+  host::request_long_slice(kSlice);
 }
 
 }  // namespace gracetree::cluster

@@ -12,8 +12,8 @@ namespace {
 /// The last bytes of a copy. The size of the list (64 bits) comes just before.
 constexpr std::string_view kTrailerText = "\ngracetree file 1\n";
 constexpr std::size_t kTrailerBytes = sizeof(std::uint64_t) + kTrailerText.size();
-/// A draft goes to the disk in steps, so that etcd's flushes never queue behind a whole file.
-constexpr std::uint64_t kWriteStepBytes = 2 << 20;
+/// A draft goes to the disk in steps, so that the log's flushes never queue behind a whole file.
+constexpr std::uint64_t kWriteStepBytes = 256 << 10;
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
+#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -273,6 +274,7 @@ void FileFetcher::fetch(const FileId& id, Pace pace) {
   if (stop_.raised()) return;
   const bool started = workers_.start("gt-fetch", [this, id] {
     work_in_background(context_);
+    const host::BulkWork bulk;
     Fetch(*this, id).run();
     const std::lock_guard finished(mutex_);
     fetching_.erase(id);

@@ -2,6 +2,7 @@
 
 #include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
+#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -24,6 +25,7 @@ FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
         // A member whose connection is closed asks another.
         workers_.start("gt-send", [this, from, stream = std::move(stream)] {
           work_in_background(context_);
+          const host::BulkWork bulk;
           try {
             serve(from, *stream);
           } catch (const std::exception& error) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "cluster/files/block_stream.hpp"
+#include "cluster/files/removed_file.hpp"
 #include "cluster/io/bytes.hpp"
+#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -32,6 +34,7 @@ FileStore::FileStore(fs::path folder, Warn warn) : folder_(std::move(folder)), w
 }
 
 Pin FileStore::put(const std::function<void(std::ostream&)>& write) {
+  const host::BulkWork bulk;
   DraftFile draft(folder_);
   Manifest manifest;
   std::vector<std::uint64_t> quick_hashes;
@@ -124,14 +127,18 @@ std::vector<fs::path> FileStore::pinned_paths() const {
 
 void FileStore::collect() {
   for (;;) {
-    const std::lock_guard names_lock(names_mutex_);
+    std::unique_lock names_lock(names_mutex_);
     std::unique_lock lock(mutex_);
     const auto unwanted =
         std::ranges::find_if(entries_, [](const auto& each) { return each.second.is_garbage(); });
     if (unwanted == entries_.end()) return;
     const auto removed = entries_.extract(unwanted);
     lock.unlock();
-    if (removed.mapped().on_disk) remove_file(path_of(removed.key()));
+    removed.mapped().kept.reset();
+    if (!removed.mapped().on_disk) continue;
+    const RemovedFile file(path_of(removed.key()));
+    names_lock.unlock();
+    file.free_in_steps({folder_, folder_ / ".."});  // The shelf's names are in the second.
   }
 }
 

@@ -11,6 +11,7 @@
 #include <future>
 
 #include "gracetree/types.hpp"
+#include "host/os/bulk_work.hpp"
 #include "host/os/clock.hpp"
 #include "host/os/os.hpp"
 #include "host/os/threads.hpp"
@@ -19,18 +20,18 @@ namespace gracetree::host {
 namespace {
 
 constexpr unsigned kMaxCores = 8192;
-using CoreSet = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
+using CoreMask = std::array<cpu_set_t, kMaxCores / CPU_SETSIZE>;
 
 thread_local bool is_service = false;
 
 // Empty if the thread is gone.
-CoreSet cores_of(pid_t thread) noexcept {
-  CoreSet set{};
+CoreMask cores_of(pid_t thread) noexcept {
+  CoreMask set{};
   sched_getaffinity(thread, sizeof set, set.data());
   return set;
 }
 
-bool has(const CoreSet& set, unsigned core) noexcept {
+bool has(const CoreMask& set, unsigned core) noexcept {
   return CPU_ISSET_S(core, sizeof set, set.data()) != 0;
 }
 
@@ -59,20 +60,20 @@ class Followed {
   std::atomic<pid_t>* entry_ = nullptr;
 };
 
-void add_cores_of(pid_t thread, CoreSet& set) noexcept {
-  const CoreSet more = cores_of(thread);
+void add_cores_of(pid_t thread, CoreMask& set) noexcept {
+  const CoreMask more = cores_of(thread);
   CPU_OR_S(sizeof set, set.data(), set.data(), more.data());
 }
 
-CoreSet followed_cores() noexcept {
-  CoreSet set{};
+CoreMask followed_cores() noexcept {
+  CoreMask set{};
   for (const pid_t thread : followed) {
     if (thread != 0) add_cores_of(thread, set);
   }
   return set;
 }
 
-std::vector<unsigned> not_left(const ServiceCores& cores, CoreSet in_use) {
+std::vector<unsigned> not_left(const ServiceCores& cores, CoreMask in_use) {
   std::vector<unsigned> kept = cores.list;
   if (cores.named || is_real_time()) return kept;
   add_cores_of(0, in_use);
@@ -87,7 +88,7 @@ std::vector<unsigned> not_left(const ServiceCores& cores, CoreSet in_use) {
 }
 
 struct Beginnings {
-  CoreSet cores = cores_of(getpid());
+  CoreMask cores = cores_of(getpid());
   int nice = getpriority(PRIO_PROCESS, static_cast<id_t>(getpid()));
 };
 
@@ -106,7 +107,7 @@ const Beginnings& beginnings() noexcept {
 }
 
 OwnThread start_placed(const std::vector<unsigned>& cores, bool resets_policy, std::function<void()> body) {
-  CoreSet set{};
+  CoreMask set{};
   for (const unsigned core : cores) CPU_SET_S(core, sizeof set, set.data());
   const SignalsBlocked blocked;  // inherited, so that no signal can reach the thread before it first runs
   std::promise<void> placed;
@@ -136,7 +137,7 @@ OwnThread start_service(const char* name, const std::vector<unsigned>& cores, st
 
 OwnThread start_service(const char* name, const ServiceCores& cores, std::function<void()> body) {
   if (cores.named) return start_service(name, cores.list, std::move(body));
-  const CoreSet in_use = followed_cores();
+  const CoreMask in_use = followed_cores();
   const bool known = CPU_COUNT_S(sizeof in_use, in_use.data()) != 0;
   return start_service(name, known ? not_left(cores, in_use) : cores.list, [body = std::move(body)] {
     const Followed listed;
@@ -145,7 +146,11 @@ OwnThread start_service(const char* name, const ServiceCores& cores, std::functi
 }
 
 OwnThread start_worker(const std::vector<unsigned>& cores, std::function<void()> body) {
-  return start_placed(cores, is_real_time(), std::move(body));
+  return start_placed(cores, is_real_time(),
+                      [confined = BulkWork::confines_caller(), body = std::move(body)] {
+                        BulkWork::confine_caller(confined);
+                        body();
+                      });
 }
 
 bool on_service_thread() noexcept { return is_service; }
@@ -159,7 +164,8 @@ ServiceCores service_cores(const std::vector<unsigned>& asked) {
   const std::array usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < kMaxCores; ++core) {
-    if (std::ranges::any_of(usual, [&](const CoreSet& set) { return has(set, core); })) cores.push_back(core);
+    if (std::ranges::any_of(usual, [&](const CoreMask& set) { return has(set, core); }))
+      cores.push_back(core);
   }
   if (asked.empty()) {
     // While no core is idle, the kernel leaves a thread behind a real-time one for up to a second.
@@ -169,7 +175,7 @@ ServiceCores service_cores(const std::vector<unsigned>& asked) {
   }
 
   // The kernel silently leaves out the cores that are offline or outside the cpuset.
-  CoreSet granted{};
+  CoreMask granted{};
   start_service("gracetree-try", asked, [&] { granted = cores_of(0); }).join();
   for (const unsigned core : asked) {
     if (has(granted, core)) continue;
@@ -180,6 +186,12 @@ ServiceCores service_cores(const std::vector<unsigned>& asked) {
   return {.list = asked, .named = true};
 }
 
-std::vector<unsigned> cores_not_left(const ServiceCores& cores) { return not_left(cores, followed_cores()); }
+std::vector<unsigned> cores_not_left(const ServiceCores& cores) {
+  const std::vector<unsigned> all = not_left(cores, followed_cores());
+  std::vector<unsigned> kept = all;
+  if (BulkWork::confines_caller())
+    std::erase_if(kept, [own = cores_of(0)](unsigned core) { return !has(own, core); });
+  return kept.empty() ? all : kept;
+}
 
 }  // namespace gracetree::host

@@ -37,7 +37,7 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept;
 ServiceCores service_cores(const std::vector<unsigned>& asked);
 // An operator can move every thread, as with `taskset -a`. These are the cores that the caller, the first
 // thread or a service thread may still use. It is all of them if they were named, or for a real-time caller,
-// on whose core a thread might never run.
+// on whose core a thread might never run. Under BulkWork, it is the caller's among them.
 std::vector<unsigned> cores_not_left(const ServiceCores& cores);
 
 }  // namespace gracetree::host

@@ -1,8 +1,12 @@
+#include <fcntl.h>
+
 #include <set>
 
 #include "cluster/files/file_store.hpp"
 #include "cluster/files/source_tree.hpp"
 #include "cluster/files/support.hpp"
+#include "host/os/bulk_work.hpp"
+#include "host/os/service_thread.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -124,6 +128,33 @@ TEST_F(Store, RemovesOnlyItsOwnFilesThatAreNotPinned) {
   store.collect();
   EXPECT_FALSE(store.has_garbage());
   EXPECT_THAT(names(), testing::UnorderedElementsAre(to_hex(kept->digest), "notes.txt"));
+}
+
+TEST_F(Store, ALargeFileIsNotCutShortUnderAnotherNameOrAReader) {
+  FileStore store = open();
+  const auto put = [&](char filling) {
+    return path_of(*store.put(writer_of(std::string(20 << 20, filling))));
+  };
+  const std::uint64_t bytes = fs::file_size(put('a'));
+  fs::create_hard_link(put('b'), folder_.path() / "backup");
+  const File being_read(put('c'), O_RDONLY);
+  store.collect();
+  EXPECT_THAT(names(), IsEmpty());
+  EXPECT_EQ(fs::file_size(folder_.path() / "backup"), bytes);
+  EXPECT_EQ(being_read.size(), bytes);
+}
+
+TEST_F(Store, AWriterAndItsWorkersLeaveSomeCoresAlone) {
+  const host::ServiceCores all = host::service_cores({});
+  const host::CoreSet before = host::CoreSet::own().value_or(host::CoreSet{});
+  std::vector<unsigned> used;
+  open().put(
+      [&](std::ostream&) { host::start_worker({}, [&] { used = host::cores_not_left(all); }).join(); });
+  const unsigned cores = before.count();
+  EXPECT_EQ(used.size(), cores <= 2 ? cores : cores - std::min(cores / 2, 3U));
+  EXPECT_EQ(used.front(), before.nth(0));
+  EXPECT_EQ(used.back(), before.nth(cores - 1));
+  EXPECT_TRUE(host::CoreSet::own() == before);
 }
 
 TEST(SourceTrees, AThousandHostsLoadNoMemberMoreThanTwiceAndNeverWaitForALaterOne) {

@@ -2,6 +2,7 @@
 
 #include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/files/background.hpp"
+#include "host/os/bulk_work.hpp"
 #include "host/read/exemption.hpp"
 
 namespace gracetree::cluster {
@@ -63,6 +64,7 @@ void Stager::advance() {
   if (!wanted_) return;
   state_.staged = wanted.value;
   bytes_read_ = 0;
+  is_live_ = wanted_->loads_before != 0 || replica_.has_data();
   lock.lock();
   stop_building_ = {};
   building_ = wanted_;
@@ -155,6 +157,8 @@ std::string Stager::build(const protocol::Stage& stage, const std::stop_token& s
     if (stop.stop_requested()) throw Error("the load is over");
     if (stalled > kLongestStall) throw Error("no member sends it the file");
   };
+  std::optional<host::BulkWork> bulk;
+  if (is_live_) bulk.emplace();
   std::string failure;
   try {
     const auto contents = fetcher_.open(stage.file, patience, &bytes_read_);

@@ -57,6 +57,7 @@ class Stager {
   LoadState& state_;
   std::function<void()> ended_;
   std::optional<protocol::Stage> wanted_;
+  std::atomic<bool> is_live_{false};  // The first load has no changes to make way for.
   std::atomic<std::uint64_t> bytes_read_{0};
   std::atomic<std::uint64_t> required_{0};  // The last load whose switch the applier has come to.
 
