@@ -1,5 +1,7 @@
 # What an agent spends on each hop
 
+[path-of-a-change.md](path-of-a-change.md) has since removed most of the remaining hops.
+
 ## The problem
 
 A leaf's agent should take under 8% of a core at 50,000 replacements a second. It took 10.5 to 11.4%, and batches were about to come up to 250

@@ -1,0 +1,70 @@
+# The path of a change
+
+## The problem
+
+A durable replacement took twelve times its floor. A trace of system calls, at 200 changes a second on one host, showed one change's life:
+
+| Step | µs |
+|---|---|
+| Three timers of up to 4 ms: the client's, the host's and the root's | About 3,000 at the median |
+| Behind a batch that only said "freed through" | 0, or up to a flush |
+| From the caller to the client's thread, the host, the root and its commit thread | 650 |
+| Writing and flushing | 420 to 680 |
+| Back to the root and the host, and applying | 250 |
+| A timer before the first look at the grace period | 90 |
+| The report to the root, its `Grant`, and the client's thread | 220 |
+
+## The roofline
+
+One flush runs at a time, so under load a change waits for half of one and then for its own. The floor adds two wakeups. The agent needs four, since the client, the host
+and the coordinator are three processes, and its log [has two copies](lone-log.md), which makes a flush 1.4 times as long. So about 1.5 times the floor is the least
+that this design can reach.
+
+## What changed
+
+"By itself" is p50 in ms with only that change taken out, at 500 changes a second, against 0.36 with all. The log was in memory, to leave the disk out.
+These are single runs on a machine with a load average of 100, where a run differs from the next by as much as the gains do.
+
+| Change | By itself |
+|---|---|
+| The root starts a batch when the store is free, and a writer's gap is a quarter of its quickest answer | Most of the gain: about 3 ms |
+| A request with no other in flight is written by its caller | 0.41 |
+| A lone coordinator with one host flushes on the thread that received the request | 0.38; and 180 µs of its time for a commit, against 110 |
+| The applier watches the grace period for up to 50 µs, unless that has lately been in vain | 0.40; in force came 70 µs after the receipt, against 10 |
+| The only member takes its own claim for completeness, and reports with its next request | 0.43; likewise 70 µs after the receipt |
+| News of frees waits 9 ms for a batch with records | 0.28, which shows the noise: in memory a second flush costs nothing. At a low rate it halves the flushes |
+| A client allocates nothing for each change | Of 1.5 million a second offered, 0.84 million were taken without it, and 1.19 with it and the compact store |
+
+What is left is waking threads: two thirds of a waiting writer's time is the kernel's, and most of that is in switching and in waking an idle virtual core. TLS is 5%.
+
+## Options that lost
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Send when the last receipt comes | The disk would idle for a round trip in each cycle, and a fleet's writers would wait for a whole wave |
+| Send each record at once | A message costs each of three threads 15 µs or more, which is most of three cores at 50,000 a second |
+| Always start a batch when the store is free | A leaf pays about 100 µs for each. So the gap is 100 µs for each other member, up to the earlier 4 ms, and a fleet of over 40 hosts gets no more batches than before |
+| Flush on the root's thread with several hosts too | Their reports would wait for the next flush |
+| Two flushes in flight | The log proves its end by having at most one torn record |
+
+## What it costs
+
+One host gets up to ten times as many batches. Each counts for about 400 bytes of log, so at 50,000 changes a second the log grows two or three times as fast, and checkpoints come that
+much more often.
+
+## An idle system
+
+An idle `gracetree up` woke 216 times a second, 145 of them in its agents. It now wakes 29 times, 19 in its agents. The thread that stands in for a long job sleeps while no jobs come, and
+nothing polls for signals. With one coordinator, heartbeats, ticks and probes may wait 100 ms for a wakeup that comes anyway, so they fall into step at five a second.
+
+`up --hosts 2` still takes a quarter of a core, where the aim was a tenth. The three etcd members alone take 9.9% with their agents paused. `GOMAXPROCS=1` brought that to 7.6%, and heartbeats
+80 ms apart to 6.4%, with 20% in all. The rest is the probes and heartbeats that bound a takeover to 2 s. Neither setting was kept, since their cost under load was not measured.
+
+## What stays
+
+- [Late verdicts with slow commits](bugs/verdicts-late-at-110-machines.md) and [starved coordinators](bugs/starved-coordinators-find-no-root.md) come from flow control's waits and from etcd's
+  timeouts. The timers that went were 12 ms of that second: the longest verdict is still 1.3 s.
+- `RuleClient` still works out what a change costs. A remote client needs none of that, since `gracetree serve` runs on a host and does it there. In the agent it would
+  decode and encode each record again on the event loop, and every replica that wraps the classifier's would have to pass a new call on.
