@@ -41,8 +41,8 @@ struct Tally {
 };
 
 struct Tallies {
-  std::vector<Tally> sums;        ///< In order of key.
-  std::vector<MemberId> missing;  ///< The hosts that did not answer.
+  std::vector<Tally> sums;           ///< In order of key.
+  std::vector<std::string> missing;  ///< The hosts that did not answer.
 };
 
 /// A connection to one member's agent on this machine. Thread-safe; not usable in a forked child.
@@ -106,8 +106,8 @@ class Client {
   void set_setting(std::string_view key, std::string_view value);
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
-  /// Adds up Replica::tallies of the hosts, along a tree.
-  Tallies add_up(std::uint32_t subject, const std::vector<MemberId>& hosts);
+  /// Adds up Replica::tallies of every host in this member's log, along a tree. It needs no root.
+  Tallies add_up(std::uint32_t subject);
   /// Brings this host back after leave().
   void join();
   /// Takes this host out of the cluster. None of its processors may be busy or in a section, and it must be

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/io/bytes.hpp"
+#include "cluster/protocol/log/ledger.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -44,6 +45,14 @@ Survey decode(const Requests::Reply& reply, MemberId from) try {
 Surveyor::Surveyor(Context& context, Domain domain, const Replica& replica)
     : context_(context), domain_(std::move(domain)), replica_(replica) {
   context.requests.serve(Service::kSurvey, std::bind_front(&Surveyor::answer, this));
+  context.verbs["hosts-to-survey"] = [this](const nlohmann::json& /*request*/, const GiveResult& give) {
+    const protocol::Ledger* const ledger = context_.current_ledger();
+    if (ledger == nullptr)
+      throw Error(context_.member().name + " has not caught up with the log, so it does not know the hosts");
+    std::map<MemberId, std::string> names;
+    for (const protocol::Member& host : ledger->members()) names[host.identity.address] = host.identity.name;
+    give(names);
+  };
   context.verbs["survey"] = [this](const nlohmann::json& request, const GiveResult& give) {
     ask(request.at("subject"), request.at("hosts").get<std::vector<MemberId>>(), {}, give);
   };

@@ -8,7 +8,7 @@ namespace gracetree::cluster {
 namespace {
 
 /// Each round hears from, or names as silent, at least the first host of each group.
-Tallies survey(Session& session, std::uint64_t subject, const std::vector<MemberId>& hosts) {
+Survey survey(Session& session, std::uint64_t subject, const std::vector<MemberId>& hosts) {
   const auto deadline =
       std::chrono::steady_clock::now() + std::min(session.options().timeout, Client::kForever);
   std::set<MemberId> unasked(hosts.begin(), hosts.end());
@@ -21,8 +21,8 @@ Tallies survey(Session& session, std::uint64_t subject, const std::vector<Member
     }
     all.add(round);
   } while (!unasked.empty() && std::chrono::steady_clock::now() < deadline);
-  unasked.insert(all.silent.begin(), all.silent.end());
-  return {std::move(all.sums), {unasked.begin(), unasked.end()}};
+  all.silent.insert(all.silent.end(), unasked.begin(), unasked.end());
+  return all;
 }
 
 }  // namespace
@@ -53,13 +53,19 @@ void from_json(const nlohmann::json& in, std::vector<Tally>& tallies) {
 }
 
 ProcessorCounts Client::count_processors(const std::vector<MemberId>& hosts) {
-  auto [sums, missing] = survey(*session_, Survey::kProcessors, hosts);
+  auto [sums, answered, silent] = survey(*session_, Survey::kProcessors, hosts);
   sums.resize(2);
-  return {hosts.size() - missing.size(), sums[0].amounts[0], sums[0].amounts[1], sums[1].amounts[0]};
+  return {answered.size(), sums[0].amounts[0], sums[0].amounts[1], sums[1].amounts[0]};
 }
 
-Tallies Client::add_up(std::uint32_t subject, const std::vector<MemberId>& hosts) {
-  return survey(*session_, subject, hosts);
+Tallies Client::add_up(std::uint32_t subject) {
+  auto names = session_->call({{"verb", "hosts-to-survey"}}).get<std::map<MemberId, std::string>>();
+  std::vector<MemberId> hosts(names.size());
+  std::ranges::transform(names, hosts.begin(), [](const auto& host) { return host.first; });
+  Survey all = survey(*session_, subject, hosts);
+  std::set<std::string> missing;
+  for (const MemberId host : all.silent) missing.insert(names[host]);
+  return {std::move(all.sums), {missing.begin(), missing.end()}};
 }
 
 }  // namespace gracetree::cluster

@@ -88,7 +88,7 @@ Domain kill_agents(Serve serve) {
     waitpid(agent, &status, 0);
     EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "status " << status;
   }
-  const Domain tended = Domain::open(name, small_options());
+  Domain tended = Domain::open(name, small_options());
   Domain::remove(name);
   serve(tended, progress, progress.position + 1);
   return tended;

@@ -34,9 +34,9 @@ class Mitigation : public testing::Test {
   RuleClient connect(const char* host) const {
     return {config_, config_.index_of(host), {.timeout = 60s, .wait_for_room = true}, {"ddos", "detector"}};
   }
-  void kill_agent(const std::string& name) const {
+  void kill_agent(const std::string& name, int signal = SIGKILL) const {
     const auto agent = cluster::Folder::holder(config_, config_.index_of(name));
-    ASSERT_TRUE(agent && kill(*agent, SIGKILL) == 0);
+    ASSERT_TRUE(agent && kill(*agent, signal) == 0);
   }
 
   // Sends a flood of DNS answers with later fragments, and one packet of the web. Gives how many were
@@ -90,6 +90,26 @@ TEST_F(Mitigation, OutlastsThePolicysLoadsAndIsCountedOverTheHostsThatAnswer) {
   EXPECT_THAT(run("tables create ddos"), StartsWith("exit 2"));
   EXPECT_THAT(run("tables delete ddos"), StartsWith("deleted"));
   EXPECT_THAT(ddos("list"), StartsWith("exit 2: gracetree: there is no table"));
+}
+
+TEST_F(Mitigation, CountersCoverTheHostsOfTheLogWithNoRoot) {
+  ddos("insert 10 proto udp counter --wait");
+  attack("host1");
+  cluster::Config own = config_;
+  own.members.pop_back();
+  RuleClient client(own, own.index_of("host0"), {.timeout = 60s}, {"ddos"});
+  for (const char* name : {"coordinator0", "coordinator1", "coordinator2"}) kill_agent(name);
+  EXPECT_EQ(client.counters().rules.at(0).packets, 2);
+}
+
+TEST_F(Mitigation, AHostThatIsBehindTakesANameForTheLatestTable) {
+  kill_agent("host1", SIGSTOP);
+  run("tables delete ddos --host host0");
+  run("tables create ddos --host host0");
+  auto inserted = std::async(std::launch::async, [this] { return ddos("insert 1 any --host host1"); });
+  inserted.wait_for(500ms);
+  kill_agent("host1", SIGCONT);
+  EXPECT_THAT(inserted.get(), StartsWith("inserted"));
 }
 
 TEST_F(Mitigation, RulesExpireAndWatchersMissNothingThroughAChangeOfRoot) {

@@ -49,8 +49,10 @@ TEST_P(Tables, ABatchMayMixTablesAndTheirCreation) {
       insertion(1),  replacement(1), replacement(0), of_table(TableOperation::kDelete), replacement(1),
       replacement(0)};
   std::vector<cluster::Record> records;
+  records.reserve(updates.size());
   for (const std::string& update : updates) records.push_back({Position{records.size() + 1}, update});
   std::vector<std::uint64_t> revisions;
+  revisions.reserve(updates.size());
   member_.replica->begin_batch(records);
   for (const cluster::Record& record : records) revisions.push_back(member_.replica->decide(record).value);
   member_.replica->end_batch();

@@ -1,7 +1,5 @@
 #include "classifier/cluster/client/host_tables.hpp"
 
-#include <set>
-
 #include "classifier/counters/layout.hpp"
 #include "classifier/text/fields.hpp"
 
@@ -24,24 +22,14 @@ MemberNames names_in(const cluster::Config& config) {
   return names;
 }
 
-// With no root to say which hosts are members, it asks those of the cluster file.
-RuleCounts add_up_counters(const cluster::Config& config, cluster::Client& client, const Table& table) {
-  const cluster::Status status = client.status();
-  MemberNames names = status.root ? MemberNames{} : names_in(config);
-  names.erase(names.begin(), names.lower_bound(static_cast<cluster::MemberId>(config.coordinator_count())));
-  for (const cluster::HostStatus& host : status.hosts) names[host.id] = host.name;
-  std::vector<cluster::MemberId> hosts;
-  for (const auto& [id, name] : names) hosts.push_back(id);
-  const cluster::Tallies tallies = client.add_up(table.id(), hosts);
-  std::set<std::string> missing;
-  for (const cluster::MemberId host : tallies.missing) missing.insert(names[host]);
-
-  RuleCounts counts{local_counts(table.domain(), table.id()), {missing.begin(), missing.end()}};
+RuleCounts add_up_counters(cluster::Client& client, const Table& table) {
+  const cluster::Tallies tallies = client.add_up(table.id());
+  RuleCounts counts{local_counts(table.domain(), table.id()), tallies.missing};
   for (RuleCount& rule : counts.rules) {
     const auto key = CounterName{table.id(), rule.key}.tally_key();
-    const auto found = std::ranges::lower_bound(tallies.sums, key, {}, &cluster::Tally::key);
-    const bool counted = found != tallies.sums.end() && found->key == key;
-    rule = counted ? RuleCount{rule.key, found->amounts[0], found->amounts[1]} : RuleCount{rule.key};
+    const auto sum = std::ranges::lower_bound(tallies.sums, key, {}, &cluster::Tally::key);
+    const bool found = sum != tallies.sums.end() && sum->key == key;
+    rule = found ? RuleCount{rule.key, sum->amounts[0], sum->amounts[1]} : RuleCount{rule.key};
   }
   return counts;
 }

@@ -13,6 +13,6 @@ Table open_hosts_table(const cluster::Member& member, std::string_view name);
 using MemberNames = std::map<cluster::MemberId, std::string>;
 MemberNames names_in(const cluster::Config& config);
 
-RuleCounts add_up_counters(const cluster::Config& config, cluster::Client& client, const Table& table);
+RuleCounts add_up_counters(cluster::Client& client, const Table& table);
 
 }  // namespace gracetree::classifier

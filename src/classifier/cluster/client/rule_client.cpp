@@ -106,6 +106,16 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
   }
 }
 
+// Another host may have just given the name to a new table. With no root this soon gives up, so that the
+// host's own rules can still be read.
+Table open_latest(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
+                  std::chrono::milliseconds timeout, std::string_view name) {
+  Table main = open_when_joined(config.members[host], client, timeout, kMainTableName);
+  if (name == kMainTableName) return main;
+  std::ignore = cluster::Client(config, host, {.timeout = timeout}).submit({});
+  return open_when_joined(config.members[host], client, timeout, name);
+}
+
 RuleScope checked(RuleScope scope) {
   if (scope.author.size() > kMaxNameBytes || !is_printable(scope.author))
     throw InputError(
@@ -229,7 +239,7 @@ class RuleClient::Impl {
         owned_client(std::make_unique<cluster::Client>(config, host, options)),
         client(*owned_client),
         loader(config, host),
-        table(open_when_joined(member, client, timeout, scope.table)),
+        table(open_latest(config, host, client, timeout, scope.table)),
         shared(SharedState::of(table)),
         limits(table.domain(), config) {}
 
@@ -549,9 +559,7 @@ std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
   return std::make_unique<RuleWatch>(impl_->cluster_file, impl_->host_index, revision, impl_->scope.table);
 }
 
-RuleCounts RuleClient::counters() {
-  return add_up_counters(impl_->cluster_file, impl_->client, impl_->current_table());
-}
+RuleCounts RuleClient::counters() { return add_up_counters(impl_->client, impl_->current_table()); }
 
 ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
   const std::string update = previous != 0 ? encode_change({.session = previous, .ends_session = true}) : "";
