@@ -156,6 +156,16 @@ TEST(ProtocolAway, ASiteThatWasCutOffComesBackThroughItsOwnRelays) {
   EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
 }
 
+TEST(ProtocolAway, TheHostsUnderARelayWithACrawlingLinkGoRoundIt) {
+  World world(at_full_rate(true));
+  world.start();
+  Machine& slow = a_relay_that_does_not_write(world);
+  slow.link_bytes_per_second = 30'000;
+  EXPECT_LT(longest_healthy_wait(world, 5s), 2s);
+  EXPECT_THAT(named(world, &MemberStatus::behind), ElementsAre(slow.name()));
+  EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
+}
+
 TEST(ProtocolAway, AHostThatIsBehindCannotVetoALoad) {
   World world(with_small_caps(true));
   world.start();
