@@ -28,8 +28,7 @@ Progress HostRole::progress() const {
   // A replay of the cache frees without a delivery, and news of frees overtakes the batches that wait.
   // A replica with private blocks may have freed more than is in force.
   const protocol::Ledger* ledger = host_ ? host_->ledger() : nullptr;
-  const protocol::Position logged = ledger != nullptr ? ledger->freed_through() : protocol::Position{};
-  const protocol::Position in_force = std::max({in_force_, quiet_through_, std::min(marks_.freed, logged)});
+  const protocol::Position in_force = std::max({in_force_, quiet_through_, marks_.replayed_in_force});
   protocol::Position healthy = std::max(in_force, host_ ? host_->healthy_through() : protocol::Position{});
   if (member() != nullptr && ledger != nullptr && ledger->last_record() <= healthy)
     healthy = std::max(healthy, std::min(marks_.passed, ledger->point().position));

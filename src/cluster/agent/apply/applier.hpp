@@ -23,6 +23,7 @@ class Applier {
  public:
   struct Marks {
     protocol::Position applied, passed, freed;
+    protocol::Position replayed_in_force;  ///< As the batches of a confirmed cache have it.
     std::uint64_t batches = 0;
   };
   /// What the replica holds. After a restore it may be ahead of the marks.

@@ -250,7 +250,9 @@ void Applier::replay() {
     if (confirmed) {
       // If the replay fails, the restore that follows may free through all that the replica has applied.
       released_ = std::max(released_.load(), batch.point().position.value);
-      release(batch.freed_through());
+      release(batch.reclaimed_through());
+      const std::lock_guard lock(mutex_);
+      marks_.replayed_in_force = batch.freed_through();
     } else {
       batch.for_each_record(
           [&](const protocol::LoggedRecord& record) { held_bytes += record.retired_bytes; });
