@@ -48,6 +48,19 @@ A second look, by the profile's share of the heap's unchanged work, found little
 
 Of about 330 ns, the heap has 150, waiting for prefetches 65, finding the rule 40 and decoding 25. To reach 300 takes the shared fences above.
 
+A third look aimed at 250 and 400 ns, and **missed**. The table had 3.4 million rules. Whole runs varied by a factor of two, so the variants took turns every seven batches in one process.
+The quickest fifth of the batches took 290 to 430 ns in most runs, and 415 to 670 with half the matches new. The same memory traffic with nothing else took 80 to 88.
+
+| Change | Gain |
+|---|---|
+| Fetch one new block at each allocation, not 16 at once | Loses 20 to 110 ns |
+| Fetch 16 first lines at once, and the other lines one block at a time | None |
+| Read the old blocks instead of prefetching them, in case prefetches are dropped | None |
+| Groups of 32 or 16 edits, with that | None; loses 10 to 30 |
+
+So the order of the misses is not the trouble. Per record, finding the rule has 96 ns of about 480, the three prefetch passes 120, the swap 64, the allocation 40, decoding 46, the free 25, and the notes for listings and watchers about 45.
+The floor has no intent, verdict or totals for each record. Coming near it takes one intent and one verdict for a whole run of records, which changes `Replica` and the heap's recovery. That was not built.
+
 ## A whole table
 
 The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to store a 630 MB image, 5 s for the kernel to zero the

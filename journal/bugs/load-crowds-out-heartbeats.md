@@ -6,7 +6,7 @@
 
 **Cause** Files have connections of their own, and nothing paces them. They fill the link's queue, and the lost heartbeats are sent again too late.
 
-**Fix** None has been tried. The source could slow its streams while its reports go unanswered. Meanwhile, give small packets a queue of their own, or load through another host.
+**Fix** None has been tried. A fixed cap on a stream would slow every load on a good link. The source could slow its streams while its reports go unanswered, but by then the heartbeats are lost, so it needs a measure of queueing delay that links lack. Meanwhile, give small packets a queue of their own, or load through another host.
 
 **Test** `tests/cases/store/load-crowds-out-heartbeats`, which is expected to fail, and races.
 

@@ -1,5 +1,6 @@
 // `gracetree rules` against a running system of one host.
 #include "../support.hpp"
+#include "gracetree/classifier/cluster.h"
 
 extern "C" int run_c_calls(const char* cluster_file, const char* rule_file);
 
@@ -190,6 +191,29 @@ TEST_F(RulesCommand, ARollbackUndoesTheLastLoadEvenAfterARestart) {
 TEST_F(RulesCommand, TheCCallsMakeTheSameChanges) {
   EXPECT_EQ(run_c_calls((folder_ / "cluster.toml").c_str(), folder_.write("r", kWeb).c_str()), 0);
   EXPECT_EQ(rules(), "5 " + kAny + " action 7 version 1\n");
+}
+
+TEST_F(RulesCommand, OneChangeHoldsAHundredThousandEdits) {
+  constexpr std::uint32_t kMost = 100'000;
+  std::string text = "begin\n";
+  std::vector<gracetree_rule_edit> erasures;
+  for (std::uint32_t number = 1; number <= kMost; ++number) {
+    text += "insert " + std::to_string(number) + " sport " + std::to_string(number / 1000);
+    text += " dport " + std::to_string(number % 1000) + " action 1\n";
+    erasures.push_back({.operation = GRACETREE_ERASE, .number = number});
+  }
+  EXPECT_EQ(run("rules apply --timeout 120 " + folder_.write("e", text + "commit\n")), "ok 1\n");
+  EXPECT_EQ(run("rules lookup 10.1.2.3 192.0.2.1 100 0 6"), "100000\n");
+
+  gracetree_rules* const client =
+      gracetree_rules_connect((folder_ / "cluster.toml").c_str(), nullptr, 120'000);
+  ASSERT_NE(client, nullptr);
+  erasures.push_back(erasures.front());
+  EXPECT_EQ(gracetree_rules_change(client, erasures.data(), kMost + 1, nullptr).rejection,
+            GRACETREE_REJECTED_MALFORMED);
+  EXPECT_EQ(gracetree_rules_change(client, erasures.data(), kMost, nullptr).revision, 2U);
+  gracetree_rules_close(client);
+  EXPECT_EQ(rules(), "");
 }
 
 TEST_F(RulesCommand, AGeneratedFileAnswersItsTrace) {

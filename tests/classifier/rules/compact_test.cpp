@@ -65,6 +65,7 @@ class RandomLog {
                     drawn.details};
     }
     std::vector<RuleLine> file;
+    file.reserve(lines.size());
     for (const auto& [key, line] : lines) file.push_back(line);
     return file;
   }

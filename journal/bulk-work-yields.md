@@ -1,0 +1,37 @@
+# Bulk work yields to changes
+
+**Problem.** During a reload of 43 million rules, changes at 50,000 a second had a p99 of 108 to 138 ms, and the longest took 171 to 246. The aim was 10 and 50.
+
+**Roofline.** A reload shares no data with a change but the switch, which holds records for at most 20 ms. With no reload, p99 is 3 to 4 ms.
+
+A trace of the scheduler's events, with the stack of each wait, showed what stood in front of a change.
+
+| Where | Cause | Change |
+|---|---|---|
+| A core | The parser, both builds and the checkpoint each started a thread for every core | `BulkWork` keeps them all off the same few cores |
+| A lock | `MADV_COLLAPSE` holds the address space's lock while it waits for every core, which took up to 800 ms. The applier needed that lock each time glibc grew its arena by a page | The agent grows arenas by 48 MiB. A coordinator with etcd does not |
+| The same lock | Its holder could wait behind a coordinator's slice of 50 ms | Slices of 5 ms |
+| The disk | Removing a file discards its blocks, at about 10 ms for 128 MB | A removed file is cut by 8 MiB at a time, with rests |
+| The disk | The log's flush queued behind 2 MiB of each file being written | Steps of 256 KiB |
+
+## Cores
+
+One run each, with 43 million rules, 4,096 readers on 26 cores, and six cores for all else. They have the [compact replica](compact-replica.md), and none of the changes to locks or removal. Times are until in force.
+
+| Design | p50 | p99 | Longest | The reload takes |
+|---|---|---|---|---|
+| Every core | 5.4 ms | 36 ms | 83 ms | 24 s |
+| Every core, at nice 19 with slices of 0.3 ms; small write steps | 4.3 | 62 | 122 | 25 |
+| Two cores left alone; small write steps | 3.0 | 26 | 79 | 27 |
+| Three cores left alone (chosen) | 1.7 | 24 | 102 | 32 |
+| The same with small write steps, traced, as the virtual machine's first use of its memory | 4.2 | 352 | 668 | 60 |
+
+The guess was that a low priority would do. It made the tail worse, probably because a thread that holds a lock then waits longer for its core. A priority also counts only within one session or control group.
+Leaving cores alone costs a reload a third more time on six cores. A first load builds on every core.
+
+## Locks and the disk
+
+Those runs had two spikes: about when the build takes its memory, and after the switch, when old files go. The other changes aim at them, and were measured only together, on four cores shared with compilers.
+With 24 million rules the applier's waits of over 6 ms for the lock fell from 15 to none, while p99 stayed at 19 ms; it was 13 to 15 there with no reload. With 12 million, p99 was 12.5 ms against 11.8 with no reload, and the longest 36 ms.
+
+**The aim has not been shown to be met.** What is left in the traces is the disk: the log's flush can take 10 to 50 ms while a file is stored. Pacing files by the log's flush time is the next thing to try.

@@ -1,0 +1,26 @@
+# A coordinator's replica
+
+**Problem.** A coordinator kept the same table as a host, so one machine held the 12 GB table twice, and four times during a reload. It only judges records and writes checkpoints.
+
+**Roofline.** A rule's number, match, action, version and size take 40 bytes, which is 1.7 GB for 43 million.
+
+| Option | Outcome |
+|---|---|
+| Share the host's table | No second copy, but only on one machine. A checkpoint takes seconds, so it would stop the host's applier or need snapshots of its own. Not built |
+| Keep the rules in private memory or on disk | It hides the memory, and a restarted agent must restore a checkpoint. Not built |
+| Leaves of 63 rules, in order of key | 49 bytes a rule, and a checkpoint needs no sort. Chosen |
+
+`TableReplica` judges, over either store, so the verdicts cannot differ by design; `compact_test.cpp` compares them, and the snapshots, on random logs.
+
+A load's lines take what they leave out from the live rule with the same match, and leaves cannot be searched by match. So the lines are hashed, at 10 bytes each, and the switch makes one pass over the live rules.
+A file that gives every action and version needs neither.
+
+## Memory
+
+With 43 million rules of 256 bytes, both members together take 15.02 GB of `/dev/shm`, and at most 30.05 GB during a reload. The coordinator's part is 2.1 GB. The agents' private memory is 0.1 GB, and 0.3 GB during a reload.
+The aims were 15 and 30. A leaf has a slot for each rule's details, and moving those to a block of their own would save 0.3 GB more; it was not built.
+
+## Time
+
+At first an edit took a coordinator about 1.2 µs, longer than a host: it searched the directory three times, and missed the cache at each step.
+The searches for 64 edits now advance in step and leave hints, and a single replacement skips the judge. In one run of `classifier-bench replicas` a record took 358 ns, against a host's 413.
