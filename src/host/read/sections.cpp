@@ -99,7 +99,7 @@ bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   }
   const std::uint64_t flags =
       (stay == Stay::always ? ChildWord::kSampled : 0) | (stay == Stay::for_turn ? kUnclimbed : 0);
-  set_detour(kLeaveAtEnd, stay == Stay::never);
+  set_detour(kLeaveAtEnd, stay != Stay::always);
   set_detour(kUnclimbed, stay == Stay::for_turn);
   record_.core.store(tracker_.cores.current(), kRelaxed);
   tracker_.tree.activate(id_, flags);

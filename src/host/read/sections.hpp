@@ -35,9 +35,10 @@ inline void report_newest(const Tree& tree, SafePointWatch& watch, std::uint64_t
   if (Ticket{watch.seen} >= Ticket{newest}) return;
   const Ticket before{std::exchange(watch.seen, newest)};
   const Ticket asking = reinterpret_cast<const Copy*>(watch.started)->asks_for_samples.load();
+  if (before >= asking) [[likely]]
+    return tree.report(*watch.word, Ticket{newest}, flags);
   tree.report(*watch.word, Ticket{newest}, flags);
-  if (before < asking && Ticket{newest} >= asking) [[unlikely]]
-    sample_neighbours(tree, *watch.word, Ticket{asking.number() - 1});
+  if (Ticket{newest} >= asking) sample_neighbours(tree, *watch.word, Ticket{asking.number() - 1});
 }
 
 class Sections {
@@ -116,7 +117,8 @@ class Sections {
   static constexpr std::uint32_t kInterrupted = SafePointWatch::kInterrupted;
   static constexpr std::uint32_t kDetectingRaces = 4;  // each section's end is noted for ThreadSanitizer
 
-  // Whether the processor stays in the tree when the section ends. For a turn, it stays without climbing.
+  // Whether the processor stays in the tree when the section ends. In a turn it reports without climbing, and
+  // then leaves.
   enum class Stay : std::uint8_t { never, if_frequent, always, for_turn };
 
   std::uint32_t guards() const noexcept { return watch_.guards & ~SafePointWatch::kBusy; }

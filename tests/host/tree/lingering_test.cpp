@@ -1,7 +1,9 @@
 // Processors that stay in the tree while they idle.
 #include "host/read/lingering.hpp"
 
+#include "host/os/core_set.hpp"
 #include "host/os/steps.hpp"
+#include "host/tree/child_word.hpp"
 #include "host/tree/guards.hpp"
 
 namespace gracetree::test {
@@ -52,6 +54,25 @@ TEST(Lingering, AProcessorThatGoesIdleAtAClosedDoorStaysOut) {
   ASSERT_TRUE(domain.change_membership({}, {Membership::State::fenced}));
   self.idle();
   EXPECT_EQ(self.try_busy(), Status::timed_out);
+}
+
+// Such reports would climb, and wipe out the advice that has the waiter gather the reader's later ones.
+TEST(Lingering, AReaderThatTakesTurnsNeverAsksToBeSampled) {
+  const Domain domain = Domain::anonymous(unattended(64));
+  const auto core = static_cast<unsigned>(sched_getcpu());
+  std::array<std::jthread, 2> readers;
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      host::CoreSet::of(core).make_own();
+      Processor self(domain, "reader");
+      self.busy();
+      for (const host::Instant end = host::now() + 200ms; host::now() < end;) {
+        domain.start_grace_period();
+        self.quiescent();
+        ASSERT_FALSE(host::ChildWord{*self.watch().word}.has(host::ChildWord::kSampled));
+      }
+    });
+  }
 }
 
 TEST(Lingering, PaysOnlyWhereFewGracePeriodsWouldSampleFewProcessors) {
