@@ -18,3 +18,15 @@ under a symbol of its own, so a call of DPDK's symbol shows a reader whose inlin
 **Checked** by hand with DPDK 22.11's `rcu_qsbr_autotest`, `hash_autotest` and `lpm_autotest`, unchanged, on five lcores with Debian's libraries. All pass,
 and the loader's trace shows `librte_hash` bound to our five symbols. They expect the first tokens to be 2 and 3, which holds because a domain starts no
 probe until a reader has gone online. A second process is tested by `fork()` with the variable in shared memory. EAL's own secondary mode needs huge pages and was not run.
+
+**Costs,** in ns of one thread's CPU time, from one run on a busy machine:
+
+| | gracetree | DPDK |
+|---|---|---|
+| A quiescent state | 1.2 | 0.8 |
+| Online and offline | 11 | 6.7 |
+| Starting a grace period | 24 | 6.4 |
+| A check that fails, with one reader | 75 | 1.3 |
+| An enqueue, with its reclaim | 74 | 52 |
+
+With one reader DPDK's scan is a load. The tree [wins as readers grow](climb.md).
