@@ -48,6 +48,7 @@ void Applier::stage(std::optional<protocol::Stage> stage) {
 
 void Applier::note_left() {
   has_left_ = true;
+  unread_ = 0;  // Its last join admits no more readers.
   enqueue([this] {
     if (resume_.started > resume_.finished) return;  // A switch that has begun keeps what was built for it.
     stager_.want(std::nullopt);
