@@ -21,14 +21,10 @@ struct Options {
 
 void run_drills(World& world, std::map<Drill, DrillTimes>& worst) {
   world.start();
-  std::cout << "all joined, and frees flow, after " << milliseconds(world.now().time_since_epoch()) << " ms"
-            << std::endl;
   for (std::uint8_t index = 0; index < static_cast<std::uint8_t>(Drill::kCount); ++index) {
     const auto drill = static_cast<Drill>(index);
     world.trace("drill", name_of(drill));
     const DrillTimes times = run_drill(world, drill);
-    world.trace("drill", "named_ms " + std::to_string(milliseconds(times.named)) + " flowing_ms " +
-                             std::to_string(milliseconds(times.flowing)));
     worst[drill] = {std::max(worst[drill].named, times.named), std::max(worst[drill].flowing, times.flowing)};
   }
   world.drain(30s);

@@ -63,16 +63,16 @@ void Oracle::note_record(const LoggedRecord& record) {
 }
 
 void Oracle::check_free(Position position) const {
+  if (position <= all_clear_through_) return;
   for (const auto& [incarnation, clear] : clear_through_) {
     expect(position <= clear, "freed early: a reader may still hold it");
   }
+  all_clear_through_ = position;
 }
 
 void Oracle::announced(Position through) {
-  if (through <= announced_)
-    return;  // Since that was checked, readers_clear() has let nobody fall behind it.
   check_free(through);
-  announced_ = through;
+  announced_ = std::max(announced_, through);
 }
 
 void Oracle::told_healthy(Position position, const std::function<bool(Incarnation)>& is_named) const {
@@ -130,6 +130,7 @@ void Oracle::readers_clear(Incarnation incarnation, Position through) {
   expect(through >= std::max(freed_through_, announced_),
          "freed early: a host reads a version that is already freed");
   clear_through_[incarnation] = through;
+  all_clear_through_ = std::min(all_clear_through_, through);
 }
 
 void Oracle::write_off(Incarnation incarnation) {

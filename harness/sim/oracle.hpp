@@ -112,6 +112,7 @@ class Oracle {
   Position announced_;
   Position last_record_;
   std::map<Incarnation, Position> clear_through_;
+  mutable Position all_clear_through_;  ///< At most the least of those. It spares a scan for each host.
   std::set<Incarnation> written_off_;
 
   std::unordered_map<std::uint64_t, Client> clients_;

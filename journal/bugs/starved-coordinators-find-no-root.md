@@ -24,7 +24,7 @@ With those mended, what remained in `overload-starved` was a third member that d
 the join again after 3 s of them. Its etcd's peer connections were also closed every second, probably by the supervisor's redial. Discounting the wait for a core in both places has not been tried.
 
 **Fix** None. Longer timeouts at the root cannot help while etcd does not answer. etcd's own are fixed when it starts, and longer ones would
-break the promise of a takeover within 2 s. It costs only availability: no timeout decides what is freed.
+break the promise of a takeover within 2 s. The roster and sites change none of this. It costs only availability: no timeout decides what is freed.
 
 **Test** `tests/cases/members/starved-coordinators-find-no-root`, which is expected to fail.
 

@@ -28,7 +28,7 @@ int main(int, char** words) {
       if (receipt && count % 50 == 0) {
         rules.cluster().when_in_force(receipt.position, [&, due](cluster::Receipt) {
           const std::lock_guard lock(mutex);
-          times.push_back((Clock::now() - due) / 1.0ms);
+          times.push_back(std::chrono::duration<double, std::milli>(Clock::now() - due).count());
         });
       }
       const std::lock_guard lock(mutex);
