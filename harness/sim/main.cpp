@@ -17,12 +17,14 @@ struct Options {
   unsigned seconds = 20;
   std::uint64_t clients = 1'000'000;
   std::vector<double> rates{50'000};
+  std::vector<std::string> drills;  ///< Empty for all.
 };
 
-void run_drills(World& world, std::map<Drill, DrillTimes>& worst) {
+void run_drills(World& world, const std::vector<std::string>& chosen, std::map<Drill, DrillTimes>& worst) {
   world.start();
   for (std::uint8_t index = 0; index < static_cast<std::uint8_t>(Drill::kCount); ++index) {
     const auto drill = static_cast<Drill>(index);
+    if (!chosen.empty() && std::ranges::count(chosen, name_of(drill)) == 0) continue;
     world.trace("drill", name_of(drill));
     const DrillTimes times = run_drill(world, drill);
     worst[drill] = {std::max(worst[drill].named, times.named), std::max(worst[drill].flowing, times.flowing)};
@@ -45,7 +47,7 @@ int run(const Options& options) {
       if (options.mode == "chaos") {
         run_chaos(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
-        run_drills(world, worst);
+        run_drills(world, options.drills, worst);
       } else if (options.mode == "age") {
         std::cout << run_ageing(world, options.clients) << '\n';
       } else if (options.mode == "steps") {
@@ -100,6 +102,12 @@ int main(int argc, char** argv) {
       "--loaded", [&setup] { setup = loaded_fleet(107); },
       "Start from the model of 110 one-core machines that charges for each record");
   app.add_option("--rates", options.rates, "For steps: the records a second of each")->delimiter(',');
+  std::vector<std::string> drills(static_cast<std::size_t>(Drill::kCount));
+  for (std::size_t index = 0; index < drills.size(); ++index)
+    drills[index] = name_of(static_cast<Drill>(index));
+  app.add_option("--drills", options.drills, "For drills: only these")
+      ->delimiter(',')
+      ->check(CLI::IsMember(drills));
   app.add_option("--clients", options.clients, "For age: how many come and go");
   app.add_option("--seed", setup.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");

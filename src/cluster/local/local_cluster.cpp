@@ -74,10 +74,11 @@ bool has_replica_in_memory(const Member& member) {
 void refuse_missing_coordinators(const Config& config) {
   std::string earlier;
   for (MemberIndex member = 0; member < config.members.size(); ++member) {
-    const auto identity = FolderIdentity::read(config.directory_of(member));
-    if (!identity) continue;
-    if (member < config.coordinator_count() || has_replica_in_memory(config.members[member])) return;
-    if (identity->application) earlier = config.members[member].name;
+    const auto folder = config.directory_of(member);
+    if (member < config.coordinator_count() && !list_directory(folder).empty()) return;
+    const auto identity = FolderIdentity::read(folder);
+    if (identity && has_replica_in_memory(config.members[member])) return;
+    if (identity && identity->application) earlier = config.members[member].name;
   }
   if (earlier.empty()) return;
   throw Error(
