@@ -42,7 +42,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A table that has aged](classifier-age.md)
 - [Whole changes, growth and paused writers](classifier-changes.md)
 - [A large table whose matches keep changing](classifier-churn.md)
-- [Small tables: decision trees beside the tuples](classifier-forest.md)
+- [Decision trees that are edited in place](classifier-forest.md)
 - [The classifier's index: one block a rule, and no locks](classifier-index.md)
 - [Batched lookups: page walks and instructions add up](classifier-lookups.md)
 - [Applying records quickly](classifier-replicas.md)

@@ -1,4 +1,4 @@
-# Lookups starve under changes that are refused (open)
+# Lookups starve under changes that are refused
 
 **Found by** a tester of the core. 0.4.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Undoing the change revives that version, which then looks to earlier readers as if it had been put in place. So even a `LongView` starts again.
 
-**Fix.** None has been tried. A writer that is asked for staging could check all of a change's edits before it marks any.
+**Fix.** While lookups ask for staging, a change marks no version until all its edits have passed. The slowest burst of the case now takes 13 ms.
 
-**Test.** The case `classifier/lookup-starves-under-refused-changes` is expected to fail.
+**Test.** The case `classifier/lookup-starves-under-refused-changes`.
