@@ -13,3 +13,4 @@ The ring takes a third of the heap's share for the agent, so no verdict changes.
 
 On 3 busy cores with the host and its coordinator, `rules watch --json` printed all of a million changes that came at 570,000 a second.
 The author adds its length and 2 bytes to a record. `rules apply` of a million replacements took 1.33 s with it and 1.31 s without, in one run each.
+Under such a flood the ring's functions take 1.6% of the host agent's time, and at most 3.6% more for copying, whether or not anybody watches.
