@@ -62,3 +62,5 @@ Each simulated host had its own ledger of every member, which is quadratic. From
 The first run never started. Every guest asked the root three times a second, which at 60 us a frame is over three cores. The root then heard its store too late,
 and stepped down. A guest cannot simply back off, since a lone one must return within 2 s of a repair. So coordinators count the guests that ask, and tell each to rest 0.3 ms
 for every one. Up to 1,000 that is no longer than before. 10,000 then joined in 13 s, of which 9 went to the requests made before any answer had come.
+
+All 15 drills then held, with one seed. Frees flowed 0.6 to 0.7 s after each loss of the root.

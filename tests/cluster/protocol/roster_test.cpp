@@ -154,13 +154,5 @@ TEST(ProtocolSites, EveryDrillHolds) {
   }
 }
 
-TEST(ProtocolSites, ATreeThatWidensAsHostsJoinNamesNobody) {
-  World world({.hosts = 170, .config = {.fanout = 4, .fanout_grows = true}});
-  world.start();
-  world.run_for(5s);
-  EXPECT_TRUE(world.alerts.empty());
-  EXPECT_EQ(world.root()->cluster_status().children, 6U + 3U) << "with the three keepers";
-}
-
 }  // namespace
 }  // namespace gracetree::sim

@@ -3,6 +3,7 @@
 
 #include "harness/sim/age.hpp"
 #include "harness/sim/campaigns.hpp"
+#include "harness/sim/machine.hpp"
 #include "harness/sim/measure.hpp"
 
 namespace gracetree::sim {
@@ -73,6 +74,14 @@ TEST(ProtocolScale, FiveThousandHostsThatStartTogetherAllJoin) {
   World world(setup);
   ASSERT_NO_THROW(world.start());
   EXPECT_TRUE(world.alerts.empty());
+}
+
+TEST(ProtocolScale, ATreeThatWidensAsHostsJoinNamesNobody) {
+  World world({.hosts = 170, .config = {.fanout = 4, .fanout_grows = true}});
+  world.start();
+  world.run_for(5s);
+  EXPECT_TRUE(world.alerts.empty());
+  EXPECT_EQ(world.root()->cluster_status().children, 6U + 3U) << "with the three keepers";
 }
 
 TEST(ProtocolAge, ACrowdOfClientsAndManyRestartsLeaveNoMark) {
