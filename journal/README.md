@@ -101,6 +101,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 ## Checking
 
 - [An audit that shares nothing with the code](audit.md)
+- [Auditing the rule tables through the commands](auditing-the-commands.md)
 - [How the checker orders events](checker-order.md)
 - [Checking a grace period across hosts](checking-across-hosts.md)
 - [Where the documents contradicted each other](contradictions.md)
