@@ -52,6 +52,7 @@ Single runs:
 - **Single lookups** in 100,000 rules have 0.5 to 1.2 of 0.5.0's rate: four misses in a row, where hashing has two.
 - **10,000 rules ahead of the generated table** cost 1.6 to 2.2 times, from 3.5 to 4.6. The aim is 1.5. Every packet pays for both structures.
 - A plan must repeat the changes that were made meanwhile. While they come faster than it can, the old trees stay, or the tuples serve. Rules with long lists of ports are the slowest to repeat.
+- Under pulses of changes, a generated table of a million rules got trees too. Planning them took 70% of the agent's processor time, mostly to clear new pages.
 - A packet that matches none of 10,000 nested ranges reads all 1,250 leaves.
 - **The phase** is still written once for each new match of an agent's run, and three times for any other change. A burst's single moment rests on it, since old versions leave the index at once.
 

@@ -40,6 +40,11 @@ class ForestFixture : public TableFixture {
     const Guard guard(processor_);
     return serving_forest(table_) != nullptr;
   }
+  std::uint64_t bytes_left_in_forest() const {
+    const auto& forest =
+        *domain_.get<Forest>(TableAccess::header(table_).root_in(domain_.base())->forest.load());
+    return forest.capacity - forest.used_bytes;
+  }
   void expect_scan(std::size_t packets) {
     const Guard guard(processor_);
     policy_.expect_answers_of_a_scan(table_, packets);
@@ -93,7 +98,11 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
     if (round % 50 == 25)
       TableAccess::header(table_).staging_until = TableAccess::header(table_).load_phase().epoch() + 30;
     ASSERT_NO_FATAL_FAILURE(edit(3));
-    ASSERT_TRUE(is_served()) << round;
+    if (!is_served()) {
+      ASSERT_LT(bytes_left_in_forest(), 8192U) << round;  // the only reason for which edits may end a forest
+      ASSERT_NO_FATAL_FAILURE(expect_scan(20));
+      ASSERT_NO_FATAL_FAILURE(plan_anew());
+    }
     ASSERT_NO_FATAL_FAILURE(expect_scan(20)) << round;
   }
   EXPECT_NE(table_.index().id(), first_index);
