@@ -28,6 +28,9 @@ void ReplicaRole::poll(protocol::Host* host) {
   origin_.poll();
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   if (ledger == nullptr) return;
+  // The applier must know of the join before it hears of a trim past it.
+  if (const protocol::Member* self = ledger->find({resume_.incarnation}))
+    applier_.note_unread(self->joined_at);
   applier_.note_trimmed(ledger->trimmed().position);
   applier_.note_reclaimable(ledger->reclaimed_through());
   if (!ledger->files().staged() && staging_ == protocol::LoadId{} && !staged_file_) return;
