@@ -19,7 +19,7 @@ namespace {
 constexpr std::uint64_t kMagic = 0x31'6b'64'70'64'2d'74'67;
 constexpr std::string_view kNamePrefix = "rte_rcu_qsbr.";
 constexpr Ticket kFirstTicket{1};  // as DPDK's first token
-constexpr unsigned kPlacesInACheck = 128;
+constexpr unsigned kPlacesAtATime = 128;
 
 // DPDK has no call that ends a variable, so a handle lasts until its address is initialised again.
 struct Handles {
@@ -103,6 +103,17 @@ Variable& open_handle(const rte_rcu_qsbr& shared) {
   return *entry;
 }
 
+// Stops soon after it meets an id that is online and late, since the check then fails anyway.
+void evict_offline_ids(const host::Tree& tree, Ticket ticket) noexcept {
+  bool late = false;
+  host::Descent descent{
+      .ticket = ticket, .only_sampled = true, .on_late = [&](const host::LateReader&) { late = true; }};
+  do {
+    descent.budget = kPlacesAtATime;
+    descent.run(tree);
+  } while (descent.from != 0 && !late);
+}
+
 }  // namespace
 
 void Variable::initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
@@ -161,6 +172,8 @@ void Variable::note_user(Processor& processor) {
 }
 
 Ticket Variable::start() const noexcept {
+  // The readers may all be in processes that are stopped.
+  if (tracker_.segment.tracking.header->used_processors.load(host::kRelaxed) != 0) keep_house();
   const Ticket ticket = tracker_.grace.ticket();
   tracker_.tree.start(ticket);
   return ticket;
@@ -171,8 +184,7 @@ bool Variable::is_over(Ticket ticket) const noexcept {
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
   keep_house();
-  if (top.sampled)
-    host::Descent{.ticket = ticket, .budget = kPlacesInACheck, .only_sampled = true}.run(tracker_.tree);
+  if (top.sampled) evict_offline_ids(tracker_.tree, ticket);
   return tracker_.grace.poll(ticket);
 }
 

@@ -22,6 +22,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kIds = 128;
+constexpr unsigned kManyIds = 1024;
 
 class Dpdk : public testing::Test {
  protected:
@@ -49,8 +50,9 @@ class Dpdk : public testing::Test {
   }
   bool is_over(std::uint64_t token) const { return rte_rcu_qsbr_check(v, token, false) == 1; }
 
-  rte_rcu_qsbr* const v = static_cast<rte_rcu_qsbr*>(mmap(
-      nullptr, rte_rcu_qsbr_get_memsize(kIds), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  rte_rcu_qsbr* const v =
+      static_cast<rte_rcu_qsbr*>(mmap(nullptr, rte_rcu_qsbr_get_memsize(kManyIds), PROT_READ | PROT_WRITE,
+                                      MAP_SHARED | MAP_ANONYMOUS, -1, 0));
 };
 
 TEST_F(Dpdk, ATokenIsOverOnceEachOnlineIdHasReportedOrGoneOffline) {
@@ -67,6 +69,36 @@ TEST_F(Dpdk, ATokenIsOverOnceEachOnlineIdHasReportedOrGoneOffline) {
     }
     ASSERT_TRUE(is_over(token));
   }
+}
+
+TEST_F(Dpdk, OneCheckSeesAnyNumberOfIdsThatHaveJustGoneOffline) {
+  ASSERT_EQ(rte_rcu_qsbr_init(v, kManyIds), 0);
+  for (unsigned id = 0; id < kManyIds; ++id) {
+    ASSERT_EQ(rte_rcu_qsbr_thread_register(v, id), 0);
+    for (int i = 0; i < 10; ++i) {  // so that it lingers
+      rte_rcu_qsbr_thread_online(v, id);
+      rte_rcu_qsbr_thread_offline(v, id);
+    }
+  }
+  EXPECT_TRUE(is_over(rte_rcu_qsbr_start(v)));
+}
+
+TEST_F(Dpdk, AWriterThatHasOnlyStartedATokenNamesAStoppedProcesssLcore) {
+  const pid_t child = fork();
+  if (child == 0) {
+    go_online(1);
+    raise(SIGSTOP);
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(child, nullptr, WUNTRACED), child);
+  rte_rcu_qsbr_start(v);
+  Options passive{.create = false};
+  passive.housekeeping = false;
+  const Domain observer = Domain::open(v->domain_name, passive);
+  for (int i = 0; i < 2000 && observer.counters().stalls == 0; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(observer.counters().stalls, 1U);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 TEST_F(Dpdk, AnIdStaysOnlineAfterItsThreadHasEnded) {
