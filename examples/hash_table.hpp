@@ -112,6 +112,12 @@ class HashTable {
     const std::size_t needed = 3 * (bytes + root.size * sizeof(Slot)) + kSlackBytes;
     if (heap.region_bytes + heap.block_bytes + heap.fragmented_bytes + needed > heap.capacity_bytes)
       return false;
+    // The domain's records of the blocks need memory too, so reserve() must not take the last. This extent
+    // only asks whether there is more, and is dropped at once.
+    const std::size_t with_records = needed + needed / 16 + gracetree::kExtentUnitBytes;
+    if (self_.allocate_extent(with_records, gracetree::Structure::none, gracetree::Backing::later).status() ==
+        Status::memory_full)
+      return false;
     try {
       self_.domain().reserve(needed);
       return true;
