@@ -34,6 +34,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Who runs a writer's frees](who-frees.md)
 - [Whole structures, extents, and memory that goes back](whole-structures.md)
 - [What a report costs when one thread carries 171 processors](wide-reads.md)
+- [Shutting out running programs of earlier releases](segment-format-4.md)
 
 ## The rule table
 
@@ -48,6 +49,13 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Applying records quickly](classifier-replicas.md)
 - [A room that every replica can keep](room.md)
 - [Rules change by transaction](rule-transactions.md)
+- [A coordinator's replica](compact-replica.md)
+- [Counters](counters.md)
+- [Expiry](expiry.md)
+- [One change of 100,000 edits](large-changes.md)
+- [Named tables](named-tables.md)
+- [The remote API](remote-api.md)
+- [Watching changes](watch.md)
 
 ## The path of a change
 
@@ -61,6 +69,9 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Tickets, resends, trimming and takeovers](root-decisions.md)
 - [Fanout, pacing and relays](tree-shape-and-pacing.md)
 - [How a verdict gets back to its writer](verdicts.md)
+- [Bulk work yields to changes](bulk-work-yields.md)
+- [The path of a change](path-of-a-change.md)
+- [Tagged fields in the protocol](tagged-fields.md)
 
 ## Members and their failures
 
@@ -73,6 +84,9 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Proofs of restart, and refusals that last](positive-proofs.md)
 - [Freeing again within 2 s of a power loss everywhere](power-loss.md)
 - [What proves that a host's earlier readers are gone](proof-of-restart.md)
+- [Going on without the hosts that are away](hosts-that-are-away.md)
+- [A roster in the log, and seats by site](roster.md)
+- [Settings in the log](settings-in-the-log.md)
 
 ## Logs, files and etcd
 
@@ -85,6 +99,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Keeping the log out of etcd](log-archive.md)
 - [When the store goes back to an older copy](lost-log.md)
 - [One store of files for loads, checkpoints and rollback images](store-of-files.md)
+- [The lone log](lone-log.md)
 
 ## Measuring
 
@@ -97,6 +112,8 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [What limits the many-host mode](fleet-scaling.md)
 - [Giving the peers their best set-up](peers.md)
 - [The runner: keeping the harness out of the result](runner.md)
+- [Questions that only separate machines can answer](fleet-questions.md)
+- [The new path and `reclaim = "host"` on 110 machines](fleet-with-the-new-path.md)
 
 ## Checking
 
@@ -110,3 +127,4 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Violations that only overloaded runs counted](false-violations.md)
 - [A suite that drops unflushed writes](faults-then-power-loss.md)
 - [Following the manual as a new customer](following-the-manual.md)
+- [A shorter CI, with every check kept](shorter-ci.md)
