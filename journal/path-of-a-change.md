@@ -37,6 +37,33 @@ These are single runs on a machine with a load average of 100, where a run diffe
 
 What is left is waking threads: two thirds of a waiting writer's time is the kernel's, and most of that is in switching and in waking an idle virtual core. TLS is 5%.
 
+## Results
+
+A table of 12 GB with 4,096 readers, on 32 virtual cores of which six serve. Release 0.5.0, the new path and the floor ran in turn, three times, in phases of 2 to 4 s. No answer was wrong.
+The hypervisor kept the cores waiting during the new path's runs, and each wakeup pays for that. Times are p50 / p99 in ms until in force.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Seconds that cores waited: 0.5.0; the new path and the floor | 7; 67 | 0.2; 15 | 0.5; 4 |
+| 50,000 a second: 0.5.0 | 8.2 / 28 | 5.4 / 11.1 | 5.6 / 12.2 |
+| The new path | 4.5 / 17 | 2.5 / 8.9 | 1.5 / 4.7 |
+| The floor | 1.0 / 8.7 | 0.60 / 1.9 | 0.61 / 4.4 |
+| Per cent of a core, coordinator and host: 0.5.0; new | 37, 24; 43, 44 | 32, 19; 51, 55 | 34, 21; 58, 75 |
+| p99 from the agent until freed, under: 0.5.0; new | 34; 34 | 8.4; 17 | 8.4; 4.2 |
+| 200 a second: 0.5.0 | 6.3 / 20 | 3.4 / 8.0 | 3.2 / 7.4 |
+| The new path | 2.3 / 14 | 1.6 / 8.2 | 1.4 / 4.2 |
+| The floor | 0.82 / 7.4 | 0.73 / 1.4 | 0.74 / 1.3 |
+| The new path's per cent of a core; p99 until freed, under | 15, 11; 17 | 16, 13; 17 | 12, 9; 4.2 |
+| A writer that waits; bare flushes, a second | 488; 2,242 | 550; 3,052 | 1,214; 3,212 |
+| Taken of 1.5 million a second for 30 s | 685,000 | 755,000 | 701,000 |
+| Its p99, with the writer's own lag | 382 | 8,500 | 7,500 |
+| The C client, flat out, with uniform numbers | 535,000 | 513,000 | 628,000 |
+| Pulses of 200,000 a second from four writers, just after the flood | 30 / 79 | 7.7 / 44 | 7.1 / 25 |
+| Three coordinators, four hosts, a million rules | 5.8 / 11.8 | 5.5 / 9.8 | 5.7 / 10.4 |
+
+The quietest run is at 2.5 times the floor's median at 50,000 a second, and 1.8 times at 200, so the target of twice is missed. The highest rate has not moved. The host's agent used 1.25 cores
+there, which points at its one applying thread, but that run was not profiled. With three coordinators the root committed every 2.4 ms, so a change takes 2.3 commits.
+
 ## Options that lost
 
 None of these was built.
