@@ -70,18 +70,18 @@ void Table::count(std::span<const Rule* const> answers,
 std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   std::vector<RuleCount> counts;
   const CounterSet* const set = CounterSet::find(domain);
-  for (std::uint32_t column = 0; set != nullptr && column < set->columns_used; ++column) {
-    CounterEntry& entry = set->entry(domain, column);
+  if (set == nullptr) return counts;
+  set->for_each_entry(domain, [&](CounterEntry& entry) {
     const std::uint64_t hash = entry.hash;
     const CounterName name = set->name(entry);
-    if (name.table != table || name.hash() != hash) continue;
+    if (name.table != table || name.hash() != hash) return;
     RuleCount count{name.key};
     for (std::uint32_t core = 0; core <= set->shared_row(); ++core) {
       count.packets += set->cell(entry, core).packets;
       count.bytes += set->cell(entry, core).bytes;
     }
     if (entry.hash == hash) counts.push_back(count);
-  }
+  });
   std::ranges::sort(counts, {}, &RuleCount::key);
   // A counter that was removed and added meanwhile may have been seen in two columns.
   const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };

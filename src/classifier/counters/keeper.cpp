@@ -4,10 +4,13 @@
 #include <sys/sysinfo.h>
 
 #include "classifier/details/details.hpp"
+#include "classifier/index/rebuild.hpp"
 #include "classifier/table/directory.hpp"
 
 namespace gracetree::classifier {
 namespace {
+
+constexpr std::string_view kProcessorName = "counters";
 
 // A load may bring as many new counters as it takes away, and so may the last load, which readers still hold.
 constexpr std::uint32_t kMostColumns = 3 * kMaxCounters;
@@ -22,39 +25,68 @@ static_assert(columns_for(CounterSet::kMostCores) * std::tuple_size_v<decltype(C
 
 }  // namespace
 
-CounterSet* CounterKeeper::open() {
+CounterSet* CounterKeeper::open() try {
   if (set_ != nullptr) return set_;
-  CounterSet* const set = CounterSet::find(domain_);
-  if (set == nullptr) return nullptr;
-  if (!set->pages[0].load()) {
-    set->cores = std::clamp<std::uint32_t>(get_nprocs_conf(), 1, CounterSet::kMostCores);
-    set->columns = columns_for(set->cores);
+  set_ = CounterSet::find(domain_);
+  if (set_ == nullptr) return nullptr;
+  if (set_->pages_used == 0) {
+    set_->cores = std::clamp<std::uint32_t>(get_nprocs_conf(), 1, CounterSet::kMostCores);
+    set_->columns = columns_for(set_->cores);
   }
-  freed_.clear();
   const Ticket ticket = domain_.start_grace_period();
-  for (std::uint32_t column = 0; column < set->columns_used; ++column) {
-    CounterEntry& entry = set->entry(domain_, column);
-    if (set->search(domain_.base(), entry.hash).second == &entry) continue;
-    entry.hash = 0;
-    freed_.push_back({&entry, ticket});
+  for (Slot& slot : set_->pages) {
+    if (slot.load()) adopt(slot, ticket);
   }
-  return set_ = set;
+  free_empty_pages();
+  return set_;
+} catch (...) {
+  set_ = nullptr;
+  pages_.clear();
+  throw;
 }
 
-CounterEntry& CounterKeeper::take_column(CounterSet& set) {
-  if (!freed_.empty() && domain_.poll(freed_.front().ticket)) {
-    CounterEntry& entry = *freed_.front().entry;
-    freed_.pop_front();
-    return entry;
+void CounterKeeper::adopt(Slot& slot, Ticket usable) {
+  const std::span entries(domain_.get<CounterEntry>(slot.load()), set_->columns);
+  Page& page = pages_.emplace(entries.data(), Page{&slot}).first->second;
+  for (CounterEntry& entry : entries) {
+    if (set_->search(domain_.base(), entry.hash).second == &entry) continue;
+    entry.hash = 0;
+    page.freed.push_back({&entry, usable});
   }
-  if (set.columns_used == kMostColumns) throw Error("cannot add a counter while a reader holds the old ones");
-  if (Slot& page = set.pages[set.columns_used / set.columns]; !page.load()) {
-    Processor processor(domain_, "counters", Admission::exempt);
-    if (const Status status = processor.replace(page, processor.allocate_extent(kExtentUnitBytes));
-        status != Status::ok)
-      throw Error(fmt::format("cannot add a counter: {}", to_string(status)));
+}
+
+void CounterKeeper::add_page() {
+  if (pages_.size() * set_->columns >= kMostColumns)
+    throw Error("cannot add a counter while a reader holds the old ones");
+  std::uint32_t number = 0;
+  while (set_->pages[number].load()) ++number;
+  set_->pages_used = std::max(set_->pages_used.load(), number + 1);
+  Processor processor(domain_, kProcessorName, Admission::exempt);
+  const Status status = processor.replace(set_->pages[number], processor.allocate_extent(kExtentUnitBytes));
+  if (status != Status::ok) throw Error(fmt::format("cannot add a counter: {}", to_string(status)));
+  adopt(set_->pages[number], Ticket{});
+}
+
+// The room counts only the counters that are left. A page that cannot be retired now goes with the next.
+void CounterKeeper::free_empty_pages() {
+  std::erase_if(pages_, [this](const auto& each) {
+    const auto& [first, page] = each;
+    return first != last_taken_from_ && page.freed.size() == set_->columns &&
+           Processor(domain_, kProcessorName, Admission::exempt)
+                   .erase(*page.slot, page.slot->load(), local_retirement(domain_)) == Status::ok;
+  });
+}
+
+CounterEntry& CounterKeeper::take_column() {
+  for (;; add_page()) {
+    for (auto& [first, page] : pages_) {
+      if (page.freed.empty() || !domain_.poll(page.freed.front().ticket)) continue;
+      CounterEntry& entry = *page.freed.front().entry;
+      page.freed.pop_front();
+      if (std::exchange(last_taken_from_, first) != first) free_empty_pages();
+      return entry;
+    }
   }
-  return set.entry(domain_, set.columns_used++);
 }
 
 void CounterKeeper::add(const Table& table, const RuleKey& key) {
@@ -66,7 +98,7 @@ void CounterKeeper::add(const Table& table, const RuleKey& key) {
   const CounterName name{table.id(), key};
   const auto [link, found] = set_->search(domain_.base(), name.hash());
   if (found != nullptr) return;
-  CounterEntry& entry = take_column(*set_);
+  CounterEntry& entry = take_column();
   const auto halves = std::bit_cast<std::array<CounterSet::NameHalf, 2>>(name);
   for (const std::uint32_t half : {0U, 1U}) set_->name_half(entry, half).store(halves[half]);
   // Relaxed: the store of the hash releases these to local_counts(), and that of the link to Table::count().
@@ -85,7 +117,9 @@ void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& 
   if (const Rule* rule = table.find(name.key); rule != nullptr && has_counter(details_of(*rule))) return;
   *link = entry->next.load();
   entry->hash = 0;
-  freed_.push_back({entry, domain_.start_grace_period()});
+  Page& page = std::prev(pages_.upper_bound(entry))->second;
+  page.freed.push_back({entry, domain_.start_grace_period()});
+  if (page.freed.size() == set_->columns) free_empty_pages();
 }
 
 void CounterKeeper::review(const Table& table, const RuleKey& key) {
@@ -93,11 +127,10 @@ void CounterKeeper::review(const Table& table, const RuleKey& key) {
 }
 
 void CounterKeeper::sweep(TableId id, const Table& table) {
-  for (std::uint32_t column = 0; open() != nullptr && column < set_->columns_used; ++column) {
-    CounterEntry& entry = set_->entry(domain_, column);
-    if (const CounterName name = set_->name(entry); entry.hash != 0 && name.table == id)
-      remove_unless_wanted(table, name);
-  }
+  if (open() == nullptr) return;
+  set_->for_each_entry(domain_, [&](CounterEntry& entry) {
+    if (const CounterName name = set_->name(entry); name.table == id) remove_unless_wanted(table, name);
+  });
 }
 
 }  // namespace gracetree::classifier

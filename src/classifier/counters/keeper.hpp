@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "classifier/counters/layout.hpp"
 
@@ -26,15 +27,24 @@ class CounterKeeper {
     CounterEntry* entry;
     Ticket ticket;
   };
+  struct Page {
+    Slot* slot;
+    std::deque<Freed> freed = {};
+  };
 
   // Null if there is no set. The first call to find one takes stock of it.
   CounterSet* open();
-  CounterEntry& take_column(CounterSet& set);
+  void adopt(Slot& slot, Ticket usable);
+  void add_page();
+  void free_empty_pages();
+  CounterEntry& take_column();
   void remove_unless_wanted(const Table& table, const CounterName& name);
 
   const Domain domain_;
   CounterSet* set_ = nullptr;
-  std::deque<Freed> freed_;
+  std::map<CounterEntry*, Page> pages_;  // by their first entries
+  const CounterEntry* last_taken_from_ =
+      nullptr;  // That page stays, so that one counter can come and go cheaply.
 };
 
 }  // namespace gracetree::classifier

@@ -59,8 +59,16 @@ struct CounterSet {
     }
   }
 
-  CounterEntry& entry(const Domain& domain, std::uint32_t column) const {
-    return domain.get<CounterEntry>(pages[column / columns].load())[column % columns];
+  // A page that is freed meanwhile stays mapped, and no name there then has its entry's hash.
+  template <typename Visit>
+  void for_each_entry(const Domain& domain, Visit visit) const {
+    for (const Slot& slot : std::span(pages).first(pages_used)) {
+      for (std::uint32_t column = 0; column < columns; ++column) {
+        auto* const entries = domain.get<CounterEntry>(slot.load());
+        if (entries == nullptr) break;
+        if (entries[column].hash != 0) visit(entries[column]);
+      }
+    }
   }
   std::uint32_t shared_row() const { return cores; }
   // How many bytes after its entry a column has this row.
@@ -80,8 +88,9 @@ struct CounterSet {
 
   // These two are set before the first page is made.
   std::uint32_t cores;
-  std::uint32_t columns;                                // in a page
-  alignas(64) std::atomic<std::uint32_t> columns_used;  // ever, in all the pages
+  std::uint32_t columns;  // in a page
+  alignas(64)
+      std::atomic<std::uint32_t> pages_used;  // No later one has ever been made. Earlier ones may be null.
   std::array<Slot, 2048> pages;
   std::array<host::Word, kMaxCounters> buckets;
 };

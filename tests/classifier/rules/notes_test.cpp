@@ -223,6 +223,25 @@ TEST_F(Counting, IsExactBesideRulesThatComeAndGo) {
   EXPECT_EQ(counts(), fmt::format("1:{}/{} ", sent.load(), 7 * sent));
 }
 
+TEST_F(Counting, GivesBackItsMemoryWithItsRoom) {
+  const auto bytes_held = [this] {
+    member_.replica->release(Position{member_.position});
+    EXPECT_EQ(member_.domain.barrier(), Status::ok);
+    return member_.domain.heap_usage().block_bytes;
+  };
+  member_.load(counted_rules(1, 1));
+  const std::uint64_t before = bytes_held();
+  for (int round = 1; round <= 2; ++round) {
+    ASSERT_TRUE(member_.load(counted_rules(1, kMaxCounters)).took_effect());
+    for (const std::uint32_t source : {1U, std::uint32_t{kMaxCounters}}) send(source, 1);
+    EXPECT_THAT(counts(), testing::EndsWith(" 65535:0/0 65536:1/100 "));
+    member_.replica = make_replica(member_.domain);
+    ASSERT_TRUE(member_.load(counted_rules(1, 1)).took_effect());
+    EXPECT_EQ(counts(), fmt::format("1:{0}/{0}00 ", round));
+    EXPECT_LT(bytes_held(), before + kExtentUnitBytes);
+  }
+}
+
 TEST_F(Counting, HasOneLimitForAllTheTables) {
   member_.create("other");
   EXPECT_EQ(rejection_of(member_.load(counted_rules(1, kMaxCounters + 1))), Rejection::kTooManyCounters);
