@@ -170,6 +170,26 @@ TEST(CompactReplica, TakesMemoryInProportionToItsRulesAndNotTheirBlocks) {
   EXPECT_LT(live_blocks(member.domain) * sizeof(compact::Leaf), kRules / 50 * 135);
 }
 
+TEST(CompactReplica, KeepsNothingOfALargeChange) {
+  AnyMember member(small_domain(), kCompact);
+  member.edit("insert 1 dport 1 comment " + std::string(250, 'c'));
+  const std::uint64_t before = live_blocks(member.domain);
+  ASSERT_TRUE(member.change(std::vector(20'000, RuleEdit{.number = 1})).took_effect());
+  EXPECT_EQ(live_blocks(member.domain), before);
+}
+
+TEST(CompactReplica, FreesWhatItsPredecessorBuiltForAnIdleTable) {
+  AnyMember killed(small_domain(), kCompact);
+  killed.create("idle");
+  killed.edit("insert 1 dport 1");
+  const std::uint64_t before = live_blocks(killed.domain);
+  killed.stage(image_of(plain_lines(1000)), in_table(1));
+  ASSERT_GT(live_blocks(killed.domain), before);
+  AnyMember successor(killed.domain, kCompact);
+  ASSERT_TRUE(successor.edit("replace 1 action 2").took_effect());
+  EXPECT_EQ(live_blocks(killed.domain), before);
+}
+
 TEST(CompactReplica, IsListedAtOneRevisionUnderAStreamOfChanges) {
   constexpr std::uint32_t kRules = 20'000;
   const std::string name = "compact-listed-" + std::to_string(getpid());

@@ -38,6 +38,7 @@ class TableReplica {
   Totals totals() const { return store_->totals(); }
   // Brings the table's part of the common sums up to date. It comes before any other work of the applier's.
   void account();
+  void drop_leftovers() { store_->drop_leftovers(); }
 
   bool in_batch() const { return in_batch_; }
   void begin_batch();

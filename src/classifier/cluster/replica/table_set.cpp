@@ -26,6 +26,7 @@ void TableSet::open() {
     charge_directory(directory->peak);
     for (const TableSlot& slot : directory->slots) adopt(slot);
   }
+  for (const auto& [id, table] : tables_) table->drop_leftovers();
   is_open_ = true;
 }
 

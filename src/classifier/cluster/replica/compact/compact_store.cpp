@@ -54,7 +54,15 @@ Root& Store::plant_root(Slot& slot, Processor& processor) {
   return root;
 }
 
+void Store::drop_leftovers() {
+  if (!header_.spare().load()) return;
+  const std::lock_guard lock(staged_mutex_);
+  if (staged_.expired())
+    std::ignore = replica_processor(domain_)->erase(header_.spare(), header_.spare().load());
+}
+
 void Store::settle() {
+  drop_leftovers();
   Root* const root = header_.live(domain_);
   if (root == nullptr) return;
   if (directory_.empty()) {
@@ -62,11 +70,8 @@ void Store::settle() {
     for (Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) whole.insert(*leaf);
     directory_ = std::move(whole);
   }
-  if (header_.spare().load()) {
-    const std::lock_guard lock(staged_mutex_);
-    if (staged_.expired()) std::ignore = processor().erase(header_.spare(), header_.spare().load());
-  }
   if (Root::has_steps_left(root->state)) editing([&] { make_steps(*root); });
+  drop_many_steps(*root);
 }
 
 void Store::begin_batch() {
@@ -94,6 +99,7 @@ void Store::erase_live_root() {
 
 void Store::erase_table(const Disposal& /*disposal*/) {
   if (const auto next = staged()) next->abandon();
+  drop_leftovers();
   erase_live_root();
   thread_processors.erase(id_);
 }
@@ -108,8 +114,8 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
     root.step_bytes = bytes_of(change.steps);
     if (const Ref held = root.many_steps.load();
         root.step_bytes > (held ? domain_.block_bytes(held) : root.few_steps.size())) {
-      require(processor().replace(
-          root.many_steps, processor().allocate_extent(root.step_bytes, root.structure), {.moved = true}));
+      Draft steps = allocate(processor(), std::max<std::size_t>(root.step_bytes, kExtentUnitBytes), root);
+      require(processor().replace(root.many_steps, std::move(steps), {.moved = true}));
     }
     write_steps(change.steps, root.steps(domain_));
     const Totals before = root.totals();
@@ -122,7 +128,15 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
     root.state.store(state, std::memory_order_release);
     std::atomic_thread_fence(std::memory_order_release);
     make_steps(root);
+    drop_many_steps(root);
   });
+}
+
+// A table's room has a span to spare for steps. More are borrowed from what all the tables have set aside.
+void Store::drop_many_steps(Root& root) {
+  const Ref held = root.many_steps.load();
+  if (held && domain_.block_bytes(held) > kExtentUnitBytes)
+    std::ignore = processor().erase(root.many_steps, held, {.moved = true});
 }
 
 // As in Replacer, a rule that is alone with its number needs no judging.

@@ -23,6 +23,7 @@ class Store final : public RuleStore {
   std::shared_ptr<StagedRules> stage() override;
   bool make_room_for_snapshot(std::uint64_t footprint) override;
   void release(cluster::Position /*through*/) override {}
+  void drop_leftovers() override;
   void erase_table(const Disposal& disposal) override;
 
   void begin_batch() override;
@@ -46,6 +47,7 @@ class Store final : public RuleStore {
   // Finishes what a killed agent or a shortage has left undone.
   void settle();
   void make_steps(Root& root);
+  void drop_many_steps(Root& root);
   void erase_live_root();
   // Puts an empty table in the slot, and retires what was there.
   Root& plant_root(Slot& slot, Processor& processor);

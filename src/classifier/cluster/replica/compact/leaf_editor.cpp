@@ -45,6 +45,17 @@ void require(Status status) {
   throw OutOfRoom(text);
 }
 
+Draft allocate(Processor& processor, std::size_t bytes, const Root& root) {
+  const auto attempt = [&] {
+    return bytes > kMaxBlockBytes ? processor.allocate_extent(bytes, root.structure)
+                                  : processor.allocate(bytes, root.structure);
+  };
+  Draft draft = attempt();
+  if (!draft && processor.barrier(std::chrono::seconds(1)) == Status::ok) draft = attempt();
+  require(draft.status());
+  return draft;
+}
+
 void LeafEditor::put(const Rule& rule, std::uint32_t bytes, const PackedDetails* details) {
   Leaf& leaf = directory_.leaf_for(rule.key);
   std::optional<unsigned> entry = leaf.find(rule.key);
@@ -88,8 +99,7 @@ void LeafEditor::set_details(Slot& slot, const PackedDetails* details, std::uint
     if (old) require(processor_.erase(slot, old, {.moved = true}));
     return;
   }
-  Draft draft = processor_.allocate(block_for(*details, rule_bytes), root_.structure);
-  require(draft.status());
+  Draft draft = allocate(processor_, block_for(*details, rule_bytes), root_);
   std::memcpy(draft.data(), details, details->size());
   require(processor_.replace(slot, old, draft, {.moved = true}));
 }
@@ -133,8 +143,7 @@ void LeafEditor::merge(Leaf& left, Leaf& right) {
 }
 
 Draft LeafEditor::new_leaf(const RuleKey& low, std::uint32_t next_number, Ref next) {
-  Draft draft = processor_.allocate(sizeof(Leaf), root_.structure);
-  require(draft.status());
+  Draft draft = allocate(processor_, sizeof(Leaf), root_);
   new (draft.data()) Leaf{.next_number = next_number, .low = low, .next = Slot(next)};
   return draft;
 }

@@ -9,6 +9,9 @@ namespace gracetree::classifier::compact {
 // Throws OutOfRoom unless the status is Status::ok.
 void require(Status status);
 
+// A block for the table, or else throws OutOfRoom. It may wait for frees, so the caller is in no section.
+Draft allocate(Processor& processor, std::size_t bytes, const Root& root);
+
 class LeafEditor {
  public:
   LeafEditor(Root& root, Directory& directory, Processor& processor)
