@@ -104,6 +104,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 ## Measuring
 
 - [Baselines](baseline.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [Making the benchmark take the customer's path](customers-path.md)
