@@ -1,4 +1,4 @@
-// The README's first program: replace a shared value while another thread reads it.
+// A first program: replace a shared value while another thread reads it.
 #include <gracetree/gracetree.hpp>
 #include <thread>
 

@@ -144,7 +144,7 @@ The first two rows are worked out from the stream's end, count and rate.
 | The same, bursts of 256 | 309, 271, 274 | 274, 238, 298 |
 | The bare floor of the first row of lookups | 1,562, 1,390, 1,292 | 1,382, 1,319, 1,378 |
 
-`gracetree-bench-compat`, by [the manual's method](../docs/migrating.md#cost-beside-liburcu), in ns unless marked:
+`gracetree-bench-compat`, by [the manual's method](earlier-figures.md#each-interface-beside-liburcu), in ns unless marked:
 
 | Figure | Interface | 0.4.0 | 439955f |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Measuring the fleet at 1,000 and 110 machines
 
-[docs/fleet.md](../docs/fleet.md#measurements) has the targets, the results and the method. This entry has the runs that
+[earlier-figures.md](earlier-figures.md#the-fleet) has the targets, the results and the method. This entry has the runs that
 the manual sums up. Times are p50 / p99 in ms. The first section is about the last runs at 110. The rest is about the earlier ones, on other machines, with the agent inside the
 runner: 51fd2f8 at 1,000, and d2edcf9 at 110. [fleet-profile.md](fleet-profile.md) explains the misses, and refutes the guess below that the relays' bytes limit the rate.
 

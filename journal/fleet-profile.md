@@ -1,6 +1,6 @@
 # Where the time goes on 110 one-core machines
 
-[docs/fleet.md](../docs/fleet.md#measurements) has the results and the method. This entry has the profile and the roofline behind the misses
+[earlier-figures.md](earlier-figures.md#the-fleet) has the results and the method. This entry has the profile and the roofline behind the misses
 there, and what was tried. Times are p50 / p99 in ms. Unless it says otherwise, a figure is one short run on a table of 256 MB, from
 builds between d700225 and f8748d3; the longer profiles had 512 MB or 1 GB. Two runs of one build differ by about 15% at p50, and severalfold at p99.
 

@@ -24,7 +24,7 @@ These were settled on behaviour.
 
 The first timing showed the layer costing more than the section. Each call went through the shared library's linkage table and
 looked up thread-local storage up to three times. Nanoseconds for a section, median and range of five alternating runs, by
-[the manual's method](../docs/migrating.md#cost-beside-liburcu):
+[the manual's method](earlier-figures.md#each-interface-beside-liburcu):
 
 | | Calls (42e7193) | Inlined (34f89dc) | liburcu |
 |---|---|---|---|
