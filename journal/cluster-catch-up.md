@@ -46,7 +46,7 @@ store in 10 s, and joined. The other host's p99 retire-to-free, second by second
 The first version asked any coordinator, the root too, for one megabyte at a time, and served everyone at once. With 1,000
 hosts that is a gigabyte queued in one agent, and timeouts for all. Now four blocks are in flight, a standby serves eight
 hosts at a time, and the root serves only if no standby can. Fetching 2 GB took 10.7 s before and 2.6 s after, in one run
-each on a heavily loaded machine; [12 GB](../docs/recovery.md#after-a-reboot) went at 1.2 GB/s.
+each on a heavily loaded machine; [12 GB](earlier-figures.md#recovery) went at 1.2 GB/s.
 
 Hosts do not pass checkpoints on to each other. That would let a whole fleet reboot in logarithmic time, but a host keeps
 no file to send. They do [pass on the log](power-loss.md).

@@ -8,7 +8,7 @@ The guesses were that busy readers kept agents off their cores, and that applyin
 ## Method
 
 A temporary build wrote a timestamp at each stage on every machine. Hops were timed by taking each link's quickest trip
-down and up as equal, so clocks need not agree. The machines are those of [docs/fleet.md](../docs/fleet.md), under the
+down and up as equal, so clocks need not agree. The machines are those of [earlier-figures.md](earlier-figures.md#the-fleet), under the
 day load with 8 writers seated at the top of the tree. Runs last 7 or 8 s, so p99 is close to a run's worst pause, and
 runs of one setting differ by up to a factor of 2.
 

@@ -1,6 +1,6 @@
 # What limits the many-host mode
 
-[docs/fleet.md](../docs/fleet.md) has the figures. The profile of a free is in
+[earlier-figures.md](earlier-figures.md#the-fleet) has the figures. The profile of a free is in
 [cluster-data-path.md](cluster-data-path.md), and the trade-offs are in [tree-shape-and-pacing.md](tree-shape-and-pacing.md)
 and [commit-before-wave.md](commit-before-wave.md).
 

@@ -1,6 +1,6 @@
 # Hosts cache a checkpoint and the log after it
 
-The figures of record are in [docs/recovery.md](../docs/recovery.md#after-a-reboot).
+The figures of record are in [earlier-figures.md](earlier-figures.md#recovery).
 
 ## The problem, and the roofline
 

@@ -69,7 +69,7 @@ relay through busy hosts. Where the wait is long, the top ten give most of the g
 
 ## On real machines, with the first defaults
 
-110 one-core machines, 8 s of day load; each figure is one run. docs/fleet.md has the method.
+110 one-core machines, 8 s of day load; each figure is one run. earlier-figures.md has the method.
 
 | Setting | Simulator's p99, ms | Measured day p99 | Measured day p50 |
 |---|---|---|---|
