@@ -17,7 +17,7 @@ cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const Rule
   if (conditions.revision && conditions.revision != before.revision) {
     return rejected(Rejection::kOtherRevision, before.revision);
   }
-  if (!earlier_.empty()) earlier_.clear();
+  if (!earlier_.keys.empty()) earlier_ = {};
   edits_.clear();
   steps_.clear();
   with_old_ = sizes_ = sizes;
@@ -133,29 +133,32 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
 }
 
 std::optional<NewRule> Judge::find(const RuleKey& key) const {
-  const auto edited = own_->noted != 0 ? earlier_.find(key) : earlier_.end();
-  return edited != earlier_.end() ? edited->second : store_.find(key);
+  if (!was_edited(key)) return store_.find(key);
+  const auto made = earlier_.rules.find(key);
+  return made != earlier_.rules.end() ? std::optional(made->second) : std::nullopt;
 }
 
 Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
   // Any number of rules may share it, so the search ends at the second.
   bool several = false;
   const auto visit = [&](NewRule rule) {
-    if (own_->noted != 0 && earlier_.contains(rule.rule.key)) return false;
+    if (was_edited(rule.rule.key)) return false;
     several = found && found->rule.key != rule.rule.key;
     found = std::move(rule);
     return several;
   };
-  store_.for_each_numbered(number, std::cref(visit));
+  if (own_->noted == 0 || !earlier_.whole_numbers.contains(number))
+    store_.for_each_numbered(number, std::cref(visit));
   if (several) return Rejection::kAmbiguous;
   const RuleKey least{number, {.source_ports = {0, 0}, .destination_ports = {0, 0}}};
-  for (auto edited = own_->noted != 0 ? earlier_.lower_bound(least) : earlier_.end();
-       edited != earlier_.end() && edited->first.number == number; ++edited) {
-    if (!edited->second) continue;
+  for (auto made = own_->noted != 0 ? earlier_.rules.lower_bound(least) : earlier_.rules.end();
+       made != earlier_.rules.end() && made->first.number == number; ++made) {
     if (found) return Rejection::kAmbiguous;
-    found = edited->second;
+    found = made->second;
   }
-  return found ? Rejection::kNone : Rejection::kAbsent;
+  if (!found) return Rejection::kAbsent;
+  if (more_follow_ && own_->noted != 0) earlier_.whole_numbers.insert(number);
+  return Rejection::kNone;
 }
 
 void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRule>& after) {
@@ -166,9 +169,11 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     totals_.bytes -= before->bytes;
     if (sizes_) sizes_->remove(before->bytes);
     if (sizes_) sizes_->notes.add(before->details.get(), -1);
-    if (own_->noted != 0 && earlier_.contains(before->rule.key))
-      most_repeats_ = std::max(most_repeats_, std::uint32_t{++own_->repeats});
-    if (more_follow_) earlier_[before->rule.key].reset();
+    if (was_edited(before->rule.key)) most_repeats_ = std::max(most_repeats_, std::uint32_t{++own_->repeats});
+    if (more_follow_) {
+      earlier_.keys.insert(before->rule.key);
+      earlier_.rules.erase(before->rule.key);
+    }
   }
   if (after) {
     step.after = *after;
@@ -177,7 +182,10 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     if (sizes_) sizes_->add(after->bytes);
     if (sizes_) sizes_->notes.add(after->details.get());
     if (with_old_) with_old_->add(after->bytes);
-    if (more_follow_) earlier_[after->rule.key] = after;
+    if (more_follow_) {
+      earlier_.keys.insert(after->rule.key);
+      earlier_.rules[after->rule.key] = *after;
+    }
   }
   if (more_follow_) own_->noted = 1;
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "classifier/cluster/replica/rule_store.hpp"
@@ -35,6 +36,7 @@ class Judge {
 
   bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
   Rejection resolve(const Conditions& conditions, const RuleEdit& edit);
+  bool was_edited(const RuleKey& key) const { return own_->noted != 0 && earlier_.keys.contains(key); }
   std::optional<NewRule> find(const RuleKey& key) const;
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
@@ -49,9 +51,13 @@ class Judge {
   std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
 
   std::vector<Namesakes> namesakes_;
-  Namesakes* own_ = nullptr;                           // those of the edit in hand
-  bool more_follow_ = false;                           // among them
-  std::map<RuleKey, std::optional<NewRule>> earlier_;  // what the change's earlier edits left under a key
+  Namesakes* own_ = nullptr;  // those of the edit in hand
+  bool more_follow_ = false;  // among them
+  struct Earlier {
+    std::set<RuleKey> keys;                 // that were edited
+    std::map<RuleKey, NewRule> rules;       // that are left under those keys
+    std::set<std::uint32_t> whole_numbers;  // all of whose stored rules are known to be among the keys
+  } earlier_;
   std::uint32_t most_repeats_ = 0;
   std::vector<Edit> edits_;
   std::vector<Step> steps_;
