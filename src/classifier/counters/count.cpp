@@ -75,12 +75,8 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
     const std::uint64_t hash = entry.hash;
     const CounterName name = set->name(entry);
     if (name.table != table || name.hash() != hash) return;
-    RuleCount count{name.key};
-    for (std::uint32_t core = 0; core <= set->shared_row(); ++core) {
-      count.packets += set->cell(entry, core).packets;
-      count.bytes += set->cell(entry, core).bytes;
-    }
-    if (entry.hash == hash) counts.push_back(count);
+    const auto [packets, bytes] = set->sum(entry);
+    if (entry.hash == hash) counts.push_back({name.key, packets, bytes});
   });
   std::ranges::sort(counts, {}, &RuleCount::key);
   // A counter that was removed and added meanwhile may have been seen in two columns.

@@ -63,7 +63,8 @@ void CounterKeeper::add_page() {
   set_->pages_used = std::max(set_->pages_used.load(), number + 1);
   Processor processor(domain_, kProcessorName, Admission::exempt);
   const Status status = processor.replace(set_->pages[number], processor.allocate_extent(kExtentUnitBytes));
-  if (status != Status::ok) throw Error(fmt::format("cannot add a counter: {}", to_string(status)));
+  was_short_ = status != Status::ok;
+  if (was_short_) throw Error(fmt::format("cannot add a counter: {}", to_string(status)));
   adopt(set_->pages[number], Ticket{});
 }
 
@@ -89,26 +90,70 @@ CounterEntry& CounterKeeper::take_column() {
   }
 }
 
-void CounterKeeper::add(const Table& table, const RuleKey& key) {
-  while (open() == nullptr) give_zeroed_block(domain_, domain_.root(CounterSet::kRoot), sizeof(CounterSet));
-  const auto offset_of = [this](const void* item) {
-    return static_cast<std::uint64_t>(static_cast<const std::byte*>(item) - domain_.base());
-  };
-  if (host::Word& known = TableAccess::header(table).counters; known == 0) known = offset_of(set_);
-  const CounterName name{table.id(), key};
-  const auto [link, found] = set_->search(domain_.base(), name.hash());
-  if (found != nullptr) return;
+std::uint64_t CounterKeeper::offset_of(const void* item) const {
+  return static_cast<std::uint64_t>(static_cast<const std::byte*>(item) - domain_.base());
+}
+
+std::uint64_t CounterKeeper::make_entry(const CounterName& name, CounterSet::Sum start, std::uint64_t next) {
   CounterEntry& entry = take_column();
   const auto halves = std::bit_cast<std::array<CounterSet::NameHalf, 2>>(name);
   for (const std::uint32_t half : {0U, 1U}) set_->name_half(entry, half).store(halves[half]);
   // Relaxed: the store of the hash releases these to local_counts(), and that of the link to Table::count().
-  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core) {
-    set_->cell(entry, core).packets.store(0, std::memory_order_relaxed);
-    set_->cell(entry, core).bytes.store(0, std::memory_order_relaxed);
+  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core, start = {}) {
+    set_->cell(entry, core).packets.store(start.packets, std::memory_order_relaxed);
+    set_->cell(entry, core).bytes.store(start.bytes, std::memory_order_relaxed);
   }
-  entry.next = 0;
+  entry.next = next;
   entry.hash = name.hash();
-  *link = offset_of(&entry);
+  return offset_of(&entry);
+}
+
+void CounterKeeper::free_column(CounterEntry& unlinked) {
+  unlinked.hash = 0;
+  Page& page = std::prev(pages_.upper_bound(&unlinked))->second;
+  page.freed.push_back({&unlinked, domain_.start_grace_period()});
+  if (page.freed.size() == set_->columns) free_empty_pages();
+}
+
+void CounterKeeper::add(const Table& table, const RuleKey& key) {
+  if (open() == nullptr) {
+    was_short_ = true;  // unless this returns
+    give_zeroed_block(domain_, domain_.root(CounterSet::kRoot), sizeof(CounterSet));
+    was_short_ = false;
+  }
+  CounterSet& set = *open();
+  if (host::Word& known = TableAccess::header(table).counters; known == 0) known = offset_of(&set);
+  const CounterName name{table.id(), key};
+  const auto [link, found] = set.search(domain_.base(), name.hash());
+  if (found == nullptr) *link = make_entry(name, {}, 0);
+}
+
+// A copy takes each entry's place, and after a grace period gets what readers added to the old one meanwhile.
+void CounterKeeper::pack() {
+  if (open() == nullptr) return;
+  std::size_t live = 0;
+  for (const auto& [first, page] : pages_) live += set_->columns - page.freed.size();
+  std::vector<std::pair<CounterEntry*, CounterSet::Sum>> moved;
+  std::size_t columns_kept = 0;
+  for (const auto& [first, page] : pages_) {
+    for (CounterEntry& entry : std::span(first, columns_kept >= live ? set_->columns : 0)) {
+      if (entry.hash != 0) moved.emplace_back(&entry, CounterSet::Sum{});
+    }
+    if (page.freed.size() != set_->columns) columns_kept += set_->columns;
+  }
+  // After this, every free column may be taken.
+  if (moved.empty() || domain_.synchronize(std::chrono::seconds(1)) != Status::ok) return;
+  for (auto& [old, sum] : moved)
+    *set_->search(domain_.base(), old->hash).first =
+        make_entry(set_->name(*old), sum = set_->sum(*old), old->next);
+  std::ignore = domain_.synchronize(std::chrono::seconds(10));
+  for (const auto& [old, before] : moved) {
+    const CounterSet::Sum after = set_->sum(*old);
+    CounterCell& cell = set_->cell(*set_->search(domain_.base(), old->hash).second, set_->shared_row());
+    cell.packets += after.packets - before.packets;
+    cell.bytes += after.bytes - before.bytes;
+    free_column(*old);
+  }
 }
 
 void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& name) {
@@ -116,10 +161,7 @@ void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& 
   if (entry == nullptr) return;
   if (const Rule* rule = table.find(name.key); rule != nullptr && has_counter(details_of(*rule))) return;
   *link = entry->next.load();
-  entry->hash = 0;
-  Page& page = std::prev(pages_.upper_bound(entry))->second;
-  page.freed.push_back({entry, domain_.start_grace_period()});
-  if (page.freed.size() == set_->columns) free_empty_pages();
+  free_column(*entry);
 }
 
 void CounterKeeper::review(const Table& table, const RuleKey& key) {

@@ -21,6 +21,11 @@ class CounterKeeper {
   void review(const Table& table, const RuleKey& key);
   // The same for every counter under the id. `table` may have been deleted.
   void sweep(TableId id, const Table& table);
+  // Whether add() has lacked memory since the last call.
+  bool take_shortage() { return std::exchange(was_short_, false); }
+  // Moves the counters into as few pages as hold them, for a host whose heap is full. It waits for readers,
+  // so the caller is in no section. A kill meanwhile may lose the packets that readers were just then adding.
+  void pack();
 
  private:
   struct Freed {
@@ -38,10 +43,15 @@ class CounterKeeper {
   void add_page();
   void free_empty_pages();
   CounterEntry& take_column();
+  // Returns the offset of an entry that is yet to be linked.
+  std::uint64_t make_entry(const CounterName& name, CounterSet::Sum start, std::uint64_t next);
+  std::uint64_t offset_of(const void* item) const;
+  void free_column(CounterEntry& unlinked);
   void remove_unless_wanted(const Table& table, const CounterName& name);
 
   const Domain domain_;
   CounterSet* set_ = nullptr;
+  bool was_short_ = false;
   std::map<CounterEntry*, Page> pages_;  // by their first entries
   const CounterEntry* last_taken_from_ =
       nullptr;  // That page stays, so that one counter can come and go cheaply.

@@ -79,6 +79,17 @@ struct CounterSet {
     return *reinterpret_cast<Item*>(reinterpret_cast<std::byte*>(&entry) + row_offset(row));
   }
   CounterCell& cell(CounterEntry& entry, std::uint32_t core) const { return below<CounterCell>(entry, core); }
+  struct Sum {
+    std::uint64_t packets = 0, bytes = 0;
+  };
+  Sum sum(CounterEntry& entry) const {
+    Sum sum;
+    for (std::uint32_t core = 0; core <= shared_row(); ++core) {
+      sum.packets += cell(entry, core).packets;
+      sum.bytes += cell(entry, core).bytes;
+    }
+    return sum;
+  }
   host::Racy<NameHalf>& name_half(CounterEntry& entry, std::uint32_t half) const {
     return below<host::Racy<NameHalf>>(entry, cores + 1 + half);
   }

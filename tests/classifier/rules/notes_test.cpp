@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "classifier/cluster/replica/history.hpp"
+#include "classifier/counters/layout.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -154,6 +155,8 @@ TEST_P(Expiry, ALoadOrARollbackLeavesOutWhatHasExpired) {
 
 class Counting : public testing::Test {
  protected:
+  explicit Counting(const Domain& domain = small_domain()) : member_(domain) {}
+
   void send(std::uint32_t source, std::size_t packets) const {
     Processor self(member_.domain, "forwarder");
     const Guard section(self);
@@ -177,6 +180,77 @@ class Counting : public testing::Test {
 
   Member member_;
 };
+
+// A host in whose heap nothing is free but what the room does not count.
+class CountingInAFullHeap : public Counting {
+ protected:
+  CountingInAFullHeap() : Counting(Domain::anonymous({.heap_bytes = 256 << 20, .max_processors = 64})) {}
+
+  template <typename Decide>
+  void expect_to_fit(Decide decide) {
+    member_.replica->release(Position{member_.position});
+    ASSERT_EQ(member_.domain.barrier(), Status::ok);
+    Processor other(member_.domain, "other");
+    std::vector<Draft> spans;
+    for (std::size_t bytes = 64 * kExtentUnitBytes; bytes >= kExtentUnitBytes; bytes /= 2) {
+      while (spans.emplace_back(other.allocate_extent(bytes))) continue;
+    }
+    ASSERT_EQ(spans.back().status(), Status::heap_full);
+    ASSERT_THROW(decide(), Error);
+    ASSERT_EQ(member_.domain.barrier(), Status::ok);
+    EXPECT_TRUE(decide().took_effect());
+  }
+  void load_compiled() {
+    std::vector<RuleLine> lines;
+    for (std::uint32_t number = 1; number <= 30'000; ++number) {
+      const auto [match, details] = pack({.family = Family::kIpv6, .source = {{number, 0}, 64}});
+      lines.push_back({{number, match}, 0, 1, details});
+    }
+    member_.load(image_of(lines));
+  }
+};
+
+TEST_F(CountingInAFullHeap, TheCompiledFormGivesWayToACounter) {
+  load_compiled();
+  expect_to_fit([this] { return member_.edit("replace 1 counter"); });
+}
+
+TEST_F(CountingInAFullHeap, TheCompiledFormGivesWayToANewTable) {
+  load_compiled();
+  expect_to_fit([this] { return member_.create("other"); });
+}
+
+TEST_F(CountingInAFullHeap, ScatteredCountersAreGatheredAndStayExact) {
+  member_.load(counted_rules(1, 1));
+  const std::uint32_t last =
+      std::min<std::uint32_t>(4 * CounterSet::find(member_.domain)->columns, kMaxCounters);
+  member_.load(counted_rules(1, last));
+  std::vector<RuleEdit> erasures;
+  for (std::uint32_t number = 2; number < last; ++number)
+    erasures.push_back({Operation::kErase, number, host_match(number)});
+  ASSERT_TRUE(member_.change(erasures).took_effect());
+  std::uint64_t sent = 0;
+  {
+    const std::jthread forwarder([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested() || sent == 0; sent += 64) send(1, 64), send(last, 64);
+    });
+    std::vector too_large(
+        300, RuleEdit{.operation = Operation::kInsert, .match = host_match(0), .bytes = kMaxRuleBytes});
+    for (std::uint32_t number = last; RuleEdit & edit : too_large) edit.number = ++number;
+    EXPECT_THROW(member_.change(too_large), Error);
+  }
+  const auto is_held = [](const Slot& page) { return static_cast<bool>(page.load()); };
+  EXPECT_EQ(std::ranges::count_if(CounterSet::find(member_.domain)->pages, is_held), 1);
+  EXPECT_EQ(counts(), fmt::format("1:{0}/{0}00 {1}:{0}/{0}00 ", sent, last));
+}
+
+TEST_F(Counting, TakesNoMemoryForACounterThatItsOwnChangeRemoves) {
+  member_.change({parse_edit("insert 1 dport 1 counter"), parse_edit("replace 1 dport 2"),
+                  parse_edit("replace 1 no-counter")},
+                 in_table(kMainTable));
+  ASSERT_EQ(member_.table.revision(), 1U);
+  EXPECT_EQ(CounterSet::find(member_.domain), nullptr);
+}
 
 TEST_F(Counting, LastsAsLongAsTheRulesNumberAndMatch) {
   for (const char* edit :

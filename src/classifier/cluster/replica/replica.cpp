@@ -3,7 +3,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/replica/lookup/heap_room.hpp"
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 
@@ -12,6 +15,16 @@ namespace {
 
 using cluster::Position;
 using cluster::Verdict;
+
+// The room does not count a counter that a later edit of the same change takes away.
+std::set<RuleKey> counted_after(std::span<const Step> steps) {
+  std::set<RuleKey> keys;
+  for (const auto& [before, after] : steps) {
+    if (!keys.empty()) keys.erase(before.key);
+    if (has_counter(after.details.get())) keys.insert(after.rule.key);
+  }
+  return keys;
+}
 
 }  // namespace
 
@@ -64,6 +77,16 @@ void TableReplica::begin_batch() {
 
 void TableReplica::end_batch() {
   if (std::exchange(in_batch_, false)) store_->end_batch();
+}
+
+void TableReplica::give_back(Position failed) {
+  if (store_->give_back(failed) || commons_.counters.take_shortage()) drop_uncounted();
+}
+
+void TableReplica::drop_uncounted() {
+  if (!for_lookups_) return;
+  drop_compiled_forms(*for_lookups_);
+  commons_.counters.pack();
 }
 
 bool TableReplica::has_taken_effect(const cluster::Record& record) const {
@@ -141,20 +164,20 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
 
   const JudgedChange change = judge_.change();
   for (const Edit& edit : change.edits) raise_largest_block(edit.bytes);
-  bool has_counters = counters_charged_ != 0;
-  for (const Step& step : change.steps) {
-    if (commons_.options.before_edit)
+  if (commons_.options.before_edit) {
+    for (const Step& step : change.steps)
       commons_.options.before_edit(record.position, step.before, step.after.rule);
-    if (!for_lookups_ || !has_counter(step.after.details.get())) continue;
-    commons_.counters.add(*for_lookups_, step.after.rule.key);
-    has_counters = true;
+  }
+  const bool had_counters = counters_charged_ != 0;
+  if (after.counters != 0 && for_lookups_) {
+    for (const RuleKey& key : counted_after(change.steps)) commons_.counters.add(*for_lookups_, key);
   }
   const std::uint64_t revision = verdict.value + 1;
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();
   charge(shared_.footprint(change.totals), after.counters);
-  if (has_counters && for_lookups_) {
+  if (had_counters && for_lookups_) {
     for (const Step& step : change.steps) commons_.counters.review(*for_lookups_, step.before.key);
   }
   if (deadlines_) deadlines_->note(change.steps, after.deadlines);

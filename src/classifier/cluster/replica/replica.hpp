@@ -48,7 +48,9 @@ class TableReplica {
   cluster::Verdict decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures);
   cluster::Verdict decide_legacy(const cluster::Record& record);
   void end_batch();
-  void give_back(cluster::Position failed) { store_->give_back(failed); }
+  void give_back(cluster::Position failed);
+  // Frees what a host holds for any table and the room does not count. Not for use within a batch.
+  void drop_uncounted();
   void release(cluster::Position through) { store_->release(through); }
 
   // No rule expires before this.

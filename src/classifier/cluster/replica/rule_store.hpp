@@ -93,8 +93,9 @@ class RuleStore {
 
   virtual void begin_batch() = 0;
   virtual void end_batch() = 0;
-  // After the end of a batch in which this record threw: frees what it can for the next try.
-  virtual void give_back(cluster::Position /*failed*/) {}
+  // After the end of a batch in which this record threw: frees what it can for the next try. False unless
+  // the store itself refused the record.
+  virtual bool give_back(cluster::Position /*failed*/) { return false; }
 
   // The rest is for use within a batch.
 

@@ -81,7 +81,7 @@ Rejection TableSet::judge(const Conditions& conditions) const {
   return more == 0 || commons_.bytes_used + more <= conditions.room ? Rejection::kNone : Rejection::kNoRoom;
 }
 
-cluster::Verdict TableSet::decide(const cluster::Record& record, const Conditions& conditions) {
+cluster::Verdict TableSet::decide(const cluster::Record& record, const Conditions& conditions) try {
   all();
   const auto position = static_cast<std::uint64_t>(record.position);
   const TableDirectory* const known = TableDirectory::find(domain());
@@ -101,6 +101,9 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
   charge_directory(directory.peak);
   return {};
+} catch (const Error&) {
+  main_->drop_uncounted();
+  throw;
 }
 
 void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {

@@ -22,7 +22,6 @@ std::uint64_t bytes_in_use(const Domain& domain) {
   return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes;
 }
 
-// Compiled forms are no part of the room, so those of all tables give way to the rules of any.
 std::vector<Table> all_tables(const Table& one) {
   std::vector<Table> tables{one.id() == kMainTable ? one : TableAccess::create(one.domain())};
   if (const TableDirectory* const directory = TableDirectory::find(one.domain())) {
@@ -34,6 +33,11 @@ std::vector<Table> all_tables(const Table& one) {
 }
 
 }  // namespace
+
+void drop_compiled_forms(const Table& any) {
+  Processor processor(any.domain(), kPackerName, Admission::exempt);
+  for (const Table& table : all_tables(any)) drop_compiled_form(table, processor);
+}
 
 std::uint64_t HeapRoom::bytes_beside() const {
   const Domain& domain = table_.domain();
@@ -70,10 +74,7 @@ bool HeapRoom::keeps_gate_shut(const LoadContext& load) const {
 void HeapRoom::await(std::uint64_t next, const LoadContext& load) {
   if (surely_fits(next)) return;
   const Domain& domain = table_.domain();
-  {
-    Processor processor(domain, kPackerName, Admission::exempt);
-    for (const Table& table : all_tables(table_)) drop_compiled_form(table, processor);
-  }
+  drop_compiled_forms(table_);
   const auto deadline = std::chrono::steady_clock::now() + 30s;
   while (domain.barrier(kShortWait) != Status::ok &&
          bytes_in_use(domain) + next > domain.counters().heap_bytes) {
@@ -115,7 +116,7 @@ void HeapRoom::give_back(Position position, Status refusal) {
   const std::lock_guard editing(edit_mutex_);
   Processor processor(table_.domain(), kPackerName, Admission::exempt);
   if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
-  for (const Table& table : all_tables(table_)) drop_compiled_form(table, processor);
+  drop_compiled_forms(table_);
   if (refusal == Status::heap_full && std::exchange(short_at_, position) == position)
     pack_rules(table_, processor, shared_);
 }

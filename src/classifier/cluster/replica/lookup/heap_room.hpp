@@ -8,6 +8,9 @@
 
 namespace gracetree::classifier {
 
+// Compiled forms are no part of the room, so those of all tables give way to the needs of any.
+void drop_compiled_forms(const Table& any);
+
 class HeapRoom {
  public:
   // Whoever holds `edit_mutex` may edit the table.

@@ -191,8 +191,10 @@ void LookupStore::end_batch() {
   if (!refusal_) compiler_->notify();
 }
 
-void LookupStore::give_back(Position failed) {
-  if (const auto status = std::exchange(refusal_, std::nullopt)) room_.give_back(failed, *status);
+bool LookupStore::give_back(Position failed) {
+  const auto status = std::exchange(refusal_, std::nullopt);
+  if (status) room_.give_back(failed, *status);
+  return status.has_value();
 }
 
 void LookupStore::prefetch(std::span<const RuleEdit> edits) {

@@ -39,7 +39,7 @@ class LookupStore final : public RuleStore {
 
   void begin_batch() override;
   void end_batch() override;
-  void give_back(cluster::Position failed) override;
+  bool give_back(cluster::Position failed) override;
 
   void prefetch(std::span<const RuleEdit> edits) override;
   std::optional<NewRule> find(const RuleKey& key) const override;
