@@ -10,6 +10,8 @@ add_custom_command(OUTPUT ${generated} DEPENDS gracetree.proto
 add_library(gracetree_messages STATIC ${generated})
 target_include_directories(gracetree_messages SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(gracetree_messages PUBLIC PkgConfig::GRPC)
+# Debian's Abseil includes <ciso646>, which has a #warning in new standard libraries.
+target_compile_options(gracetree_messages PUBLIC -Wno-cpp)
 
 add_library(gracetree_remote STATIC callers.cpp change_stream.cpp client.cpp convert.cpp link.cpp server.cpp)
 gracetree_configure(gracetree_remote)

@@ -40,7 +40,8 @@ TEST(Codec, TheImageFormatIsFixed) {
       "\x03\x15\x1A\x0B"s + kWebBytes + "\x0A\x07\x00"s + kWebBytes + "\x07" + kWebBytes + "\x01\x00\x03"s;
   const std::string current = '\4' + totals + '\0' + blocks;
   EXPECT_EQ(image_of(lines), current);
-  for (const std::string& image : {'\2' + totals + blocks, current}) {
+  const std::string second_format = '\2' + totals + blocks;
+  for (const std::string& image : {second_format, current}) {
     EXPECT_THAT(decode_image(image),
                 ElementsAre(ImageRule{lines[0]}, ImageRule{lines[1]}, ImageRule{lines[2]}));
   }

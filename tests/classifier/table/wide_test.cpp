@@ -38,6 +38,7 @@ class WideTable : public TableFixture {
     const auto key_of = [](const Rule* rule) { return rule != nullptr ? rule->key : RuleKey{}; };
     std::vector<WidePacket> packets(40);
     std::vector<Packet> basic;
+    basic.reserve(packets.size());
     for (WidePacket& packet : packets) basic.push_back((packet = crowd_.packet()).basic);
     std::vector<const Rule*> answers(packets.size());
     const Guard guard(processor_);
