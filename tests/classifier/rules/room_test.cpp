@@ -245,6 +245,59 @@ TEST(Room, ForTwoTablesIsEnoughToRepeatAnAdvance) {
   behind.expect_no_leak();
 }
 
+TEST(Room, ForEmptyTablesIsEnoughToRestoreThem) {
+  SizedMember ahead(64 * kMiB);
+  while (
+      ahead.change_tables(TableOperation::kCreate, std::to_string(ahead.position), ahead.room).took_effect())
+    continue;
+  ASSERT_GT(ahead.position, 30);
+  SizedMember restored(64 * kMiB);
+  restored.restore(ahead.snapshot());
+  EXPECT_EQ(restored.snapshot(), ahead.snapshot());
+  SizedMember advanced(64 * kMiB);
+  advance(advanced, ahead.snapshot(), ahead.position + 1);
+  EXPECT_EQ(advanced.snapshot(), ahead.snapshot());
+}
+
+// Two members with seven tables, and the room to load one of them again.
+class RoomForOneLoad : public testing::Test {
+ protected:
+  static constexpr TableId kTables = 7;
+
+  void SetUp() override {
+    const std::string image = image_of(lines_for(4000), 4096);
+    for (TableId table = 1; table <= kTables; ++table) ahead_.create(std::to_string(table));
+    for (TableId load = 0; load <= kTables; ++load) {
+      Conditions conditions = ahead_.room;
+      conditions.table = 1 + load % kTables;
+      ASSERT_TRUE(ahead_.load(image, conditions).took_effect());
+      ahead_.replica->release(Position{ahead_.position});
+    }
+    behind_.restore(ahead_.snapshot());
+  }
+
+  SizedMember ahead_{256 * kMiB};
+  SizedMember behind_{256 * kMiB};
+};
+
+TEST_F(RoomForOneLoad, IsEnoughToAdvanceTheOneTableThatChanged) {
+  ahead_.edit("delete 1", kTables);
+  advance(behind_, ahead_.snapshot(), ahead_.position + 1);
+  EXPECT_EQ(behind_.snapshot(), ahead_.snapshot());
+}
+
+TEST_F(RoomForOneLoad, IsEnoughToAdvanceEveryTableOnceTheRecordsAreReleased) {
+  for (TableId table = 1; table <= kTables; ++table) ahead_.edit("delete 1", table);
+  const std::string snapshot = ahead_.snapshot();
+  behind_.replica->release(Position{ahead_.position - 1});
+  EXPECT_THROW(advance(behind_, snapshot, ahead_.position + 1), Error);
+  EXPECT_EQ(behind_.domain.barrier(50ms), Status::timed_out) << "the old tables wait for the last record";
+  behind_.replica->release(Position{ahead_.position});
+  ASSERT_EQ(behind_.domain.barrier(20s), Status::ok);
+  advance(behind_, snapshot, ahead_.position + 1);
+  EXPECT_EQ(behind_.snapshot(), snapshot);
+}
+
 TEST(Room, IsJudgedAlikeAfterARestoreOrARestart) {
   SizedMember first(64 * kMiB);
   const std::uint32_t rules = first.fill(1, 4096, 100);

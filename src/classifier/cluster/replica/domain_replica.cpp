@@ -73,9 +73,11 @@ class DomainReplica final : public cluster::Replica {
     tables_.restore(in);
   }
   bool has_private_blocks() const override { return true; }
+  // A checkpoint ends a batch, whose last position has no record. The one before it may be released between
+  // attempts, so the tables that one attempt has replaced make room for the next.
   void advance_to(std::istream& in, Position position) override {
     proposal_due_ = LogTime{};
-    tables_.restore(in, position);
+    tables_.restore(in, Position{static_cast<std::uint64_t>(position) - 1});
   }
 
   // If this replica has yet to make the table, the switch finds nothing staged, and the call is repeated.

@@ -26,8 +26,10 @@ void TableReplica::snapshot(std::ostream& out) {
 void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
   abandon_stage();
   shared_.bytes_beside = bytes_of_others();
-  if (gate && Mark::unpack(totals().mark).position == gate) {
-    while (!image.next().blocks.empty()) continue;  // An attempt that did not end has published these rules.
+  // The room has nothing for a named table that was never changed, nor for a second copy of every table.
+  const std::uint64_t revision = image.totals().revision;
+  if (revision == totals().revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
+    while (!image.next().blocks.empty()) continue;
   } else {
     if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
     const std::shared_ptr<StagedRules> next = store_->stage();
