@@ -27,6 +27,7 @@ using grpc::ServerContext;
 using grpc::StatusCode;
 
 constexpr int kMostCalls = 1000;
+constexpr auto kWaitSlice = 200ms;
 
 struct Refusal : std::runtime_error {
   Refusal(StatusCode given, const std::string& why) : std::runtime_error(why), code(given) {}
@@ -176,10 +177,7 @@ class Server final : public v1::Rules::Service {
 
   grpc::Status Wait(ServerContext* call, const v1::WaitRequest* in, v1::Waited* out) override {
     return answer([&] {
-      const service::Waited waited =
-          open_main(*call, in->scope(), Need::kRead)
-              ->wait(cluster::Position{in->position()},
-                     in->healthy() ? service::Hosts::kHealthy : service::Hosts::kAll);
+      const service::Waited waited = wait_while_wanted(*call, *in);
       out->set_reached(waited.reached);
       out->set_through(static_cast<std::uint64_t>(waited.through));
       out->mutable_left_out()->Add(waited.left_out.begin(), waited.left_out.end());
@@ -343,6 +341,20 @@ class Server final : public v1::Rules::Service {
   std::shared_ptr<service::HostService> open_main(const ServerContext& call, v1::Scope scope, Need need) {
     scope.clear_table();
     return open(call, scope, need);
+  }
+
+  service::Waited wait_while_wanted(const ServerContext& call, const v1::WaitRequest& request) {
+    const auto service = open_main(call, request.scope(), Need::kRead);
+    const auto hosts = request.healthy() ? service::Hosts::kHealthy : service::Hosts::kAll;
+    for (auto left = timeout_of(request.scope());; left -= kWaitSlice) {
+      const auto slice_end = std::chrono::steady_clock::now() + kWaitSlice;
+      service::Waited waited =
+          service->wait_for(cluster::Position{request.position()}, hosts, std::min(left, kWaitSlice));
+      const bool gave_up = std::chrono::steady_clock::now() < slice_end;
+      if (waited.reached || gave_up || left <= kWaitSlice) return waited;
+      if (call.IsCancelled()) throw Refusal(StatusCode::CANCELLED, "the client has gone");
+      rights_of(call);
+    }
   }
 
   const std::filesystem::path file_;

@@ -52,9 +52,12 @@ class LocalService final : public HostService {
   ChangeReceipt roll_back(const LoadOptions& options) override { return client_.roll_back(options); }
 
   Waited wait(cluster::Position position, Hosts hosts) override {
+    return wait_for(position, hosts, timeout_);
+  }
+  Waited wait_for(cluster::Position position, Hosts hosts, std::chrono::milliseconds timeout) override {
     cluster::Client& client = client_.cluster();
     const bool all = hosts == Hosts::kAll;
-    Waited waited{all ? client.wait_in_force(position, timeout_) : client.wait_healthy(position, timeout_)};
+    Waited waited{all ? client.wait_in_force(position, timeout) : client.wait_healthy(position, timeout)};
     const cluster::Progress progress = client.progress();
     waited.through = all ? progress.in_force : progress.healthy;
     if (!all && waited.reached && progress.in_force < position) waited.left_out = client.hosts_behind();

@@ -76,6 +76,7 @@ class Service {
 class HostService : public Service {
  public:
   virtual const classifier::Table& table() const = 0;
+  virtual Waited wait_for(cluster::Position position, Hosts hosts, std::chrono::milliseconds timeout) = 0;
 };
 
 // Waits until the host has joined. Any number of threads may share the result.

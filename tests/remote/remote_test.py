@@ -12,6 +12,7 @@ import tempfile
 import time
 import tomllib
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from subprocess import PIPE
 
@@ -120,6 +121,20 @@ class Rights(Fleet):
             self.assertRegex(self.remote("delete", "1"), "^exit 2: .*revoked")
         run("certificates", "client", "detector", "--write", "ddos", "--out", "detector")
         self.assertRegex(self.remote("delete", "1"), "^deleted")
+
+    def test_a_wait_ends_with_its_client_or_its_server(self):
+        pool = ThreadPoolExecutor()
+        self.addCleanup(pool.shutdown, wait=False)
+        waits = {}
+        for name in ("detector", "boss"):
+            client = self.enterContext(gracetree.Client(self.addresses, name, timeout=3600))
+            client.tables()
+            waits[name] = pool.submit(client.wait, 1 << 62)
+        self.assertRegex(run("certificates", "revoke", "detector"), "^revoked")
+        self.assertRaisesRegex(gracetree.Error, "revoked", waits["detector"].result, 60)
+        self.assertFalse(waits["boss"].done())
+        self.servers[0].terminate()
+        self.assertEqual(self.servers[0].wait(60), 0)
 
 
 class Failover(Fleet):
