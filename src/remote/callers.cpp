@@ -1,6 +1,6 @@
 #include "remote/callers.hpp"
 
-#include "cluster/config/revocations.hpp"
+#include <nlohmann/json.hpp>
 
 namespace gracetree::remote {
 
@@ -12,7 +12,8 @@ cluster::ClientRights Callers::rights_of(std::string_view pem) {
   const auto rights = certificate ? cluster::ClientRights::of(*certificate) : std::nullopt;
   if (!rights)
     throw Stranger("the certificate is not a client's; make one with `gracetree certificates client`");
-  if (cluster::Revocations(config_, host_).covers(*certificate))
+  revocations_.refresh();
+  if (revocations_.covers(*certificate))
     throw Stranger("the certificate of client " + rights->name + " is revoked");
   const auto signed_it = [&](const auto& authority) { return x509::is_signed_by(*certificate, *authority); };
   if (x509::expiry(*certificate) < std::chrono::system_clock::now() ||
@@ -32,12 +33,24 @@ std::shared_ptr<service::HostService> Callers::connect(const classifier::RuleSco
   }
   lock.unlock();
   std::shared_ptr<service::HostService> made = service::connect_to_host(config_, host_, timeout, scope);
+  ask_for_revocations();  // The host may only now have come back.
   lock.lock();
   if (services_.size() < kMostKept) services_.emplace(key, made);
   return made;
 }
 
+void Callers::ask_for_revocations() try {
+  const nlohmann::json times = agent_.call({{"verb", "revoked-clients"}});
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, time] : times.items()) {
+    if (revocations_.add(name, std::chrono::sys_seconds(std::chrono::seconds(time.get<std::int64_t>()))))
+      rights_.clear();
+  }
+} catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): a silent agent passes on no change
+}
+
 void Callers::forget() {
+  ask_for_revocations();
   decltype(services_) dropped;  // Their threads are joined after the lock is released.
   const std::lock_guard lock(mutex_);
   rights_.clear();

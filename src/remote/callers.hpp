@@ -3,7 +3,9 @@
 
 #include <mutex>
 
+#include "cluster/client/session.hpp"
 #include "cluster/config/client_rights.hpp"
+#include "cluster/config/revocations.hpp"
 #include "service/service.hpp"
 
 namespace gracetree::remote {
@@ -27,9 +29,14 @@ class Callers {
  private:
   using Key = std::tuple<std::string, std::string, std::uint64_t, std::chrono::milliseconds>;
 
+  // The agent knows of a revocation before its disk does, and the disk may fail.
+  void ask_for_revocations();
+
   const cluster::Config config_;
   const cluster::MemberIndex host_;
-  std::mutex mutex_;  // Guards the two maps.
+  cluster::Session agent_{config_, host_, {.timeout = std::chrono::milliseconds(500)}};
+  std::mutex mutex_;  // Guards the rest.
+  cluster::Revocations revocations_{config_, host_};
   std::map<std::string, cluster::ClientRights, std::less<>> rights_;
   std::map<Key, std::shared_ptr<service::HostService>> services_;
 };

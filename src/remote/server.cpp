@@ -335,7 +335,9 @@ class Server final : public v1::Rules::Service {
   }
 
   std::shared_ptr<service::HostService> open(const ServerContext& call, const v1::Scope& scope, Need need) {
-    return callers_.connect(admit(call, scope, need), timeout_of(scope));
+    auto service = callers_.connect(admit(call, scope, need), timeout_of(scope));
+    rights_of(call);
+    return service;
   }
   // For a call that does not need the scope's table to exist.
   std::shared_ptr<service::HostService> open_main(const ServerContext& call, v1::Scope scope, Need need) {

@@ -122,6 +122,13 @@ class Rights(Fleet):
         run("certificates", "client", "detector", "--write", "ddos", "--out", "detector")
         self.assertRegex(self.remote("delete", "1"), "^deleted")
 
+    def test_a_revocation_needs_no_disk_on_the_servers_host(self):
+        self.addresses = self.addresses.split(",")[0]
+        Path("state/host0/revoked").symlink_to("nowhere/at/all")
+        self.assertRegex(run("certificates", "revoke", "detector", "--host", "host1"), "^revoked")
+        self.await_that(lambda: "cannot keep its revocations" in run("status", "--host", "host0"))
+        self.assertRegex(self.remote("insert", "1", "any"), "^exit 2: .*revoked")
+
     def test_a_wait_ends_with_its_client_or_its_server(self):
         pool = ThreadPoolExecutor()
         self.addCleanup(pool.shutdown, wait=False)

@@ -69,6 +69,7 @@ class Transport {
   /// The same, but leaves the links and the disk to the next second's review.
   void learn_revocation(const std::string& host, std::chrono::sys_seconds time);
 
+  [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   [[nodiscard]] MemberId own_id() const { return self_.id; }
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }

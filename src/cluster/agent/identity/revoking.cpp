@@ -66,6 +66,13 @@ void serve_revocations(Context& context) {
     revoke_here(context, host, time);
     ask_coordinators(context, host, time, answer);
   };
+  context.verbs["revoked-clients"] = [&context](const json&, const GiveResult& answer) {
+    auto times = json::object();
+    for (const auto& [name, time] : context.transport.revocations().times()) {
+      if (is_a_clients(name)) times[name] = time.time_since_epoch().count();
+    }
+    answer(times);
+  };
 }
 
 std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator, MemberId from,
