@@ -1,5 +1,6 @@
 """A client's way to its servers, and its session. src/remote/link.hpp says why there is one."""
 import dataclasses
+import functools
 import itertools
 import time
 from collections.abc import Callable, Sequence
@@ -23,7 +24,7 @@ OPTIONS: dict[str, Any] = {
     "max_receive_message_length": 64 << 20, "enable_http_proxy": 0, "enable_retries": 0,
     "keepalive_time_ms": 1000, "keepalive_timeout_ms": 3000, "http2.ping_timeout_ms": 3000,
     "http2.max_pings_without_data": 0, "min_reconnect_backoff_ms": 3000,
-    "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500}
+    "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500, "use_local_subchannel_pool": 1}
 
 
 def message(kind: str, **fields: Any) -> Any:
@@ -47,7 +48,9 @@ class Link:
             *((credentials / name).read_bytes() for name in ("ca.crt", "client.key", "client.crt")))
         options = {**OPTIONS, "ssl_target_name_override": (credentials / "server-name").read_text().strip()}
         pairs = [(f"grpc.{name}", value) for name, value in options.items()]
-        self._channels = [grpc.secure_channel(f"dns:///{server}", tls, pairs) for server in servers]
+        self._dial = functools.partial(grpc.secure_channel, credentials=tls, options=pairs)
+        self._targets = [f"dns:///{server}" for server in servers]
+        self._channels = [self._dial(target) for target in self._targets]
         self._timeout = timeout
         self._heard_at = 0.0
         self._session = 0
@@ -67,6 +70,7 @@ class Link:
             MESSAGES[method.output_type[1:]].FromString)(request)
 
     def move(self) -> None:
+        self._targets.append(self._targets.pop(0))
         self._channels.append(self._channels.pop(0))
         self._heard_at = 0.0
 
@@ -80,6 +84,9 @@ class Link:
             except grpc.RpcError as failure:
                 if failure.code() in (*MISTAKES, grpc.StatusCode.OUT_OF_RANGE):
                     raise Error(failure.details()) from None
+                # The old channel would connect again in the background, which stalls while no call waits for it.
+                self._channels[0].close()
+                self._channels[0] = self._dial(self._targets[0])
                 self.move()
                 if next(tries) % len(self._channels) == 0:
                     if time.monotonic() >= deadline:

@@ -15,6 +15,7 @@ using grpc::StatusCode;
 
 // A server that is paused takes connections, and never answers.
 constexpr int kPatienceMilliseconds = 3 * kPingMilliseconds;
+constexpr std::chrono::milliseconds kRetryPause{100};
 
 bool is_mistake(const grpc::Status& status) {
   const StatusCode code = status.error_code();
@@ -65,7 +66,11 @@ void Link::ask(const Call& call) {
     current_.compare_exchange_strong(place, (place + 1) % servers_.size());
     if (tries >= servers_.size() && Clock::now() >= deadline)
       throw cluster::Error(fmt::format("no server can answer; {}: {}", address, status.error_message()));
-    if (tries % servers_.size() == 0) host::sleep_for(std::chrono::milliseconds(100));
+    // A channel makes its connection again only while some thread waits in gRPC.
+    if (tries >= servers_.size()) {
+      const auto until = std::chrono::system_clock::now() + kRetryPause;
+      if (servers_[current_].channel->WaitForConnected(until)) host::sleep_for(kRetryPause);
+    }
   }
 }
 

@@ -145,6 +145,18 @@ class Rights(Fleet):
 
 
 class Failover(Fleet):
+    def test_clients_reach_a_server_that_starts_after_them(self):
+        self.addresses = self.addresses.split(",")[0]
+        self.servers[0].kill()
+        self.servers[0].wait()
+        with ThreadPoolExecutor() as pool:
+            command = pool.submit(self.remote, "insert", "1", "any", "--timeout", "60")
+            change = pool.submit(self.connect().change, "insert 2 any")
+            time.sleep(1)
+            self.start(GRACETREE, "serve", "--listen", self.addresses, "--host", "host0")
+        self.assertRegex(command.result(), "^inserted")
+        self.assertTrue(change.result())
+
     def test_a_change_in_a_paused_server_cannot_follow_a_later_one(self):
         writer = self.start(GRACETREE, "rules", "apply", "-", "--table", "ddos", "--timeout", "60",
                             *self.as_client("detector"))
