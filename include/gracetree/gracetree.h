@@ -127,6 +127,8 @@ void gracetree_require_section(const gracetree_processor* processor);
 void gracetree_finish_lock(gracetree_processor* processor, bool swapped);
 void gracetree_finish_unlock(gracetree_processor* processor);
 
+/* NOLINTBEGIN(misc-definitions-in-headers): one file of the library makes symbols of these */
+
 /* Opens a section on a processor in any mode. Sections nest. A signal handler may call it only
  * inside gracetree_interrupt(). */
 GRACETREE_INLINE void gracetree_lock(gracetree_processor* processor) {
@@ -154,6 +156,8 @@ GRACETREE_INLINE const void* gracetree_read(const gracetree_processor* processor
   const uint64_t bits = __atomic_load_n(&slot->bits, __ATOMIC_ACQUIRE);
   return (bits & 1) != 0 ? processor->base + (bits & offset_mask) : NULL;
 }
+
+/* NOLINTEND(misc-definitions-in-headers) */
 
 /* For ordinary pointers to a process's own memory. The acquire pairs with the release in either store. */
 #define gracetree_dereference(pointer) __atomic_load_n(&(pointer), __ATOMIC_ACQUIRE)
