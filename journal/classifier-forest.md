@@ -46,15 +46,42 @@ Single runs:
 ## Misses
 
 - **Changes cost 10 to 30%,** and up to 45% on ipc1_10k, against an aim of 10. A writer that only spins costs 0 to 6%. The likely cause is the lines that each edit takes from the reader's cache.
-- **The block list** has few tuples, and hashing reads fewer lines than a tree does. 0.5.0 was measured at 3.8 after 2 million changes, which these runs did not make.
+- **The block list** has few tuples, and hashing reads fewer lines than a tree does. So it has since been left to hashing. After 2 million changes, one run each gave 12.6 for 0.5.0, 15.2 with trees and 17.0 without.
+  The target came from a figure of 3.8 for 0.5.0, which that run did not repeat. Both now search the same six tuples.
 - **Twice `rte_acl`** is met from about 10,000 rules, but for dts_acl1v4_10k. On easy sets of 1,000 it walks 32 packets in vectors and returns only a number. Ours also reads the slot and checks the rule.
   There the earlier trees are 2 to 17% faster when quiet, and up to 1.7 times on ipc1_10k if that is shuffled or under one number.
-- **Single lookups** in 100,000 rules have 0.5 to 1.2 of 0.5.0's rate: four misses in a row, where hashing has two.
+- **Single lookups** in 100,000 rules have 0.5 to 1.2 of 0.5.0's rate: four misses in a row, where hashing has two. Sending them to the tuples would gain nothing today:
+  with and without trees, acl1_100k gave 2.3 and 2.1 million a second (0.5.0: 4.1), acl2_100k 0.7 and 0.8 (1.8), and fw1_100k 3.2 and 3.1 (2.7), in single runs on a busy machine. So the cause is not settled.
 - **10,000 rules ahead of the generated table** cost 1.6 to 2.2 times, from 3.5 to 4.6. The aim is 1.5. Every packet pays for both structures.
 - A plan must repeat the changes that were made meanwhile. While they come faster than it can, the old trees stay, or the tuples serve. Rules with long lists of ports are the slowest to repeat.
-- Under pulses of changes, a generated table of a million rules got trees too. Planning them took 70% of the agent's processor time, mostly to clear new pages.
 - A packet that matches none of 10,000 nested ranges reads all 1,250 leaves.
 - **The phase** is still written once for each new match of an agent's run, and three times for any other change. A burst's single moment rests on it, since old versions leave the index at once.
+
+## Trees that gain little
+
+Under `gracetree-bench-writers pulses`, planning took most of a host agent's time. The pulses add a fifth tuple to the generated table, and up to 2 million rules
+that put every rule in trees, which were slower than the tuples. Three changes bound the work:
+
+1. A large table gets no trees until it has more than eight tuples, a crowd or a wide rule. This alone mends the pulses.
+2. From 262,144 rules on, the common shapes stay hashed. With a crowd the limit is still 2 million. This mends the rows with a policy, up to 2 million rules.
+3. A plan of such a divided forest reads the whole table, so the compiler then rests 19 times as long as it worked. The forest has two bytes for each hashed rule to last on.
+
+These are single runs of 10 s (30 or 60 s for 43 million) under 50,000 changes a second, on a busy machine. Half change the match. The background is every thread but the writer's, and is 2 to 3% with no trees.
+The policy is fw1_10k, ahead of the generated rules, and a tenth of the changes move its rules.
+
+| Generated rules | Background, % of a core | Writer, % | ns a lookup | Trees |
+|---|---|---|---|---|
+| 1, 2 or 43 million alone | 2 to 3 | 13 to 16 | 54 to 84 | Never any |
+| 1 million, pulses | 38 → 3 | 13 → 10 | 107 → 58 | 48 MB → none |
+| 2 million, pulses | 30 → 3 | 15 → 10 | 103 → 58 | 95 MB → none |
+| 1 million and the policy | 9 → 3 | 21 → 14 | 121 → 78 | 49 → 0.4 MB |
+| 2 million and the policy | 2 → 3 | 22 → 18 | 143 → 66 | 96 → 0.4 MB |
+| 43 million and the policy | 48 → 18 | 21 → 23 | 474 → 441, both with the trees full | 6 MB |
+
+Each run of the last row holds one plan of over 10 s, so it does not show the bound, which is 5% over a whole rest. Its 5,000 moves a second fill the trees in under a minute, and the tuples
+serve until the next plan, some minutes later. A plan that read only the old trees would mend that, and is untried.
+
+Through a cluster on four busy cores, in three runs in turn, the pulses took 79, 65 and 68% of a core in the host's agent, and now take 33, 29 and 32. Their p99 went from 66, 51 and 67 ms to 36, 30 and 23.
 
 ## What each change gained
 
@@ -75,7 +102,7 @@ Huge pages are reserved by the `Compiler`, since [taking them in an allocation](
 ## Known issues that stay
 
 A writer that is paused with `keep_old` still blocks others: to pass it, a rival would free a version whose readers the domain does not know.
-A change can still wait for held frees near the table's room. A dropped forest needs a grace period too, so a stalled reader on that host can now bring that about further from the room.
+A change can still wait for held frees near the table's room. Forests have [room of their own](bugs/forest-keeps-room-behind-a-stall.md).
 
 ## The earlier design: trees that never change
 

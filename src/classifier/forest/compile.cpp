@@ -13,16 +13,22 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kBucketsInSection = 1024;
 constexpr std::size_t kUpdatesInSection = 64;
+constexpr std::size_t kChangesInPause = 1 << 15;
 
 // A forest is no part of a table's room, so it takes at most half of what rules and old versions leave.
 bool heap_can_spare(const Domain& domain, std::uint64_t bytes) {
-  if (bytes > UINT32_MAX) return false;  // for an edge
   const Counters heap = domain.counters();
   const std::uint64_t needed =
       2 * (bytes + kExtentUnitBytes) + std::min(heap.retired_limit, heap.heap_bytes / 4);
   if (heap.heap_used_bytes + needed <= heap.heap_bytes) return true;
   const HeapUsage usage = domain.heap_usage();
   return usage.region_bytes + usage.block_bytes + usage.fragmented_bytes + needed <= heap.heap_bytes;
+}
+
+// Spares the planning of a forest that cannot be had.
+bool may_fit(const Domain& domain, const Division& division, std::uint64_t rules) {
+  const std::uint64_t least = division.hashed().empty() ? rules * sizeof(Leaf<kIpv4Words>) / kLeafLanes : 0;
+  return least < largest_forest(domain, rules) && heap_can_spare(domain, least + sizeof(LinkLog));
 }
 
 Draft allocate(const Table& table, Processor& processor, Structure structure, std::size_t bytes) {
@@ -39,13 +45,13 @@ Status add_log(const Table& table, Processor& processor, TableRoot& root) {
   return processor.replace(root.forest, {}, draft);
 }
 
-Status drop(const Table& table, Processor& processor, TableRoot& root) {
+Status drop(const Table& table, Processor& processor, TableRoot& root, std::uint64_t behind = 0) {
   const Ref block = root.forest.load();
   if (!block) return Status::ok;
   const Ref log = table.domain().get<Forest>(block)->log;
   Change how = local_retirement(table.domain());
   if (log != block) how.also_retire = {&log, 1};
-  return processor.erase(root.forest, block, how);
+  return retire_forest(table, behind, [&] { return processor.erase(root.forest, block, how); });
 }
 
 class Compilation {
@@ -67,18 +73,24 @@ class Compilation {
     draft_->plan([this] { return poll(); });
     if (!poll()) return Status::conflict;
     const std::uint64_t bytes = draft_->capacity(changed_.size());
-    if (!heap_can_spare(domain_, bytes)) return Status::heap_full;
+    const ForestClaim claim(table_, table_.totals().rules, bytes);
+    if (!claim.is_granted() || !heap_can_spare(domain_, bytes)) return Status::heap_full;
     Draft block = allocate(table_, processor_, structure_, bytes);
     if (!block) return block.status();
     poll();
     Forest& forest = draft_->write(block.data(), bytes);
     forest.log = log_;
+    // Past this, writers are faster than their changes can be repeated here.
+    const std::size_t longest_backlog = 2 * changed_.size() + kChangesInPause;
     do {
       const Guard guard(processor_);
-      if (!read_log() || !update(forest, kUpdatesInSection)) return Status::conflict;
+      if (!read_log() || changed_.size() > longest_backlog || !update(forest, kUpdatesInSection))
+        return Status::conflict;
     } while (!changed_.empty());
     return publish(block);
   }
+
+  bool is_divided() const { return draft_ && draft_->is_divided(); }
 
  private:
   // Leaves no draft if there is nothing to compile.
@@ -91,13 +103,16 @@ class Compilation {
     header_.tail().wants_compiling = false;
     const std::uint64_t rules = table_.totals().rules;
     const auto* old = domain_.get<Forest>(root->forest.load());
+    // A restart may have given the forests' room to the heap.
+    if (old != nullptr && old->capacity > largest_forest(domain_, rules))
+      return drop(table_, processor_, *root);
     if (old != nullptr && !old->is_worn(index, rules)) return Status::ok;
     const std::optional<Division> division = Division::of(index, rules);
     if (!division) return drop(table_, processor_, *root);
     // Without a gate, the cap bounds old forests.
     if (domain_.gate() != 0 && !header_.tail().old_forest.is_due(domain_)) return Status::over_limit;
+    if (!may_fit(domain_, *division, rules)) return Status::heap_full;
     if (old == nullptr) {
-      if (!heap_can_spare(domain_, sizeof(LinkLog))) return Status::heap_full;
       if (const Status status = add_log(table_, processor_, *root); status != Status::ok) return status;
       if (old = domain_.get<Forest>(root->forest.load()); old == nullptr) return Status::conflict;
     }
@@ -150,7 +165,6 @@ class Compilation {
     const Guard guard(processor_);
     const Status status = swap_under_lock(block);
     Follower(table_, processor_).catch_up();
-    if (status == Status::ok) header_.tail().old_forest.note(domain_);
     return status;
   }
 
@@ -163,8 +177,8 @@ class Compilation {
     Change how = local_retirement(domain_);
     how.keep_old = old_ == log_;
     if (!update(forest, SIZE_MAX)) return Status::conflict;
-    if (const Status status = processor_.replace(root_->forest, old_, block, how); status != Status::ok)
-      return status;
+    const auto swap = [&] { return processor_.replace(root_->forest, old_, block, how); };
+    if (const Status status = retire_forest(table_, 0, swap); status != Status::ok) return status;
     // The draft can still make the erasures that the lock has kept writers from.
     if (read_log() && !update(forest, SIZE_MAX)) forest.missing = Forest::kLost;
     if (!ended_) forest.applied = next_record_;
@@ -199,42 +213,41 @@ class Compilation {
 
 }  // namespace
 
-void compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules, Processor& processor) try {
+std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules,
+                                                 Processor& processor) try {
   const Index index = root.index_in(table.domain().base());
   const std::optional<Division> division = Division::of(index, rules);
-  if (!division || !heap_can_spare(table.domain(), sizeof(LinkLog))) return;
+  if (!division || !may_fit(table.domain(), *division, rules)) return nullptr;
   ForestDraft draft(index, *division);
   draft.copy_part(index, 0, 1);
   draft.plan([] { return true; });
   const std::uint64_t bytes = draft.capacity(0);
-  if (!heap_can_spare(table.domain(), bytes)) return;
+  auto claim = std::make_unique<ForestClaim>(table, rules, bytes);
+  if (!claim->is_granted() || !heap_can_spare(table.domain(), bytes)) return nullptr;
   Draft block = allocate(table, processor, root.structure, bytes);
-  if (!block || add_log(table, processor, root) != Status::ok) return;
+  if (!block || add_log(table, processor, root) != Status::ok) return nullptr;
   Forest& forest = draft.write(block.data(), bytes);
   forest.log = root.forest.load();
   forest.applied = LinkLog::of(forest, index.heap).count();
   forest.missing = 0;
   (void)processor.replace(root.forest, forest.log, block, {.keep_old = true});
-} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
+  return claim;
+} catch (const std::bad_alloc&) {
+  return nullptr;
 }
 
-// A root that is freed meanwhile stays mapped, and block_bytes() takes any Ref.
-std::uint64_t compiled_form_bytes(const Table& table) {
-  const TableRoot* const root = TableAccess::header(table).root_in(table.domain().base());
-  const Ref block = root != nullptr ? root->forest.load() : Ref{};
-  return block ? std::max(table.domain().block_bytes(block), kExtentUnitBytes) + kExtentUnitBytes : 0;
-}
-
-void drop_compiled_form(const Table& table, Processor& processor) {
+void drop_compiled_form(const Table& table, Processor& processor, std::uint64_t behind) {
   const Guard guard(processor);
   if (TableRoot* const root = TableAccess::header(table).root_in(table.domain().base()))
-    (void)drop(table, processor, *root);
+    (void)drop(table, processor, *root, behind);
 }
 
-Status compile(const Table& table, Processor& processor, const std::stop_token& stop) {
-  return table.domain().inherited() ? Status::invalid : Compilation(table, processor, stop).run();
+Compiled compile(const Table& table, Processor& processor, const std::stop_token& stop) {
+  if (table.domain().inherited()) return {Status::invalid};
+  Compilation compilation(table, processor, stop);
+  return {compilation.run(), compilation.is_divided()};
 }
 
-Status compile(const Table& table, Processor& processor) { return compile(table, processor, {}); }
+Status compile(const Table& table, Processor& processor) { return compile(table, processor, {}).status; }
 
 }  // namespace gracetree::classifier

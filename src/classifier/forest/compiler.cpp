@@ -8,6 +8,7 @@
 #include "classifier/threads.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/clock.hpp"
 #include "host/os/service_thread.hpp"
 
 namespace gracetree::classifier {
@@ -47,45 +48,58 @@ class Compiler::Impl {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   static constexpr auto kGap = 10ms;
+  static constexpr auto kLongestNap = 100ms;     // huge pages cannot wait for the end of a rest
+  static constexpr int kRestForLittleGain = 19;  // times the work
   static constexpr auto kLongestRest = 60s;
   static constexpr auto kIdleLife = 10s;  // a process may keep hundreds of tables
 
   void run(const std::stop_token& stop) {
-    using Clock = std::chrono::steady_clock;
     std::unique_lock lock(mutex_);
-    Clock::duration rest{};
-    for (Clock::time_point next = Clock::now();
-         wake_.wait_for(lock, stop, kIdleLife, [this] { return due_.load(); });) {
-      wake_.wait_until(lock, stop, std::max(next, Clock::now() + kGap), [] { return false; });
+    while (wake_.wait_for(lock, stop, kIdleLife, [this] { return due_.load(); })) {
+      const auto nap = std::clamp<Clock::duration>(next_ - Clock::now(), kGap, kLongestNap);
+      wake_.wait_for(lock, stop, nap, [] { return false; });
       if (stop.stop_requested()) return;
-      due_ = false;
+      const bool is_rested = Clock::now() >= next_;
+      due_ = !is_rested;
       lock.unlock();
-      const Clock::time_point start = Clock::now();
-      const Status status = compile_once(stop);
-      const Clock::time_point end = Clock::now();
-      const bool lacks_memory = status == Status::heap_full || status == Status::memory_full;
-      rest = lacks_memory ? std::min<Clock::duration>(1s + 2 * rest, kLongestRest) : 2 * (end - start);
-      next = end + rest;
+      header_.tail().huge_pages.reserve_if_due(table_.domain(), table_.totals().bytes);
+      const bool failed = is_rested && !compile_and_set_rest(stop);
       lock.lock();
-      if (status != Status::ok) due_ = true;
+      if (failed) due_ = true;
     }
     running_ = false;
   }
 
-  Status compile_once(const std::stop_token& stop) const {
+  // A divided forest gains little, and its plan reads the whole table.
+  bool compile_and_set_rest(const std::stop_token& stop) {
+    const Clock::time_point start = Clock::now();
+    const auto work_before = host::thread_cpu_time();
+    const auto [status, is_divided] = compile_once(stop);
+    const Clock::duration work(host::thread_cpu_time() - work_before);
+    const Clock::time_point end = Clock::now();
+    const bool lacks_memory = status == Status::heap_full || status == Status::memory_full;
+    rest_ = lacks_memory ? std::min<Clock::duration>(1s + 2 * rest_, kLongestRest) : 2 * (end - start);
+    next_ = end + (is_divided || lacks_memory ? std::max(rest_, kRestForLittleGain * work) : rest_);
+    return status == Status::ok;
+  }
+
+  Compiled compile_once(const std::stop_token& stop) const {
     try {
-      header_.tail().huge_pages.reserve_if_due(table_.domain(), table_.totals().bytes);
-      if (!header_.tail().old_forest.is_due(table_.domain())) return Status::over_limit;
+      if (!header_.tail().old_forest.is_due(table_.domain())) return {Status::over_limit};
       Processor processor(table_.domain(), "table-compiler", Admission::exempt);
       return compile(table_, processor, stop);
     } catch (const std::exception&) {
-      return Status::memory_full;  // or the domain has no room for a processor
+      return {Status::memory_full};  // or the domain has no room for a processor
     }
   }
 
   const Table table_;
   const TableHeader& header_;
+  Clock::time_point next_;  // only the thread uses these two
+  Clock::duration rest_{};
   bool notified_ = false;
   std::atomic<bool> due_ = false;
   std::mutex mutex_;

@@ -1,22 +1,27 @@
 // Giving a table its forest.
 #pragma once
 
+#include <memory>
 #include <stop_token>
 
-#include "classifier/table/layout.hpp"
+#include "classifier/forest/allowance.hpp"
 
 namespace gracetree::classifier {
 
-// For a table that nobody reads yet. Without a forest it is only slower, so no failure is reported.
-void compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules, Processor& processor);
+// For a table that nobody reads yet. Without a forest it is only slower, so no failure is reported. The
+// caller keeps the claim until the root is published or freed.
+std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules,
+                                                 Processor& processor);
+
+struct Compiled {
+  Status status;
+  bool is_divided = false;  // nearly all the rules that were read are left to hashing
+};
 
 // As the public compile(). It gives Status::conflict if it is stopped.
-Status compile(const Table& table, Processor& processor, const std::stop_token& stop);
+Compiled compile(const Table& table, Processor& processor, const std::stop_token& stop);
 
-// The heap that the table's compiled form takes. It needs no section.
-std::uint64_t compiled_form_bytes(const Table& table);
-
-// Retires the table's compiled form, if it has one.
-void drop_compiled_form(const Table& table, Processor& processor);
+// Retires the table's compiled form, if it has one. For `behind`, see retire_forest().
+void drop_compiled_form(const Table& table, Processor& processor, std::uint64_t behind = 0);
 
 }  // namespace gracetree::classifier

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kFewRules = 64;  // which fill only a few leaves
 constexpr unsigned kFewTuples = 4;
+constexpr unsigned kTimesMoreWithCrowd = 8;
 constexpr std::uint64_t kMostInForest = 1 << 24;
 constexpr std::uint64_t kSampledRules = 1 << 14;
 
@@ -42,14 +43,15 @@ std::optional<std::uint32_t> floor_for(std::span<const HashedTuple> sample, std:
 
 bool gains_from_forest(const Index& index, std::uint64_t rules) {
   if (rules <= kFewRules) return rules != 0;
-  return index.lists_more_than(rules > most_rules_undivided ? index.few_tuples() : kFewTuples) ||
-         index.has_wide_rules() || index.header->has_crowd.load();
+  return index.sifts() || index.has_wide_rules() || index.header->has_crowd.load();
 }
 
 std::optional<Division> Division::of(const Index& index, std::uint64_t rules) {
   if (!gains_from_forest(index, rules)) return std::nullopt;
   Division division;
-  if (rules <= most_rules_undivided) return division;
+  // A crowd may be in any tuple, and only trees cut it apart.
+  if (rules <= most_rules_undivided * (index.header->has_crowd.load() ? kTimesMoreWithCrowd : 1))
+    return division;
   const std::vector<HashedTuple> sample = sample_of(index, rules);
   std::uint64_t left = sample.size();
   for (std::uint32_t tuple = 0; tuple < kMaxTuples && division.count_ < division.hashed_.size(); ++tuple) {

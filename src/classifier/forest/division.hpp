@@ -23,6 +23,6 @@ class Division {
 };
 
 // A forest takes all the rules of a table that has no more than this. Tests lower it.
-inline std::uint64_t most_rules_undivided = 1 << 21;
+inline std::uint64_t most_rules_undivided = 1 << 18;
 
 }  // namespace gracetree::classifier

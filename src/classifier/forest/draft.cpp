@@ -25,8 +25,10 @@ Scoring scoring_for(std::span<const RuleKey> keys) {
 // Each size of block takes a span of the heap, so small forests have few sizes.
 std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const {
   constexpr std::uint64_t kBytesForChange = 1024;  // the next plan comes several times as late
+  // The next plan reads the hashed rules too, and so is as much later as they are many.
+  const std::uint64_t for_long_rest = is_divided() ? 2 * rules_ : 0;
   const std::uint64_t wanted =
-      bytes_ + std::max({bytes_ / 2, std::min<std::uint64_t>(8 * bytes_, kExtentUnitBytes),
+      bytes_ + std::max({bytes_ / 2, for_long_rest, std::min<std::uint64_t>(8 * bytes_, kExtentUnitBytes),
                          std::min(4 * bytes_, changes_while_planning * kBytesForChange)});
   if (wanted > kMaxBlockBytes) return (wanted + kExtentUnitBytes - 1) / kExtentUnitBytes * kExtentUnitBytes;
   return wanted > kMaxBlockBytes / 4 ? kMaxBlockBytes : kMaxBlockBytes / 4;

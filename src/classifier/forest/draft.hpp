@@ -13,6 +13,7 @@ class ForestDraft {
   ForestDraft(const Index& index, const Division& division) : index_id_(index.id()), division_(division) {}
 
   std::uint64_t index_id() const { return index_id_; }
+  bool is_divided() const { return !division_.hashed().empty(); }
 
   // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
   void copy_part(const Index& index, unsigned part, unsigned parts);

@@ -88,7 +88,7 @@ class TableBuilder::Impl {
     sort_tuples(index_);
     lock.unlock();
     with_root(table_, [this](Processor& processor, Draft& root) {
-      compile_unpublished(table_, *root.as<TableRoot>(), totals_.rules, processor);
+      forest_claim_ = compile_unpublished(table_, *root.as<TableRoot>(), totals_.rules, processor);
     });
     return totals_;
   }
@@ -267,6 +267,7 @@ class TableBuilder::Impl {
   const TableAccess::BuilderWork* task_ = nullptr;
   std::exception_ptr failure_;
   bool finished_ = false;
+  std::unique_ptr<ForestClaim> forest_claim_;
   bool ending_ = false;
 
   std::vector<Worker> workers_;

@@ -247,6 +247,7 @@ struct TableHeader {
     std::atomic<std::uint64_t> logs_made;  // see LinkLog::id
     std::atomic<bool> wants_compiling;     // advice for a Compiler, from writers
     HugePages huge_pages;
+    std::atomic<std::uint64_t> claimed_forest_bytes, old_forest_bytes;  // see forest/allowance.hpp
   };
 
   std::array<Lane, kLanesInTable> lanes;

@@ -1,6 +1,7 @@
 #include "classifier/write/writer.hpp"
 
 #include "classifier/details/details.hpp"
+#include "classifier/forest/compiler.hpp"
 #include "classifier/index/placement.hpp"
 #include "classifier/table/view.hpp"
 #include "classifier/write/editor.hpp"
@@ -33,6 +34,16 @@ bool can_honour(Grip grip, std::span<const Edit> edits) {
 
 bool suits_a_rule(const Change& how) {
   return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
+}
+
+// A compiled form gives way to rules. True if it has been freed, so that the change may fit now. A sole
+// writer's owner sees to that itself.
+bool made_room(const Result& result, const Table& table, Processor& processor, Grip grip) {
+  if (result.status != Status::heap_full || grip == Grip::kFirm || compiled_form_bytes(table) == 0)
+    return false;
+  drop_compiled_form(table, processor);
+  return compiled_form_bytes(table) == 0 && !processor.in_section() &&
+         processor.barrier(kPatienceInSection) == Status::ok;
 }
 
 }  // namespace
@@ -91,7 +102,7 @@ template <typename Work>
 Result Writer::until_decided(bool in_section, Work work) {
   for (;;) {
     const Result result = in_turn(in_section, false, false, work);
-    if (result.status != Status::conflict) return result;
+    if (result.status != Status::conflict && !made_room(result, table_, processor_, grip_)) return result;
   }
 }
 
@@ -136,7 +147,7 @@ Result Writer::apply(const Edit& edit, const Change& how) {
       return editor.change({&edit, 1}, {how.disposal}, how.keep_old);
     });
     if (result && !how.keep_old) keep_compiled();
-    if (result.status != Status::conflict) return result;
+    if (result.status != Status::conflict && !made_room(result, table_, processor_, grip_)) return result;
   }
 }
 

@@ -15,6 +15,7 @@
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "host/os/memory_limits.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -60,6 +61,14 @@ void validate_member(const Member& member, bool uses_etcd, bool has_tls_director
   require(member.port != 0, fmt::format("port of {} is missing", member.name));
   require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
           fmt::format("{} needs etcd_client_port and etcd_peer_port", member.name));
+}
+
+// At most half of the memory that a full heap would leave.
+std::uint64_t cache_bytes(std::uint64_t heap_bytes, const std::filesystem::path& directory) {
+  std::error_code ignored;  // opening the domain reports it
+  const std::uint64_t memory = std::min<std::uint64_t>(std::filesystem::space(directory, ignored).available,
+                                                       host::MemoryLimits().room());
+  return std::min(most_cache_bytes(heap_bytes), (memory - std::min(memory, heap_bytes)) / 2);
 }
 
 }  // namespace
@@ -215,7 +224,8 @@ Domain Config::open_domain(MemberIndex member, Options options) const {
   const auto& own = members.at(member);
   // A coordinator cannot tell whether hosts will run handlers, so it always has their region, beside the
   // heap.
-  const std::uint64_t beside = own.role == Role::kCoordinator ? kBarredHandlersBytes : 0;
+  const std::uint64_t beside =
+      own.role == Role::kCoordinator ? kBarredHandlersBytes : cache_bytes(heap_bytes, options.directory);
   options.heap_bytes = std::min(heap_bytes + beside, kHeapKey.most);
   options.retired_limit = retired_limit_bytes;
   options.max_processors =

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "classifier/forest/compiler.hpp"
+#include "classifier/generate/fill.hpp"
 #include "classifier/write/turn.hpp"
 #include "fixture.hpp"
 #include "gracetree/classifier/compiler.hpp"
@@ -40,10 +41,8 @@ class ForestFixture : public TableFixture {
     const Guard guard(processor_);
     return serving_forest(table_) != nullptr;
   }
-  std::uint64_t bytes_left_in_forest() const {
-    const auto& forest =
-        *domain_.get<Forest>(TableAccess::header(table_).root_in(domain_.base())->forest.load());
-    return forest.capacity - forest.used_bytes;
+  const Forest& forest() const {
+    return *domain_.get<Forest>(TableAccess::header(table_).root_in(domain_.base())->forest.load());
   }
   void expect_scan(std::size_t packets) {
     const Guard guard(processor_);
@@ -81,7 +80,7 @@ TEST_P(Forests, AgreeWithAScanAtEverySize) {
   for (const std::size_t size : {1, 8, 9, 60, 500, 2000}) {
     grow_to(size);
     ASSERT_NO_FATAL_FAILURE(plan_anew()) << size;
-    for (const std::size_t count : {1, 33, 600}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
+    for (const std::size_t count : {1, 33, 2000}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
   }
   expect_no_leak();
 }
@@ -99,7 +98,10 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
       TableAccess::header(table_).staging_until = TableAccess::header(table_).load_phase().epoch() + 30;
     ASSERT_NO_FATAL_FAILURE(edit(3));
     if (!is_served()) {
-      ASSERT_LT(bytes_left_in_forest(), 8192U) << round;  // the only reason for which edits may end a forest
+      // So few edits may end a forest only by filling it, which takes the many entries of wide rules.
+      ASSERT_EQ(std::get<Kind>(GetParam()), Kind::kWide) << round;
+      ASSERT_LT(forest().capacity - forest().used_bytes, 8192U) << round;
+      ASSERT_FALSE(forest().has_strays);
       ASSERT_NO_FATAL_FAILURE(expect_scan(20));
       ASSERT_NO_FATAL_FAILURE(plan_anew());
     }
@@ -112,26 +114,78 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
 
 TEST_P(Forests, AreReplacedBesideAWriter) {
   grow_to(600);
-  std::atomic<int> plans = 0;
+  std::atomic<int> plans = 0, rounds = 0;
   const std::jthread planner([&](const std::stop_token& stop) {
     Processor processor(domain_, "planner");
     for (; !stop.stop_requested(); (void)processor.barrier()) {
       if (const Guard guard(processor); Forest* const forest = serving_forest(table_))
         forest->has_strays = true;
-      plans += compile(table_, processor) == Status::ok ? 1 : 0;
+      const int began = rounds;
+      plans += compile(table_, processor) == Status::ok && rounds != began ? 1 : 0;
     }
   });
-  // The edits end at some point, since a planner may be slower at them than the writer is.
-  const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(5);
-  for (int round = 0; plans < 4; ++round) {
+  // No writer waits for a planner, so this one slows down until the planner keeps up. It never stops.
+  std::chrono::microseconds pause(1000);
+  for (const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(2); plans < 4; ++rounds) {
     ASSERT_LT(std::chrono::steady_clock::now(), limit);
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    ASSERT_NO_FATAL_FAILURE(edit(round < 300 ? 4 : 0));
+    std::this_thread::sleep_for(pause += pause / 64);
+    ASSERT_NO_FATAL_FAILURE(edit(4));
     ASSERT_NO_FATAL_FAILURE(expect_scan(20));
   }
 }
 
 using OneForest = ForestFixture;
+
+// The judge is a model that shares nothing with the table, and it is asked after every edit.
+TEST_F(OneForest, AgreesWithAModelThroughEdits) {
+  Crowd crowd(7);
+  const auto apply = [this](const Edit& edit) { ASSERT_EQ(writer_.apply(edit).outcome, model_.apply(edit)); };
+  for (int round = 0; round < 150; ++round) {
+    vectors_in_use = round % 2 == 0 ? widest_ : Vectors::kBaseline;
+    while (model_.rules.size() < 30) apply(model_.random_edit(crowd, 5, true));
+    while (model_.rules.size() > 50) apply({Operation::kErase, model_.rules.begin()->first});
+    ASSERT_EQ(compile(table_, processor_), Status::ok);
+    for (int edits = 0; edits < 30; ++edits) {
+      apply(model_.random_edit(crowd, 5, true));
+      ASSERT_TRUE(is_served());
+      ASSERT_NO_FATAL_FAILURE(expect_model(crowd));
+    }
+  }
+  expect_no_leak();
+}
+
+TEST_F(OneForest, AGeneratedTableGetsTreesOnlyForRulesOfManyOtherShapes) {
+  const Generator generator({1, 300'000, kSmallRules});
+  fill(domain_, generator);
+  ASSERT_TRUE(writer_.apply({Operation::kInsert, {7, {.source_length = 32, .destination_length = 32}}}));
+  ASSERT_EQ(compile(table_, processor_), Status::ok);
+  EXPECT_FALSE(is_served());
+  Writer alone = TableAccess::sole_writer(table_, processor_);  // which starts no compiler
+  while (!table_.index().sifts()) alone.apply(policy_.insertion(numbers_));
+  const Compiled compiled = compile(table_, processor_, {});
+  ASSERT_EQ(compiled.status, Status::ok);
+  EXPECT_TRUE(compiled.is_divided);
+  EXPECT_LT(forest().planned_bytes, generator.size());
+  expect_scan(20);
+}
+
+TEST(ForestsRoom, GoesToRulesThatNeedIt) {
+  const auto rules_that_fit = [](bool with_forest) {
+    const Domain domain = Domain::anonymous({.heap_bytes = 64 << 20, .max_processors = 64});
+    const Table table = fill(domain, Generator({1, 30'000, kSmallRules, Style::kPolicy}));
+    Processor processor(domain, "test");
+    EXPECT_NE(compiled_form_bytes(table), 0);
+    if (!with_forest) drop_compiled_form(table, processor);
+    EXPECT_EQ(processor.barrier(), Status::ok);
+    Writer writer(table, processor);
+    std::uint32_t count = 0;
+    for (int refusals = 0; refusals < 2; ++refusals, (void)processor.barrier()) {
+      while (writer.apply({Operation::kInsert, {1'000'000 + count, {}}, 0, kMaxRuleBytes})) ++count;
+    }
+    return count;
+  };
+  EXPECT_EQ(rules_that_fit(true), rules_that_fit(false));
+}
 
 TEST_F(OneForest, LookupsUseTheIndexWhileTheForestsLockIsKept) {
   grow_to(500);
@@ -222,7 +276,7 @@ TEST_F(OneForest, TheSameRulesInAnyOrderLoadAsTheSameTrees) {
 
 class DividedForest : public ForestFixture {
  protected:
-  DividedForest() : ForestFixture(Kind::kFlows) { most_rules_undivided = 1000; }
+  DividedForest() : ForestFixture(Kind::kFlows) { most_rules_undivided = 125; }
 };
 
 TEST_F(DividedForest, ExactRulesAreLeftToHashing) {

@@ -42,6 +42,8 @@ struct ResumeState {
   std::atomic<std::uint64_t> retired_limit;
   /// protocol::Host::current_at(), in microseconds since the boot, or 0.
   std::atomic<std::int64_t> current_at;
+  /// What the domain has beside that heap; see most_cache_bytes().
+  std::atomic<std::uint64_t> cache_bytes;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

@@ -148,6 +148,8 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
   resume.member = config.ids()[member];
   resume.cluster = config.id;
   resume.heap_bytes = config.heap_bytes;
+  resume.cache_bytes = std::min(std::max(domain.counters().heap_bytes, config.heap_bytes) - config.heap_bytes,
+                                most_cache_bytes(config.heap_bytes));
   resume.version = ResumeState::kVersion;
 
   if (const auto& earlier = folder.identity().domain; !earlier.empty() && earlier != self.domain) {

@@ -49,13 +49,13 @@ bool HeapRoom::surely_fits(std::uint64_t next) const {
   const Counters counters = table_.domain().counters();
   std::uint64_t compiled = 0;
   for (const Table& table : all_tables(table_)) compiled += compiled_form_bytes(table);
-  return compiled + retiring_bytes_ + shared_.footprint(table_.totals()) + next + counters.retired_bytes +
-             bytes_beside() <=
+  return std::max(compiled, room_for_forests(table_.domain())) + retiring_bytes_ +
+             shared_.footprint(table_.totals()) + next + counters.retired_bytes + bytes_beside() <=
          counters.heap_bytes;
 }
 
 void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
-  const std::uint64_t heap = table_.domain().counters().heap_bytes;
+  const std::uint64_t heap = table_.domain().counters().heap_bytes - room_for_forests(table_.domain());
   const std::uint64_t needed = next + load.spare + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {

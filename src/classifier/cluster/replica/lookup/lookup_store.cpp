@@ -8,6 +8,7 @@
 #include "classifier/cluster/replica/lookup/packer.hpp"
 #include "classifier/cluster/replica/lookup/staged_table.hpp"
 #include "classifier/cluster/replica/mark.hpp"
+#include "classifier/forest/compiler.hpp"
 #include "classifier/index/placement.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "classifier/threads.hpp"
@@ -91,7 +92,8 @@ class LookupStore::Staged final : public StagedRules {
 
 LookupStore::LookupStore(Table table, SharedState& shared, ReplicaOptions options)
     : options_(std::move(options)), table_(std::move(table)), shared_(shared) {
-  give_up_legacy_regions(table_.domain());  // Other members' writers count on that room.
+  give_up_legacy_regions(table_.domain());                      // Other members' writers count on that room.
+  TableAccess::header(table_).tail().claimed_forest_bytes = 0;  // an earlier agent's drafts ended with it
   ThreadWriter first(table_);
   if (const Status status = first.writer.settle(); status != Status::ok) fail(result_of(status));
   if (shared_.largest_block != 0) return;
@@ -170,6 +172,7 @@ void LookupStore::erase_table(const Disposal& disposal) {
   const Guard section(*processor);
   Editor editor(vacant, turn, *processor);
   Status status = editor.settle({});
+  drop_compiled_form(vacant, *processor, disposal.gate);
   if (status == Status::ok) status = editor.clear(disposal);
   if (status != Status::ok) fail(result_of(status));
 }

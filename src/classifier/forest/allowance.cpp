@@ -1,0 +1,98 @@
+#include "classifier/forest/allowance.hpp"
+
+#include <mutex>
+
+#include "classifier/forest/link_log.hpp"
+#include "classifier/table/directory.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// A domain with no room beside its heap lends this much of the heap, to small tables only.
+constexpr std::uint64_t kLentBytes = 12 << 20;
+constexpr std::uint64_t kMostRulesOfBorrower = UINT16_MAX;
+
+bool is_members(const Domain& domain) { return cluster::ResumeState::find(domain) != nullptr; }
+
+// Keeps a sum from missing a forest that moves from one count to the next.
+std::mutex counting;
+
+// A root that is freed meanwhile stays mapped, and block_bytes() takes any Ref.
+std::uint64_t live_bytes(const Domain& domain, const TableHeader& header) {
+  const TableRoot* const root = header.root_in(domain.base());
+  const Ref block = root != nullptr ? root->forest.load() : Ref{};
+  return block ? domain.block_bytes(block) + sizeof(LinkLog) : 0;
+}
+
+std::uint64_t held_bytes(const Domain& domain, TableHeader::Tail& tail) {
+  return tail.old_forest.is_due(domain) ? 0 : tail.old_forest_bytes.load();
+}
+
+// A deleted table's slot still counts its last forest.
+std::uint64_t bytes_of_all_forests(const Domain& domain) {
+  const auto bytes_of = [&](const TableHeader& header) {
+    return header.tail().claimed_forest_bytes + live_bytes(domain, header) +
+           held_bytes(domain, header.tail());
+  };
+  std::uint64_t bytes = bytes_of(TableAccess::header(TableAccess::create(domain)));
+  if (const TableDirectory* const directory = TableDirectory::find(domain)) {
+    for (const TableSlot& slot : directory->slots) {
+      if (const auto* const block = domain.get<SlotBlock>(slot.block.load()))
+        bytes += bytes_of(block->header);
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+std::uint64_t room_for_forests(const Domain& domain) {
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain);
+  return agent != nullptr ? agent->cache_bytes.load() : 0;
+}
+
+std::uint64_t largest_forest(const Domain& domain, std::uint64_t rules) {
+  constexpr std::uint64_t kReachOfEdge = UINT32_MAX;
+  if (!is_members(domain)) return kReachOfEdge;
+  const std::uint64_t lent = rules <= kMostRulesOfBorrower ? kLentBytes : 0;
+  return std::min(std::max(room_for_forests(domain), lent) / 2, kReachOfEdge);
+}
+
+ForestClaim::ForestClaim(const Table& table, std::uint64_t rules, std::uint64_t bytes) : table_(table) {
+  const Domain& domain = table.domain();
+  const std::uint64_t largest = largest_forest(domain, rules);
+  granted_ = bytes <= largest;
+  if (!granted_ || !is_members(domain)) return;
+  const std::lock_guard lock(counting);
+  bytes += sizeof(LinkLog);
+  granted_ = bytes_of_all_forests(domain) + bytes <= 2 * (largest + sizeof(LinkLog));
+  if (granted_) TableAccess::header(table).tail().claimed_forest_bytes += counted_ = bytes;
+}
+
+ForestClaim::~ForestClaim() {
+  if (counted_ == 0) return;
+  const std::lock_guard lock(counting);
+  std::atomic<std::uint64_t>& claimed = TableAccess::header(table_).tail().claimed_forest_bytes;
+  claimed -= std::min(claimed.load(), counted_);  // a later table in the slot begins at 0
+}
+
+// The forest and its log may each have a span to themselves.
+std::uint64_t compiled_form_bytes(const Table& table) {
+  const std::uint64_t bytes = live_bytes(table.domain(), TableAccess::header(table));
+  return bytes != 0 ? std::max(bytes - sizeof(LinkLog), kExtentUnitBytes) + kExtentUnitBytes : 0;
+}
+
+Status retire_forest(const Table& table, std::uint64_t behind, const std::function<Status()>& retire) {
+  const Domain& domain = table.domain();
+  std::unique_lock lock(counting, std::defer_lock);
+  if (is_members(domain)) lock.lock();
+  TableHeader::Tail& tail = TableAccess::header(table).tail();
+  const std::uint64_t held = held_bytes(domain, tail), live = live_bytes(domain, TableAccess::header(table));
+  if (const Status status = retire(); status != Status::ok) return status;
+  tail.old_forest_bytes = held + live;
+  tail.old_forest.note(domain, held != 0 ? std::max(behind, tail.old_forest.gate.load()) : behind);
+  return Status::ok;
+}
+
+}  // namespace gracetree::classifier
