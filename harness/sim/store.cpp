@@ -1,5 +1,6 @@
 #include "harness/sim/store.hpp"
 
+#include "cluster/protocol/log/pieces.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 #include "harness/sim/machine.hpp"
 
@@ -72,8 +73,11 @@ void Store::put(const std::string& key, const Frame& value) {
   bytes_ += value->size() - (place ? place->size() : 0);
   peak_bytes_ = std::max(peak_bytes_, bytes_);
   place = value;
-  if (doomed || !key.starts_with("log/")) return;
-  const std::shared_ptr<const Batch> batch = open_batch(value);
+  if (doomed || !key.starts_with("log/") || is_continued(*value)) return;
+  const std::string of_batch = key.substr(0, key.find('/', std::string_view("log/").size()));
+  const std::vector<Frame> whole = read({of_batch, of_batch + "~"});
+  require(whole.size() == 1, "a deposed root's pieces were left in the store");
+  const std::shared_ptr<const Batch> batch = open_batch(key == of_batch ? value : whole.front());
   world_.oracle.committed(Delivery(batch));
   for (const Control& control : batch->controls) {
     if (const auto* remove = std::get_if<Remove>(&control)) removed_.insert(remove->incarnation);
@@ -97,11 +101,15 @@ StoreReply Store::execute(const StoreRequest& request) {
     }
   }
   StoreReply reply{.id = request.id, .head = head()};
-  if (request.read) {
-    auto it = content_.lower_bound(request.read->begin);
-    for (; it != content_.end() && it->first < request.read->end; ++it) reply.values.push_back(it->second);
-  }
+  if (request.read) reply.values = read(*request.read);
   return reply;
+}
+
+std::vector<Frame> Store::read(const KeyRange& range) const {
+  std::vector<std::string_view> values;
+  for (auto it = content_.lower_bound(range.begin); it != content_.end() && it->first < range.end; ++it)
+    values.emplace_back(*it->second);
+  return join_pieces(values);
 }
 
 void Store::roll_back(Content content) {

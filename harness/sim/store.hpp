@@ -41,6 +41,7 @@ class Store {
   /// Returns how long the request waits for the disk and the cores.
   Duration charge(const StoreRequest& request);
   StoreReply execute(const StoreRequest& request);
+  [[nodiscard]] std::vector<Frame> read(const KeyRange& range) const;
   void put(const std::string& key, const Frame& value);
 
   World& world_;

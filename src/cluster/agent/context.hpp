@@ -84,7 +84,7 @@ class Networked : public Driver {
   explicit Networked(Context& context) : context_(context) {}
 
   void send(const protocol::Address& to, protocol::Frame frame) override {
-    context_.transport.send(to, Channel::kProtocol, *frame);
+    context_.transport.send_shared(to, Channel::kProtocol, frame);
   }
   void reset(const protocol::Address& peer) override { context_.transport.reset(peer); }
 

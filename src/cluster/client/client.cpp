@@ -134,7 +134,7 @@ std::string_view describe(Outcome outcome) {
     case Outcome::kBusy:
       return "refused: too many requests are waiting";
     case Outcome::kTooLarge:
-      return "refused: a record holds at most 256 KiB";
+      return "refused: a record holds at most 8 MiB";
     case Outcome::kNotMember:
       return "refused: this member is a coordinator, or a host that has left or been fenced";
     case Outcome::kRejected:

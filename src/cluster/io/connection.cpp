@@ -25,6 +25,19 @@ void Connection::send(std::uint8_t type, std::string_view head, std::string_view
   flush_soon();
 }
 
+void Connection::send_shared(std::uint8_t type, const SharedBytes& body) {
+  if (!tls_ || body->size() <= kSliceBytes) return send(type, *body);
+  put_frame_header(plain_, type, body->size());
+  queue_sliced(std::make_shared<const std::string>(std::exchange(plain_, {})));
+  queue_sliced(body);
+  flush_soon();
+}
+
+void Connection::queue_sliced(SharedBytes bytes) {
+  sliced_bytes_ += bytes->size();
+  sliced_.push_back(std::move(bytes));
+}
+
 bool Connection::send_now(std::uint8_t type, std::string_view head, std::string_view tail) {
   constexpr std::size_t kUndividedBytes = 2048;  // Half of the least buffer that Linux gives a socket.
   if (head.size() + tail.size() > kUndividedBytes) return false;
@@ -101,6 +114,9 @@ void Connection::consume(std::string_view bytes) {
   } else {
     received_.erase(0, received_.size() - bytes.size());
   }
+  // A long frame is not to be moved each time that it outgrows the buffer. Its length has been checked.
+  if (std::string_view start = received_; is_open() && start.size() >= kReadBytes)
+    received_.reserve(take<std::uint32_t>(start) + 2 * kReadBytes);
   // Nothing is readable of a TLS record until its end has come.
   if (is_open() && handlers_.arriving && (readable == 0 || !received_.empty())) handlers_.arriving();
 }
@@ -118,13 +134,30 @@ void Connection::flush() {
   write_queued();
 }
 
+// Encrypting a long frame for every child at once would hold up the event loop, and its heartbeats.
+void Connection::encrypt_slice(TlsSession& tls) {
+  if (wire_.size() - written_ >= kSliceBytes) return;
+  if (plain_.size() > kSliceBytes)
+    queue_sliced(std::make_shared<const std::string>(std::exchange(plain_, {})));
+  for (std::size_t room = kSliceBytes; room > 0 && !sliced_.empty();) {
+    const auto slice = std::string_view(*sliced_.front()).substr(encrypted_, room);
+    tls.encrypt(slice);
+    room -= slice.size();
+    sliced_bytes_ -= slice.size();
+    encrypted_ += slice.size();
+    if (encrypted_ < sliced_.front()->size()) break;
+    sliced_.pop_front();
+    encrypted_ = 0;
+  }
+  if (!sliced_.empty() || plain_.empty()) return;
+  tls.encrypt(plain_);
+  plain_.clear();
+}
+
 void Connection::write_queued() {
   if (!is_open() || awaiting_room_) return;
   if (tls_) {
-    if (tls_->established() && !plain_.empty()) {
-      tls_->encrypt(plain_);
-      plain_.clear();
-    }
+    if (tls_->established()) encrypt_slice(*tls_);
     tls_->drain(wire_);
   }
   if (wire_.empty()) return;
@@ -132,7 +165,10 @@ void Connection::write_queued() {
   written_ += socket_.write_some(asio::buffer(wire_) + written_, error);
   // Moving a long backlog up after each write would cost more than sending it.
   if (2 * written_ >= wire_.size()) wire_.erase(0, std::exchange(written_, 0));
-  if (wire_.empty()) return;
+  if (wire_.empty()) {
+    if (tls_ && tls_->established() && queued_bytes() > 0) flush_soon();
+    return;
+  }
   if (error && error != asio::error::would_block) {
     // Posted, so that `closed` never runs inside its owner's own call.
     asio::post(socket_.get_executor(), [this, self = shared_from_this()] { fail({}); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "cluster/io/bytes.hpp"
@@ -15,9 +16,16 @@ struct Frame {
   std::string_view body;
 };
 
+/// A body that several connections may send.
+using SharedBytes = std::shared_ptr<const std::string>;
+
+inline void put_frame_header(std::string& out, std::uint8_t type, std::size_t body_bytes) {
+  put(out, static_cast<std::uint32_t>(1 + body_bytes), type);
+}
+
 inline void put_frame(std::string& out, std::uint8_t type, std::string_view head,
                       std::string_view tail = {}) {
-  put(out, static_cast<std::uint32_t>(1 + head.size() + tail.size()), type);
+  put_frame_header(out, type, head.size() + tail.size());
   out.append(head).append(tail);
 }
 

@@ -84,12 +84,22 @@ Transport::~Transport() {
 }
 
 void Transport::send(MemberId to, Channel channel, std::string_view head, std::string_view tail) {
-  if (to == self_.id) {
-    return asio::post(io_, [this, channel, message = std::string(head).append(tail)] {
-      handlers_.receive(self_.id, channel, message);
-    });
-  }
-  if (!link_up(to)) return;
+  if (to == self_.id)
+    return send_shared(to, channel,
+                       std::make_shared<const std::string>(std::move(std::string(head).append(tail))));
+  if (Connection* connection = route(to, channel, head, tail))
+    connection->send(static_cast<std::uint8_t>(channel), head, tail);
+}
+
+void Transport::send_shared(MemberId to, Channel channel, const SharedBytes& message) {
+  if (to == self_.id)
+    return asio::post(io_, [this, channel, message] { handlers_.receive(self_.id, channel, *message); });
+  if (Connection* connection = route(to, channel, *message, {}))
+    connection->send_shared(static_cast<std::uint8_t>(channel), message);
+}
+
+Connection* Transport::route(MemberId to, Channel channel, std::string_view head, std::string_view tail) {
+  if (!link_up(to)) return nullptr;
   ++traffic_.messages_sent;
   traffic_.bytes_sent += head.size() + tail.size();
   auto& link = links_[to];
@@ -101,8 +111,9 @@ void Transport::send(MemberId to, Channel channel, std::string_view head, std::s
     const bool under_way = link.dialling || unresolved_.contains(to);
     if (under_way && link.waiting.size() < kMaxFrameBytes) put_frame(link.waiting, type, head, tail);
   } else if (link.connections.back()->queued_bytes() < kMaxQueuedBytes) {
-    link.connections.back()->send(type, head, tail);
+    return link.connections.back().get();
   }
+  return nullptr;
 }
 
 std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, TlsSource& tls,

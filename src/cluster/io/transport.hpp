@@ -53,6 +53,8 @@ class Transport {
   ~Transport();
 
   void send(MemberId to, Channel channel, std::string_view head, std::string_view tail = {});
+  /// The same, with no copy of a long message.
+  void send_shared(MemberId to, Channel channel, const SharedBytes& message);
   /// Drops the connections to a member and whatever waits in them.
   void reset(MemberId member);
   /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
@@ -125,6 +127,8 @@ class Transport {
   void review_certificates();
   void receive_revocation(std::string_view body);
   void note_revocations();
+  /// The connection that is to carry this message. With none, the message has been dropped or left to wait.
+  Connection* route(MemberId to, Channel channel, std::string_view head, std::string_view tail);
   void send_revocations(Connection& connection);
   void drop_distrusted();
   void attach(MemberId member, const std::shared_ptr<Connection>& connection);

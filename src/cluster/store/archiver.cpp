@@ -164,8 +164,11 @@ void Archiver::set_aside(std::string_view why) {
 // Returns whether there is more to do at once.
 bool Archiver::copy() {
   const auto span = archive_->span();
-  const auto range = protocol::batches_between(span.through, span.through + page_batches_);
-  const auto reply = client_.transact({.read = range});
+  // A read past the head would fetch the pieces of an unfinished batch again and again.
+  auto reply = client_.transact({});
+  const auto through = std::min(head_of(reply).point.batches, span.through + page_batches_);
+  const auto range = protocol::batches_between(span.through, through);
+  if (through > span.through) reply = client_.transact({.read = range});
   const auto head = head_of(reply);
   if (span.through > head.point.batches ||
       (span.through == head.point.batches && span.hash != 0 && span.hash != head.point.hash)) {

@@ -1,5 +1,7 @@
 #include "cluster/io/transport.hpp"
 
+#include <malloc.h>
+
 #include <asio/write.hpp>
 #include <future>
 #include <random>
@@ -103,6 +105,25 @@ TEST_F(Links, CarryMessagesOfEverySizeInOrderBothWays) {
   second.transport.send(0, Channel::kProtocol, "back");
   ASSERT_TRUE(run_until([&] { return !first.received.empty(); }));
   EXPECT_THAT(first.received, ElementsAre("back"));
+}
+
+TEST_F(Links, SendALongMessageInSlicesWithoutCopyingIt) {
+  auto& first = open(0, config_);
+  auto& second = open(1, config_);
+  first.transport.send(1, Channel::kProtocol, "before");
+  ASSERT_TRUE(run_until([&] { return !second.received.empty(); }));
+  std::string noise(8 << 20, '\0');
+  std::generate(noise.begin(), noise.end(), std::mt19937(7));
+  const auto message = std::make_shared<const std::string>(noise);
+  const auto allocated = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  const auto before = allocated();
+  first.transport.send_shared(1, Channel::kProtocol, message);
+  first.transport.send(1, Channel::kProtocol, "between");
+  first.transport.send_shared(1, Channel::kProtocol, message);
+  io_.poll_one();
+  EXPECT_LT(allocated(), before + noise.size() / 2);
+  ASSERT_TRUE(run_until([&] { return second.received.size() == 4; }));
+  EXPECT_TRUE(second.received == (std::vector<std::string>{"before", noise, "between", noise}));
 }
 
 TEST_F(Links, ReportARefusedDialAndRecover) {

@@ -70,8 +70,9 @@ class Applier {
   /// Brings the replica up to this coordinator's newest whole checkpoint, if it is behind, and gives that
   /// one. The event loop throws if a checkpoint is another application's.
   void recover(Finished finished);
-  /// Files of switches through this position are no longer kept for this member.
-  void note_trimmed(protocol::Position through) { trimmed_.store(through.value, std::memory_order_relaxed); }
+  /// Files of switches through this position are no longer kept for this member. The release pairs
+  /// with the load in switch_to(), which must then see the join that note_unread() was given before.
+  void note_trimmed(protocol::Position through) { trimmed_.store(through.value, std::memory_order_release); }
   /// No reader is admitted until the replica has passed this position, so a checkpoint may stand in for a
   /// switch before it whose file does not come.
   void note_unread(protocol::Position through) { unread_.store(through.value, std::memory_order_relaxed); }

@@ -12,6 +12,8 @@ using protocol::Refusal;
 constexpr auto kLateAnswer = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
+/// A record counts for no more than this in a backlog, since a single large one is no surge.
+constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
 
 Outcome outcome_of(Refusal refusal) {
@@ -45,7 +47,7 @@ bool may_pass(Refusal refusal, const Request& request, const RequestsHeader& hea
 }
 
 std::size_t record_bytes(const Request& request, std::size_t encoded) {
-  return request.kind == Request::Kind::kSubmit ? encoded : 0;
+  return request.kind == Request::Kind::kSubmit ? std::min(encoded, kMostBytesOfOneRecord) : 0;
 }
 
 std::size_t count_record_bytes(std::string_view requests) {

@@ -105,7 +105,8 @@ void Root::take_removal(Remove remove, Time now) {
 }
 
 void Root::receive(const LogStore::News& news, Time now) {
-  if (news.written && committing_) note_commit(*std::exchange(committing_, nullptr), now);
+  if (news.written && committing_ && store.head().point != committing_->previous)
+    note_commit(*std::exchange(committing_, nullptr), now);
   if (news.values) backfill_.receive(*news.values, now);
 }
 
@@ -318,20 +319,26 @@ std::optional<BatchBody> Root::next_batch(Time now) {
 void Root::poll_commit(Turn& turn) {
   if (store.writing()) return;
   const Time now = turn.now();
+  const auto write = [&] {
+    write_at_ = now;
+    store.commit(committing_.get(), pacer_.batch_bytes(), ledger, losses_.losses(), connected(now), now);
+  };
+  if (committing_) {
+    // Its next piece. A standby's claim needs the head to stay still for a moment.
+    if (connected(now) || turn.due(write_at_ + config.heartbeat)) write();
+    return;
+  }
   if (batch_due(turn)) {
     if (std::optional<BatchBody> body = next_batch(now)) {
       committing_ = seal_batch(std::move(*body));
-      batch_at_ = write_at_ = now;
-      store.commit(committing_.get(), ledger, losses_.losses(), connected(now), now);
-      return;
+      batch_at_ = now;
+      return write();
     }
   }
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
   const bool show_life = connected(now) && standby_missing(now);
   const bool unstored = losses_.losses() != store.head().losses;
-  if ((show_life || unstored || store.can_erase(ledger)) && turn.every(write_at_, config.heartbeat)) {
-    store.commit(nullptr, ledger, losses_.losses(), connected(now), now);
-  }
+  if ((show_life || unstored || store.can_erase(ledger)) && turn.every(write_at_, config.heartbeat)) write();
 }
 
 }  // namespace gracetree::protocol

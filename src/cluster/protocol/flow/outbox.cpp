@@ -5,6 +5,9 @@ namespace {
 
 /// How far empty records may take the log past its limit. A rollback and a listing each begin with one.
 constexpr std::uint64_t kRoomForEmptyRecords = 4 << 20;
+constexpr std::uint64_t kLargeRunBytes = 1 << 20;
+/// Large runs have this much room beside `pending_limit`: all that one client may leave unanswered.
+constexpr std::uint64_t kRoomForLargeRuns = 4 * kMaxRecordBytes;
 
 }  // namespace
 
@@ -59,11 +62,21 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger, bool emergency) co
     return Refusal::kRetiredLimit;
   if (load.handlers > 0 && total.handlers > config_.handler_limit) return Refusal::kHandlerLimit;
   if (total.log > usable(config_.log_limit, emergency)) return Refusal::kLogFull;
-  return bytes_ >= config_.pending_limit ? Refusal::kBusy : Refusal::kNone;
+  std::uint64_t large = 0;
+  for (const Large& run : large_) large += run.bytes;
+  return bytes_ >= config_.pending_limit + std::min(large, kRoomForLargeRuns) ? Refusal::kBusy
+                                                                              : Refusal::kNone;
+}
+
+bool Outbox::window_is_open() const {
+  for (const Large& run : large_) {
+    if (committed_ == 0 || run.last > runs_[committed_ - 1].last()) return work_ < window() + run.work;
+  }
+  return work_ < window();
 }
 
 bool Outbox::has_room(const Ledger& ledger) const {
-  return work_ < window() ||
+  return window_is_open() ||
          check({.log = 1, .retired = 1, .handlers = load_.handlers > 0 ? 1U : 0U}, ledger) != Refusal::kNone;
 }
 
@@ -87,6 +100,8 @@ Sequence Outbox::append(const Record& record) {
   bytes_ += runs_.back().size();
   work_ += runs_.back().work();
   load_ += Load::of(record);
+  if (runs_.back().size() > kLargeRunBytes)
+    large_.push_back({last_, runs_.back().size(), runs_.back().work()});
   return last_;
 }
 
@@ -96,7 +111,7 @@ Admission Outbox::submit(const Record& record, const Ledger& ledger) {
   const bool is_spared = refusal == Refusal::kLogFull && load.log == 0 &&
                          ledger.load().log < config_.log_limit + kRoomForEmptyRecords;
   if (refusal != Refusal::kNone && !is_spared) return {refusal};
-  if (work_ >= window() && !record.resent) return {Refusal::kBusy};
+  if (!window_is_open() && !record.resent) return {Refusal::kBusy};
   return {.sequence = append(record)};
 }
 
@@ -151,6 +166,7 @@ void Outbox::observe(const Batch& batch, HostDriver& driver, Time now) {
     bytes_ -= runs_.front().size();
     load_ -= runs_.front().load();
     runs_.pop_front();
+    std::erase_if(large_, [this](const Large& each) { return each.last <= accepted_; });
     --committed_;
     --sent_;
     driver.accepted(run.first, run.count(), position);
@@ -195,6 +211,7 @@ std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
 void Outbox::note_withdrawn(Sequence through) {
   std::erase_if(expedited_, [this](const Expedited& request) { return request.sequence > accepted_; });
   runs_.clear();
+  large_.clear();
   committed_ = sent_ = 0;
   open_ = false;
   last_ = accepted_ = through;

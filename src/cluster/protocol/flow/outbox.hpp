@@ -75,6 +75,15 @@ class Outbox {
     Position position;  ///< Once accepted.
   };
 
+  /// A run that one record has made larger than a whole window. That alone is no overload.
+  struct Large {
+    Sequence last;
+    std::uint64_t bytes = 0;
+    std::uint64_t work = 0;
+  };
+
+  /// Whether the uncommitted work, less its first large run, leaves room in the window.
+  [[nodiscard]] bool window_is_open() const;
   [[nodiscard]] std::uint64_t window() const { return std::max(kLeastCredit, std::min(credit_, ramp_)); }
   [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger, bool emergency = false) const;
   Sequence append(const Record& record);
@@ -94,6 +103,7 @@ class Outbox {
   Load load_;
   std::uint64_t bytes_ = 0;
   std::deque<Expedited> expedited_;
+  std::vector<Large> large_;  ///< Those of runs_.
 
   std::uint64_t work_ = 0;       ///< Of the runs that are not known to be committed,
   std::uint64_t sent_work_ = 0;  ///< and of those of them that are on their way.

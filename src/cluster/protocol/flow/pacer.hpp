@@ -26,6 +26,8 @@ class Pacer {
   [[nodiscard]] bool is_full(const LogPoint& head) const {
     return applied_ && *applied_ + window() <= head.offset;
   }
+  /// The size at which a batch takes no more runs, for now.
+  [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 
  private:
   void fit_batch_size(const Batch& batch, Duration commit_time);

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "cluster/protocol/log/pieces.hpp"
+
 namespace gracetree::protocol {
 namespace {
 
@@ -79,18 +81,41 @@ void LogStore::read(KeyRange range, Time now) {
 }
 
 void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
+  StoreRequest request;
+  if (config_.coordinators > 1) request.erase = pieces_of(head_.point.batches + 1);
   write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
          head_.losses},
-        {}, now);
+        std::move(request), now);
   // The first commit saves the ledger, so that one takeover after another does not replay ever more.
   unsaved_cost_ = kMinCostBetweenSaves;
   ledger_bytes_ = 0;
 }
 
-void LogStore::commit(const Batch* batch, const Ledger& ledger, const Losses& losses, bool sure, Time now) {
+// A lone coordinator's store has no heartbeats that a long write could hold up.
+std::pair<std::string, Frame> LogStore::next_value(const Batch& batch, std::uint64_t usual_bytes, Time now) {
+  const std::uint64_t most = 2 * std::max(usual_bytes, config_.batch_bytes);
+  if (!unfinished_) {
+    if (config_.coordinators == 1 || batch.frame->size() <= most)
+      return {batch_key(batch.point.batches), batch.frame};
+    unfinished_ = Unfinished{most, write_time_};
+  }
+  Unfinished& rest = *unfinished_;
+  // Where distance and not size makes a write slow, fewer pieces are better.
+  if (now - std::exchange(rest.piece_at, now) < 2 * rest.usual_write_time &&
+      rest.piece_bytes < 8 * config_.batch_bytes)
+    rest.piece_bytes *= 2;
+  auto piece = piece_of(batch.point.batches, *batch.frame, rest.offset, rest.piece_bytes);
+  rest.offset += rest.piece_bytes;
+  if (!is_continued(*piece.second)) unfinished_.reset();
+  return piece;
+}
+
+void LogStore::commit(const Batch* batch, std::uint64_t usual_bytes, const Ledger& ledger,
+                      const Losses& losses, bool sure, Time now) {
   ensure(!write_, "one write is pending at a time");
   ensure(ledger.point() == head_.point && (batch == nullptr || batch->previous == head_.point),
          "a commit extends the head");
+  ensure(batch != nullptr || !unfinished_, "nothing comes between the pieces of a batch");
   Head head = head_;
   ++head.writes;
   head.sure = sure;
@@ -108,9 +133,9 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, const Losses& lo
     if (config_.coordinators > 1) head.erased = std::min(head.erased, head_.erased + kErasePerWrite);
     request.erase = batches_between(head_.erased, head.erased);
   }
-  if (batch != nullptr) {
+  if (batch != nullptr) request.puts.push_back(next_value(*batch, usual_bytes, now));
+  if (batch != nullptr && !unfinished_) {
     head.point = batch->point;
-    request.puts.emplace_back(batch_key(batch->point.batches), batch->frame);
     unsaved_cost_ += batch->frame->size() + kReplayCostPerBatch;
   }
   write(head, std::move(request), now);
@@ -119,12 +144,15 @@ void LogStore::commit(const Batch* batch, const Ledger& ledger, const Losses& lo
 void LogStore::read_ledger(Time now) { read({kLedgerKey, std::string(kLedgerKey) + "~"}, now); }
 
 void LogStore::read_batches(std::uint64_t after, Time now, bool can_wait) {
-  read(batches_between(after, after + page_batches_ / (can_wait ? 2 : 1)), now);
+  std::uint64_t through = after + page_batches_ / (can_wait ? 2 : 1);
+  if (unfinished_) through = std::clamp(head_.point.batches, after + 1, through);
+  read(batches_between(after, through), now);
 }
 
 void LogStore::abandon() {
   write_.reset();
   read_.reset();
+  unfinished_.reset();
 }
 
 void LogStore::note_failure(const StoreReply& reply, Time now) {

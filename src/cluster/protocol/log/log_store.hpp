@@ -73,7 +73,10 @@ class LogStore {
   /// One write and one read may be pending at a time. poll() retries them.
   void claim(Address self, std::uint64_t nonce, Time now);
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
-  void commit(const Batch* batch, const Ledger& ledger, const Losses& losses, bool sure, Time now);
+  /// Of a batch that is over twice `usual_bytes` it writes only the next piece, so that no write is long. It
+  /// is then to be given the same batch until the head has it.
+  void commit(const Batch* batch, std::uint64_t usual_bytes, const Ledger& ledger, const Losses& losses,
+              bool sure, Time now);
   void read_ledger(Time now);
   /// Reads about a window of them, or half of one for a reader that `can_wait`.
   void read_batches(std::uint64_t after, Time now, bool can_wait = false);
@@ -103,6 +106,15 @@ class LogStore {
     [[nodiscard]] bool includes(std::uint64_t id) const;
   };
 
+  /// A batch whose last piece has yet to be written.
+  struct Unfinished {
+    std::size_t piece_bytes = 0;
+    Duration usual_write_time{};
+    std::size_t offset = 0;
+    Time piece_at = kLongAgo;
+  };
+
+  std::pair<std::string, Frame> next_value(const Batch& batch, std::uint64_t usual_bytes, Time now);
   void write(const Head& head, StoreRequest request, Time now);
   void read(KeyRange range, Time now);
   void attempt(Pending& pending, Time now);
@@ -123,6 +135,7 @@ class LogStore {
   Time probe_at_ = Time::max();  ///< Soon after a failure, unless something else is asked first.
   std::optional<Pending> write_;
   std::optional<Pending> read_;
+  std::optional<Unfinished> unfinished_;
   Duration write_time_{};  ///< Smoothed. A write is not repeated merely for being as slow as the others.
   std::uint64_t page_batches_ = 8;
 

@@ -24,7 +24,7 @@ struct StoreRequest {
   std::optional<std::string> if_head;  ///< kHeadKey has exactly this value; empty means that it is absent.
   std::vector<std::pair<std::string, Frame>> puts;
   std::optional<KeyRange> erase;
-  std::optional<KeyRange> read;  ///< Never more than 64 keys.
+  std::optional<KeyRange> read;  ///< Never more than 64 batches.
 };
 
 struct StoreReply {
@@ -32,7 +32,7 @@ struct StoreReply {
   /// Set if the request failed or timed out, whether or not it took effect. Shown in the status.
   std::optional<std::string> error;
   std::string head;           ///< kHeadKey's value afterwards; empty if absent.
-  std::vector<Frame> values;  ///< The values in `read`, in key order.
+  std::vector<Frame> values;  ///< The values in `read`, in key order, after join_pieces().
 };
 
 }  // namespace gracetree::protocol

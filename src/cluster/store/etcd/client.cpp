@@ -1,5 +1,6 @@
 #include "cluster/store/etcd/client.hpp"
 
+#include "cluster/protocol/log/pieces.hpp"
 #include "cluster/store/etcd/command_line.hpp"
 #include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
@@ -67,9 +68,10 @@ protocol::StoreReply reply_to(const protocol::StoreRequest& request, std::string
   protocol::StoreReply reply{
       .head = std::string(bytes_at(bytes_at(ranges.front(), RangeResponse::kKvs), mvccpb::KeyValue::kValue))};
   if (!request.read) return reply;
-  for (const auto pair : each_at(ranges.back(), RangeResponse::kKvs)) {
-    reply.values.push_back(std::make_shared<const std::string>(bytes_at(pair, mvccpb::KeyValue::kValue)));
-  }
+  std::vector<std::string_view> values;
+  for (const auto pair : each_at(ranges.back(), RangeResponse::kKvs))
+    values.push_back(bytes_at(pair, mvccpb::KeyValue::kValue));
+  reply.values = protocol::join_pieces(values);
   return reply;
 }
 

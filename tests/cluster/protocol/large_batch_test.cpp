@@ -1,0 +1,82 @@
+// Batches that are stored in pieces.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/flow/outbox.hpp"
+#include "cluster/protocol/log/log_store.hpp"
+#include "cluster/protocol/log/pieces.hpp"
+#include "cluster/protocol/scenarios.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+constexpr std::size_t kLargest = 8 << 20;
+
+/// The store needs 3.4 s for the largest record.
+Setup with_slow_store() {
+  return {
+      .hosts = 3, .writers = 1, .records_per_second = 200, .handler_share = 0, .store_kilobyte_cost = 400us};
+}
+
+void submit_largest(World& world) {
+  const std::size_t usual = std::exchange(world.setup.update_bytes, kLargest);
+  world.run_for(world.setup.writer_period);
+  world.setup.update_bytes = usual;
+}
+
+Head head_of(World& world) { return decode_stored<Head>(*world.store().content().at(kHeadKey)); }
+
+TEST(ProtocolLargeBatch, ASlowStoreTakesItWithoutAChangeOfRoot) {
+  World world(with_slow_store());
+  world.start();
+  const Epoch epoch = head_of(world).epoch;
+  submit_largest(world);
+  EXPECT_TRUE(world.run_until([&] { return head_of(world).point.offset > kLargest; }, 5s));
+  ASSERT_EQ(head_of(world).epoch, epoch);
+  world.drain(5s);
+}
+
+TEST(ProtocolLargeBatch, ARootThatDiesBetweenPiecesLeavesNothingOfIt) {
+  World world(with_slow_store());
+  world.start();
+  submit_largest(world);
+  ASSERT_TRUE(world.run_until([&] { return world.store().bytes() > kLargest / 2; }, 5s));
+  ASSERT_LT(head_of(world).point.offset, kLargest / 2);
+  for (Machine* each : {world.root(), &world.host(0)}) {
+    each->crash();
+    each->boot(Disk::kKept);
+  }
+  world.run_for(5s);
+  world.drain(10s);
+  EXPECT_LT(world.store().bytes(), kLargest / 16);
+}
+
+TEST(ProtocolLargeBatch, AHostTakesSmallRecordsBehindItsLargeOnes) {
+  const Config config;
+  const Identity self;
+  const Ledger ledger;
+  Outbox outbox(config, self);
+  const std::string largest(kLargest, 'x');
+  const auto refusal = [&](std::string_view update) {
+    return outbox.submit({.update = update}, ledger).refusal;
+  };
+  const Admission first = outbox.submit({.update = largest}, ledger);
+  EXPECT_EQ(refusal("small"), Refusal::kNone);
+  EXPECT_EQ(refusal(largest), Refusal::kNone);
+  EXPECT_FALSE(outbox.has_room(ledger));
+  outbox.receive(Grant{.committed = first.sequence}, {});
+  EXPECT_EQ(refusal("small"), Refusal::kNone);
+}
+
+TEST(ProtocolLargeBatch, ReadersGetWholeBatchesOnly) {
+  const auto piece = [](std::size_t offset) { return *piece_of(7, "abcdef", offset, 2).second; };
+  const auto joined = [](const std::vector<std::string_view>& values) {
+    std::string text;
+    for (const Frame& whole : join_pieces(values)) text += *whole + ";";
+    return text;
+  };
+  EXPECT_EQ(joined({"x", piece(0), piece(2), piece(4), "", piece(0), piece(2)}), "x;abcdef;;");
+  EXPECT_EQ(joined({piece(0), piece(2), "x"}), "abcd;x;");
+}
+
+}  // namespace
+}  // namespace gracetree::sim
