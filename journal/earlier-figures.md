@@ -53,6 +53,19 @@ Its housekeepers took 2 cores at 4,096, and its guard 40 ns. `bench/scripts/wide
 | `start_grace_period` and `poll` within 1.5 times `synchronize` | 1.8 µs against 1.7 | Met |
 | One stalled reader, or 4,096, named in 2 s for under 5% and 25% of a core | 1.0 s for 1%; 1.3 s for 4% | Met |
 
+## Work that grows with the machine
+
+`build/release/gracetree-scale-counts` runs the real code with its clock running, and counts accesses in a model with a cache for
+each processor. These counts are of commit dbbf679.
+
+| With 4,096 busy | gracetree | One shared counter | One scanner |
+|---|---|---|---|
+| Transfers of the busiest cache line | 274 in 10 grace periods | 7,961 in one | 4,097 in one |
+| Places read by the busiest thread | 464 | 0 | 8,192 |
+
+From 64 to 16,384 processors, no thread of gracetree's reads more than 464 places in a grace period or patrol, and no line is
+written more than 13 times. From 256 up, a line's readers are at most a sixteenth of the processors and one more.
+
 ## A projection to 4,096 real cores
 
 **This is not a measurement.** At the 120 ns that a cache line takes to change cores here, a free would follow the longest section
