@@ -109,6 +109,10 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
     // Waiting will not give that relay an older log, and after a few such the root takes this guest itself.
     ++failed_redirects_;
     asked_at_ = kLongAgo;
+  } else if (from == asked_alone_ && refuse.reason == Reason::kNotRoot && !redirect_) {
+    // The root has changed hands, and its successor does not have this request.
+    asked_alone_.reset();
+    asked_at_ = kLongAgo;
   }
   return true;
 }
@@ -203,7 +207,8 @@ std::vector<Address> ParentFinder::guest_candidates(Turn& turn) {
   if (redirect_) return {*redirect_};
   asked_coordinator_at_ = turn.now();
   // The hint lasts one round unless the root answers again.
-  if (const std::optional<Address> hint = std::exchange(root_hint_, std::nullopt)) return {*hint};
+  asked_alone_ = std::exchange(root_hint_, std::nullopt);
+  if (asked_alone_) return {*asked_alone_};
   std::vector<Address> candidates;
   for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
     candidates.push_back(coordinator);

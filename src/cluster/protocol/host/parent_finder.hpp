@@ -84,6 +84,7 @@ class ParentFinder {
   std::map<Address, Time> unanswered_since_;
   std::map<Address, Time> refused_at_;
   std::optional<Address> root_hint_;
+  std::optional<Address> asked_alone_;  ///< The supposed root, if a guest's last round asked no other.
   Duration rest_{};  ///< Between a guest's requests to coordinators, as one of them last asked.
   Time asked_coordinator_at_ = kLongAgo;
   std::optional<Address> redirect_;
