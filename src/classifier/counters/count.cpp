@@ -54,6 +54,19 @@ void count_burst(CounterSet& set, std::byte* heap, TableId table, std::span<cons
   }
 }
 
+std::vector<RuleCount> read_columns(const Domain& domain, const CounterSet& set, TableId table) {
+  std::vector<RuleCount> counts;
+  set.for_each_entry(domain, [&](CounterEntry& entry) {
+    const std::uint64_t hash = entry.hash;
+    const CounterName name = set.name(entry);
+    const std::uint64_t origin = set.origin(entry);
+    if (name.table != table || name.hash() != hash || entry.hash != hash) return;
+    const auto [packets, bytes] = set.sum(entry, CounterEntry::at(domain, origin));
+    if (entry.hash == hash) counts.push_back({name.key, packets, bytes});
+  });
+  return counts;
+}
+
 }  // namespace
 
 void Table::count(std::span<const Rule* const> answers,
@@ -71,15 +84,14 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   std::vector<RuleCount> counts;
   const CounterSet* const set = CounterSet::find(domain);
   if (set == nullptr) return counts;
-  set->for_each_entry(domain, [&](CounterEntry& entry) {
-    const std::uint64_t hash = entry.hash;
-    const CounterName name = set->name(entry);
-    if (name.table != table || name.hash() != hash) return;
-    const auto [packets, bytes] = set->sum(entry);
-    if (entry.hash == hash) counts.push_back({name.key, packets, bytes});
+  for (std::optional<std::uint64_t> moves; moves != set->moves_ended.load();) {
+    moves = set->moves_ended.load();
+    counts = read_columns(domain, *set, table);
+  }
+  // A counter may be seen in two columns, and then its origin has only a part of its count.
+  std::ranges::sort(counts, [](const RuleCount& a, const RuleCount& b) {
+    return std::tie(a.key, b.packets) < std::tie(b.key, a.packets);
   });
-  std::ranges::sort(counts, {}, &RuleCount::key);
-  // A counter that was removed and added meanwhile may have been seen in two columns.
   const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
   counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
   return counts;

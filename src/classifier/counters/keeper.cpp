@@ -17,8 +17,8 @@ constexpr std::uint32_t kMostColumns = 3 * kMaxCounters;
 
 constexpr std::uint32_t columns_for(std::uint32_t cores) {
   constexpr std::uint32_t kInTwoLines = 8;
-  return static_cast<std::uint32_t>(kExtentUnitBytes / sizeof(CounterCell) / (cores + 4) / kInTwoLines *
-                                    kInTwoLines);
+  return static_cast<std::uint32_t>(kExtentUnitBytes / sizeof(CounterCell) /
+                                    (cores + CounterSet::kOtherRows) / kInTwoLines * kInTwoLines);
 }
 static_assert(columns_for(CounterSet::kMostCores) * std::tuple_size_v<decltype(CounterSet::pages)> >=
               kMostColumns);
@@ -42,6 +42,7 @@ CounterSet* CounterKeeper::open() try {
 } catch (...) {
   set_ = nullptr;
   pages_.clear();
+  moving_.clear();
   throw;
 }
 
@@ -49,7 +50,12 @@ void CounterKeeper::adopt(Slot& slot, Ticket usable) {
   const std::span entries(domain_.get<CounterEntry>(slot.load()), set_->columns);
   Page& page = pages_.emplace(entries.data(), Page{&slot}).first->second;
   for (CounterEntry& entry : entries) {
-    if (set_->search(domain_.base(), entry.hash).second == &entry) continue;
+    CounterEntry* const linked = set_->search(domain_.base(), entry.hash).second;
+    if (linked == &entry) continue;
+    if (linked != nullptr && set_->origin(*linked) == offset_of(&entry)) {
+      moving_.insert(linked);
+      continue;
+    }
     entry.hash = 0;
     page.freed.push_back({&entry, usable});
   }
@@ -94,15 +100,18 @@ std::uint64_t CounterKeeper::offset_of(const void* item) const {
   return static_cast<std::uint64_t>(static_cast<const std::byte*>(item) - domain_.base());
 }
 
-std::uint64_t CounterKeeper::make_entry(const CounterName& name, CounterSet::Sum start, std::uint64_t next) {
+std::uint64_t CounterKeeper::make_entry(const CounterName& name, std::uint64_t origin, std::uint64_t next) {
   CounterEntry& entry = take_column();
   const auto halves = std::bit_cast<std::array<CounterSet::NameHalf, 2>>(name);
   for (const std::uint32_t half : {0U, 1U}) set_->name_half(entry, half).store(halves[half]);
   // Relaxed: the store of the hash releases these to local_counts(), and that of the link to Table::count().
-  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core, start = {}) {
-    set_->cell(entry, core).packets.store(start.packets, std::memory_order_relaxed);
-    set_->cell(entry, core).bytes.store(start.bytes, std::memory_order_relaxed);
+  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core) {
+    set_->cell(entry, core).packets.store(0, std::memory_order_relaxed);
+    set_->cell(entry, core).bytes.store(0, std::memory_order_relaxed);
   }
+  set_->inherited(entry).packets = 0;
+  set_->inherited(entry).bytes = 0;
+  set_->origin(entry) = origin;
   entry.next = next;
   entry.hash = name.hash();
   return offset_of(&entry);
@@ -128,32 +137,43 @@ void CounterKeeper::add(const Table& table, const RuleKey& key) {
   if (found == nullptr) *link = make_entry(name, {}, 0);
 }
 
-// A copy takes each entry's place, and after a grace period gets what readers added to the old one meanwhile.
+// Until the store to origin() nothing reads inherited(), so a kill at any step leaves the same sum.
+bool CounterKeeper::end_moves(std::chrono::seconds patience) {
+  if (domain_.synchronize(patience) != Status::ok) return false;
+  while (!moving_.empty()) {
+    CounterEntry& entry = *moving_.extract(moving_.begin()).value();
+    auto& old = *reinterpret_cast<CounterEntry*>(domain_.base() + set_->origin(entry));
+    const CounterSet::Sum sum = set_->sum(old, nullptr);
+    set_->inherited(entry).packets = sum.packets;
+    set_->inherited(entry).bytes = sum.bytes;
+    set_->origin(entry) = 0;
+    ++set_->moves_ended;
+    free_column(old);
+  }
+  return true;
+}
+
+// An empty entry takes each one's place. The old one is its origin, and so still counts.
 void CounterKeeper::pack() {
-  if (open() == nullptr) return;
+  if (open() == nullptr || (!moving_.empty() && !end_moves(std::chrono::seconds(1)))) return;
   std::size_t live = 0;
   for (const auto& [first, page] : pages_) live += set_->columns - page.freed.size();
-  std::vector<std::pair<CounterEntry*, CounterSet::Sum>> moved;
+  std::vector<CounterEntry*> moved;
   std::size_t columns_kept = 0;
   for (const auto& [first, page] : pages_) {
     for (CounterEntry& entry : std::span(first, columns_kept >= live ? set_->columns : 0)) {
-      if (entry.hash != 0) moved.emplace_back(&entry, CounterSet::Sum{});
+      if (entry.hash != 0) moved.push_back(&entry);
     }
     if (page.freed.size() != set_->columns) columns_kept += set_->columns;
   }
   // After this, every free column may be taken.
   if (moved.empty() || domain_.synchronize(std::chrono::seconds(1)) != Status::ok) return;
-  for (auto& [old, sum] : moved)
-    *set_->search(domain_.base(), old->hash).first =
-        make_entry(set_->name(*old), sum = set_->sum(*old), old->next);
-  std::ignore = domain_.synchronize(std::chrono::seconds(10));
-  for (const auto& [old, before] : moved) {
-    const CounterSet::Sum after = set_->sum(*old);
-    CounterCell& cell = set_->cell(*set_->search(domain_.base(), old->hash).second, set_->shared_row());
-    cell.packets += after.packets - before.packets;
-    cell.bytes += after.bytes - before.bytes;
-    free_column(*old);
+  for (CounterEntry* const old : moved) {
+    const std::uint64_t entry = make_entry(set_->name(*old), offset_of(old), old->next);
+    moving_.insert(CounterEntry::at(domain_, entry));
+    *set_->search(domain_.base(), old->hash).first = entry;
   }
+  end_moves(std::chrono::seconds(10));
 }
 
 void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& name) {
@@ -161,6 +181,8 @@ void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& 
   if (entry == nullptr) return;
   if (const Rule* rule = table.find(name.key); rule != nullptr && has_counter(details_of(*rule))) return;
   *link = entry->next.load();
+  moving_.erase(entry);
+  if (CounterEntry* const old = CounterEntry::at(domain_, set_->origin(*entry))) free_column(*old);
   free_column(*entry);
 }
 

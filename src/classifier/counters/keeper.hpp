@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "classifier/counters/layout.hpp"
 
@@ -24,7 +25,7 @@ class CounterKeeper {
   // Whether add() has lacked memory since the last call.
   bool take_shortage() { return std::exchange(was_short_, false); }
   // Moves the counters into as few pages as hold them, for a host whose heap is full. It waits for readers,
-  // so the caller is in no section. A kill meanwhile may lose the packets that readers were just then adding.
+  // so the caller is in no section. If a kill or a stalled reader cuts it short, the next call goes on.
   void pack();
 
  private:
@@ -44,7 +45,9 @@ class CounterKeeper {
   void free_empty_pages();
   CounterEntry& take_column();
   // Returns the offset of an entry that is yet to be linked.
-  std::uint64_t make_entry(const CounterName& name, CounterSet::Sum start, std::uint64_t next);
+  std::uint64_t make_entry(const CounterName& name, std::uint64_t origin, std::uint64_t next);
+  // Waits for readers, and then frees every origin. False if they took too long.
+  bool end_moves(std::chrono::seconds patience);
   std::uint64_t offset_of(const void* item) const;
   void free_column(CounterEntry& unlinked);
   void remove_unless_wanted(const Table& table, const CounterName& name);
@@ -53,6 +56,7 @@ class CounterKeeper {
   CounterSet* set_ = nullptr;
   bool was_short_ = false;
   std::map<CounterEntry*, Page> pages_;  // by their first entries
+  std::set<CounterEntry*> moving_;       // the linked entries that have origins
   const CounterEntry* last_taken_from_ =
       nullptr;  // That page stays, so that one counter can come and go cheaply.
 };

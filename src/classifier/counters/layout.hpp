@@ -2,8 +2,8 @@
 //
 // A counter is found by a hash of its table and its rule's key, so the rule's block says only that there is
 // one, and every version with that key shares it. It is one column of a page. The page's rows are the
-// entries, one row of cells for each core, one that threads share when they have just been moved, and two for
-// the names.
+// entries, one row of cells for each core, one that threads share when they have just been moved, two for
+// the names, and two for what a counter counted before it was moved to this column.
 #pragma once
 
 #include "classifier/hash.hpp"
@@ -30,6 +30,10 @@ struct CounterName {
 
 // An entry keeps its `next` when it is unlinked, and is used again only after a grace period.
 struct CounterEntry {
+  static CounterEntry* at(const Domain& domain, std::uint64_t offset) {
+    return offset != 0 ? reinterpret_cast<CounterEntry*>(domain.base() + offset) : nullptr;
+  }
+
   host::Word hash;  // 0 if the column is free
   host::Word next;  // an offset in the heap, or 0
 };
@@ -40,7 +44,8 @@ struct CounterCell {
 
 struct CounterSet {
   static constexpr std::string_view kRoot = "classifier.counters";
-  static constexpr std::uint32_t kMostCores = 1020;  // Any others use the shared row.
+  static constexpr std::uint32_t kMostCores = 1018;  // Any others use the shared row.
+  static constexpr std::uint32_t kOtherRows = 6;
   using NameHalf = std::array<std::uint64_t, 2>;
 
   // Null until a rule has had a counter.
@@ -82,8 +87,17 @@ struct CounterSet {
   struct Sum {
     std::uint64_t packets = 0, bytes = 0;
   };
-  Sum sum(CounterEntry& entry) const {
-    Sum sum;
+  // The offset of the entry that this one was moved from, while readers may still add to that. Else 0.
+  host::Word& origin(CounterEntry& entry) const { return below<CounterEntry>(entry, cores + 3).next; }
+  // The final sum of that entry. It holds once origin() is 0.
+  CounterCell& inherited(CounterEntry& entry) const { return cell(entry, cores + 4); }
+  // `origin` is the entry's, or null. An origin has none of its own.
+  Sum sum(CounterEntry& entry, CounterEntry* origin) const {
+    const CounterCell& first = inherited(origin != nullptr ? *origin : entry);
+    const Sum start{first.packets, first.bytes};
+    return add_cells(entry, origin != nullptr ? add_cells(*origin, start) : start);
+  }
+  Sum add_cells(CounterEntry& entry, Sum sum) const {
     for (std::uint32_t core = 0; core <= shared_row(); ++core) {
       sum.packets += cell(entry, core).packets;
       sum.bytes += cell(entry, core).bytes;
@@ -102,6 +116,7 @@ struct CounterSet {
   std::uint32_t columns;  // in a page
   alignas(64)
       std::atomic<std::uint32_t> pages_used;  // No later one has ever been made. Earlier ones may be null.
+  host::Word moves_ended;  // Raised before an origin is freed, so that local_counts() reads again.
   std::array<Slot, 2048> pages;
   std::array<host::Word, kMaxCounters> buckets;
 };

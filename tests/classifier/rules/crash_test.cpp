@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "classifier/cluster/replica/history.hpp"
+#include "classifier/counters/keeper.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -163,6 +164,60 @@ void expect_tables_to_outlast_kills(bool compact) {
 
 TEST(Crash, TablesCountersAndHistoryOutlastKillsOnAHost) { expect_tables_to_outlast_kills(false); }
 TEST(Crash, TablesOutlastKillsOnACoordinator) { expect_tables_to_outlast_kills(true); }
+
+// Plays a forwarder that has found a counter, and adds a packet only once the agent has moved it and been
+// killed. False, with nothing added, if the move fell between two sections.
+bool count_across_a_move(const Domain& domain, std::uint64_t hash, const CounterEntry* old, pid_t agent) {
+  CounterSet& set = *CounterSet::find(domain);
+  Processor self(domain, "forwarder");
+  for (;;) {
+    const Guard section(self);
+    CounterEntry* const found = set.search(domain.base(), hash).second;
+    kill(agent, SIGCONT);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    if (set.search(domain.base(), hash).second == old) continue;
+    kill(agent, SIGKILL);
+    waitpid(agent, nullptr, 0);
+    if (found == old) ++set.cell(*found, set.shared_row()).packets;
+    return found == old;
+  }
+}
+
+TEST(Crash, CountersStayExactThroughAKillWhileTheyMove) {
+  const std::string name = "counters-crash-" + std::to_string(getpid());
+  Options without_threads = small_options();
+  without_threads.housekeeping = false;
+  const Domain untended = Domain::open(name, without_threads);
+  const RuleKey stray{1};
+  const pid_t agent = fork();
+  if (agent == 0) {
+    const Table table = Table::create(Domain::open(name, small_options()));
+    CounterKeeper keeper(table.domain());
+    keeper.add(table, {2});
+    const std::uint32_t last = 1 + CounterSet::find(table.domain())->columns;
+    for (std::uint32_t number = 3; number <= last; ++number) keeper.add(table, {number});
+    keeper.add(table, stray);
+    for (std::uint32_t number = 3; number <= last; ++number) keeper.review(table, {number});
+    for (raise(SIGSTOP);;) keeper.pack();
+  }
+  int status = 0;
+  waitpid(agent, &status, WUNTRACED);
+  const Domain domain = Domain::open(name, small_options());
+  Domain::remove(name);
+  ASSERT_TRUE(WIFSTOPPED(status));
+  CounterSet& set = *CounterSet::find(domain);
+  const std::uint64_t hash = CounterName::hash_of(kMainTable, stray);
+  const bool sent = count_across_a_move(domain, hash, set.search(domain.base(), hash).second, agent);
+
+  const auto expect_exact = [&] {
+    const std::vector<RuleCount> counts = local_counts(domain, kMainTable);
+    ASSERT_EQ(counts.size(), 2U);
+    EXPECT_EQ(counts.front().packets, sent ? 1U : 0U);
+  };
+  expect_exact();
+  for (CounterKeeper successor(domain); set.pages[1].load();) successor.pack();
+  expect_exact();
+}
 
 }  // namespace
 }  // namespace gracetree::classifier
