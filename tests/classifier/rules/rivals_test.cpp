@@ -1,4 +1,6 @@
 // Rival and killed operators on a running cluster of two hosts, with readers on both.
+#include <fmt/format.h>
+
 #include <csignal>
 #include <deque>
 #include <future>
@@ -122,6 +124,16 @@ TEST_F(Rivals, AClientThatOutlastsItsHostsDomainLearnsOfLargerBlocks) {
   ASSERT_EQ(clients_[0].submit(replacements).rejection, Rejection::kOutgrown);
   const ChangeReceipt again = clients_[0].submit(replacements);
   EXPECT_TRUE(again) << again.reason;
+}
+
+TEST_F(Rivals, AChangeCountsTheBlocksThatItsEarlierEditsEnlarge) {
+  std::string ports = "dport 2";
+  for (int port = 4; port <= 100; port += 2) ports += fmt::format(",{}", port);
+  ASSERT_TRUE(
+      clients_[0].submit(parse_edit(fmt::format("insert 1 ipv4 comment {:x<{}}", "", kMaxCommentBytes))));
+  const ChangeReceipt receipt =
+      clients_[0].submit(std::vector{parse_edit("replace 1 " + ports), parse_edit("replace 1 action 2")});
+  EXPECT_TRUE(receipt) << receipt.reason;
 }
 
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next

@@ -179,6 +179,21 @@ std::uint32_t largest_given(std::span<const RuleEdit> edits) {
   return largest;
 }
 
+// A replacement can join a new match to a kept comment, or the reverse. A later edit of the same change then
+// finds a block that is up to a comment larger than any that the table has or an edit gives.
+std::uint32_t with_growth(std::uint32_t block, std::span<const RuleEdit> edits) {
+  std::set<std::uint32_t> grown;
+  for (const RuleEdit& edit : edits) {
+    if (edit.operation != Operation::kReplace) continue;
+    if (grown.contains(edit.number)) {
+      return static_cast<std::uint32_t>(
+          Domain::rounded_bytes(std::min<std::size_t>(block + kMaxCommentBytes + 1, kMaxRuleBytes)));
+    }
+    if (edit.details && &edit != &edits.back()) grown.insert(edit.number);
+  }
+  return block;
+}
+
 // Or 0. The record of a malformed change does not hold its edits, so the verdict cannot say.
 std::uint32_t first_invalid(std::span<const RuleEdit> edits) {
   const auto found = std::ranges::find_if_not(edits, is_valid);
@@ -437,11 +452,11 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   conditions.table = table.id();
   conditions.author = scope.author;
   conditions.session = scope.session;
-  conditions.assumed_block = largest_block(edits);
+  conditions.assumed_block = with_growth(largest_block(edits), edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of small ones too large for the cap.
   if (bytes > left / 2) {
-    conditions.assumed_block = largest_named(edits).value_or(conditions.assumed_block);
+    if (const auto named = largest_named(edits)) conditions.assumed_block = with_growth(*named, edits);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
