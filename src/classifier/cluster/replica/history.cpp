@@ -13,6 +13,8 @@ constexpr std::string_view kRegion = "classifier.history";
 constexpr std::uint64_t kPageBytes = 256 << 10;
 constexpr std::uint64_t kMostPages = 256;
 constexpr std::uint64_t kStretchBytes = 16 << 10;
+// The ring is cold, and the applier's next locked instruction waits for the stores to it.
+constexpr std::uint64_t kFetchedAhead = 256;
 
 std::string page_name(std::size_t page) { return std::string(kRegion) + '.' + std::to_string(page); }
 
@@ -82,6 +84,7 @@ void History::draft(std::string_view record) {
   std::atomic_thread_fence(kRelease);  // Keeps the bytes after the reach, and pairs with the fence in get().
   put(start + sizeof(Head), record.data(), record.size());
   header_->draft_end.store(end, kRelease);
+  for_each_piece(end + kFetchedAhead, 1, [](std::byte* place, auto...) { prefetch_to_write(place); });
 }
 
 void History::publish(Head head) {

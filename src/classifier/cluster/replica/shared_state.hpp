@@ -95,7 +95,9 @@ struct SharedState {
   // The history has this revision's change, unless it has lost it. Release: pairs with the load in watch.cpp.
   std::atomic<std::uint64_t> recorded_revision;
   std::atomic<std::uint64_t> bytes_beside;  // the other tables' footprint, as of this one's last build
-  std::atomic<std::uint64_t> named_bytes;   // only of `main`: the footprint of all the others
+  // Only of `main`: the footprint of all the others. Writers read it for each change, so it shares no cache
+  // line with what the applier writes for each.
+  alignas(64) std::atomic<std::uint64_t> named_bytes;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
 constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
+/// What a replica prepares for so many records stays in its core's cache until it applies them.
+constexpr std::size_t kRecordsInRun = 512;
 
 }  // namespace
 
@@ -233,22 +235,25 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
 
 void Applier::give_records(const std::function<Verdict(const Record&)>& decide) {
   call_ = "apply";
-  replica_.begin_batch(records_);
-  in_batch_ = true;
-  try {
-    for (std::size_t i = 0; i < records_.size(); ++i) {
-      const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
-      resume_.started.store(position.value, std::memory_order_release);
-      // Keeps the replica's writes after that note, for a successor that finds this thread dead.
-      std::atomic_signal_fence(std::memory_order_seq_cst);
-      context_.verdicts.note(position, decide(records_[i]), with_handler_[i]);
-      resume_.finished.store(position.value, std::memory_order_release);
+  for (std::size_t first = 0; first < records_.size(); first += kRecordsInRun) {
+    const std::size_t end = std::min(first + kRecordsInRun, records_.size());
+    replica_.begin_batch(std::span(records_).subspan(first, end - first));
+    in_batch_ = true;
+    try {
+      for (std::size_t i = first; i < end; ++i) {
+        const protocol::Position position{static_cast<std::uint64_t>(records_[i].position)};
+        resume_.started.store(position.value, std::memory_order_release);
+        // Keeps the replica's writes after that note, for a successor that finds this thread dead.
+        std::atomic_signal_fence(std::memory_order_seq_cst);
+        context_.verdicts.note(position, decide(records_[i]), with_handler_[i]);
+        resume_.finished.store(position.value, std::memory_order_release);
+      }
+    } catch (...) {
+      end_batch();  // A replica that stayed in its read section would hold the local grace period.
+      throw;
     }
-  } catch (...) {
-    end_batch();  // A replica that stayed in its read section would hold the local grace period.
-    throw;
+    end_batch();
   }
-  end_batch();
 }
 
 void Applier::end_batch() {
