@@ -113,5 +113,38 @@ TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {
   EXPECT_EQ(refused, 15);
 }
 
+class RunReplica : public ListReplica {
+ public:
+  void begin_batch(std::span<const Record> records) override {
+    for (const Record& record : records) announced_.emplace_back(record.update);
+  }
+  void end_batch() override { EXPECT_EQ(updates(), announced_); }
+
+ private:
+  std::vector<std::string> announced_;
+};
+
+TEST(Burst, EachRunAppliesJustTheRecordsThatItBeganWith) {
+  Rig rig(1, 1);
+  auto& node = rig[rig.host(0)];
+  node.domain = Domain::anonymous({.heap_bytes = 64 << 20});
+  node.replica = std::make_unique<RunReplica>();
+  rig.start_all();
+  std::vector<std::string> sent;
+  std::vector<std::string> accepted;
+  std::atomic<std::size_t> answered = 0;
+  Client client(rig.config, rig.host(0));
+  while (sent.size() < 2000) sent.push_back(std::to_string(sent.size()));
+  for (const std::string& update : sent) {
+    client.submit({.update = update}, [&](Receipt receipt) {
+      if (receipt) accepted.push_back(update);
+      ++answered;
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return answered == sent.size(); }));
+  EXPECT_FALSE(accepted.empty());
+  EXPECT_EQ(node.replica->updates(), accepted);
+}
+
 }  // namespace
 }  // namespace gracetree::cluster
