@@ -174,6 +174,18 @@ TEST(ProofOfRestart, ALockIsFoundWhereverItStandsInTheList) {
   for (std::size_t i = 0; i < 200; ++i) EXPECT_FALSE(list.lacks("other" + std::to_string(i))) << i;
 }
 
+TEST(ProofOfRestart, AShiftingListThatLacksTheOwnLockIsSoonGivenUp) {
+  const auto reads_with_first = [](const char* first) {
+    LockList list(400);
+    list.locks.front() = first;
+    int reads = 0;
+    list.meddle = [&] { list.locks.insert(list.locks.begin(), "new" + std::to_string(++reads)); };
+    EXPECT_FALSE(list.lacks("sought"));
+    return reads;
+  };
+  EXPECT_LT(8 * reads_with_first("another"), reads_with_first("own"));
+}
+
 TEST(ProofOfRestart, ALockWithManyWaitersNeitherBarsTheProofNorHidesTheNext) {
   for (const std::size_t waiters : {3, 8, 12, 20, 32, 48, 64, 200}) {
     for (std::ptrdiff_t place = 0; place <= 121; place += 11) {

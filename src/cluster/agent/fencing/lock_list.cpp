@@ -17,6 +17,8 @@ constexpr std::size_t kStepBytes = 1536;
 constexpr std::size_t kCrowdBytes = 512;
 constexpr std::size_t kSharedEntries = 8;
 constexpr int kFewestTries = 64;
+/// Until the own lock has been seen. A read may wait for the kernel's grace period, and a join waits for all.
+constexpr int kFewestBlindTries = 4;
 constexpr int kWeightNeeded = 32;
 
 /// How a read lies to the one before. Each value is what a whole reading of that kind weighs.
@@ -113,9 +115,10 @@ LockListReader open_lock_list() {
 bool is_unlocked(const std::string& sought, const std::string& own,
                  const std::function<LockListReader()>& open, std::chrono::milliseconds patience) {
   int weight = 0;
+  int fewest_tries = kFewestBlindTries;
   const auto deadline = std::chrono::steady_clock::now() + patience;
   for (int reading = 0; weight < kWeightNeeded; ++reading) {
-    if (reading >= kFewestTries && std::chrono::steady_clock::now() > deadline) return false;
+    if (reading >= fewest_tries && std::chrono::steady_clock::now() > deadline) return false;
     Cursor ahead(open());
     Cursor behind(open());
     Part part = ahead.overtake(behind);
@@ -132,7 +135,9 @@ bool is_unlocked(const std::string& sought, const std::string& own,
       part = std::move(next);
     }
     if (!lists_own && worst == kExact) return false;
-    if (lists_own) weight += worst;
+    if (!lists_own) continue;
+    weight += worst;
+    fewest_tries = kFewestTries;
   }
   return true;
 }
