@@ -13,3 +13,7 @@ loss everywhere and, of three, one lost or old disk. The third coordinator is aw
 
 A seed fixes the choices but not the timing: the bug of seed 3 showed in one of two runs. The suite flips no bits, hangs no etcd and changes no cluster
 file, and its failed reads missed the [archive that was set aside](bugs/read-error-sets-archive-aside.md). Those bugs have only their own cases.
+
+The failing disk refused only blocks that were free, so it never struck [the lone log](lone-log.md), whose segments are written out ahead. It now also takes the blocks of
+the first copy, the second or both back into the full pool, and restores their old contents when it is mended. A trial on one coordinator in which no write fails is
+a failed set-up. It struck in 12 of 12 seeds, and each ended whole. A build that ignores a failed flush was caught in 4 of 4.

@@ -61,8 +61,37 @@ The hypervisor kept the cores waiting during the new path's runs, and each wakeu
 | Pulses of 200,000 a second from four writers, just after the flood | 30 / 79 | 7.7 / 44 | 7.1 / 25 |
 | Three coordinators, four hosts, a million rules | 5.8 / 11.8 | 5.5 / 9.8 | 5.7 / 10.4 |
 
-The quietest run is at 2.5 times the floor's median at 50,000 a second, and 1.8 times at 200, so the target of twice is missed. The highest rate has not moved. The host's agent used 1.25 cores
-there, which points at its one applying thread, but that run was not profiled. With three coordinators the root committed every 2.4 ms, so a change takes 2.3 commits.
+The quietest run is at 2.5 times the floor's median at 50,000 a second, and 1.8 times at 200, so the target of twice is missed. The highest rate has not moved. [Its limits](highest-durable-rate.md) have an entry of their own.
+With three coordinators the root committed every 2.4 ms, so a change takes 2.3 commits.
+
+## Where the rest of the median goes
+
+System calls were timed from inside the three processes, at 50,000 a second on five cores that compilers shared. The sends and the flush are medians; the rest is read from a few cycles.
+
+| Step | µs |
+|---|---|
+| Half of the client's gap, which came to about 300 with the timer's lateness | 150 |
+| Through the host to the coordinator | 60 |
+| Half a cycle of the store, and the change's own flush of 600 | About 1,050 |
+| Of that cycle, with the disk idle | 300 |
+| To the host, applying about 40 changes, and to the client | 130 to 220 |
+
+The disk idles since the root sends the last batch before it writes the next, and the woken host may take its core for 250 µs. Also, one flush of over 1.5 ms summons the loop's stand-in for
+the next 25 ms, and each of those flushes then ends in a handover. These variants took turns in phases of half a second, in three runs of 10 to 14 phases each. Figures are each run's medians.
+
+| Variant | p50, ms | Coordinator, % | Host, % |
+|---|---|---|---|
+| As it is | 2.3, 2.0, 1.5 | 38, 37, 45 | 28, 27, 33 |
+| The stand-in is summoned for 2 ms | 1.9, 2.0, 1.4 | 35, 31, 39 | 27, 28, 35 |
+| Twice the client's gap | 1.9, 2.4, 1.6 | 31, 30, 35 | 22, 22, 28 |
+| Half of it | 2.2, 2.1 | 39, 37 | 30, 29 |
+| No gap at the host | 2.2, 1.8, 1.8 | 39, 37, 44 | 27, 27, 34 |
+
+**None was kept.** One variant's phases ranged from 0.8 to 4.4 ms, and the floor's from 0.3 to 2.7, so no gain in time is shown. The longer gap saves a fifth of the agents' CPU, but must add to the wait. The
+shorter summons is the one to try on a quiet machine, with a fleet too: a second slow flush could then keep messages waiting for 25 ms.
+
+The plan after that is to start the next write before sending the last batch, and to have the root say when its flush is due to end. A client could then send once a cycle, just in time, which
+saves both its gap and two thirds of the messages.
 
 ## Options that lost
 
