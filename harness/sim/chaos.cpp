@@ -183,8 +183,9 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   config.coordinators = dice.chance(0.1) ? 1 : 3;
   config.fanout = static_cast<std::uint32_t>(2 + dice.below(3) + hosts / 100);
   config.root_fanout = static_cast<std::uint32_t>(seed % 4);
-  config.batch_interval = dice.between(0ms, 20ms);
-  if (config.batch_interval < 4ms) config.batch_interval.reset();
+  // One run in five leaves the pace to the root.
+  if (const Duration interval = dice.between(0ms, 20ms); interval.count() % 5 != 0)
+    config.batch_interval = interval;
   config.max_waves = static_cast<std::uint32_t>(1 + dice.below(4));
   config.batch_bytes = 200 << dice.below(8);
   config.retired_limit = 20'000 << dice.below(8);
