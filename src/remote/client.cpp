@@ -156,7 +156,13 @@ class GrpcClient final : public Client {
     auto request = scoped<v1::SettingRequest>();
     request.set_key(std::string(key));
     request.set_value(std::string(value));
-    ask(&Stub::SetSetting, request);
+    link_.ask([&](Stub& stub, ClientContext& context) {
+      ClientContext reading;
+      v1::Settings out;
+      if (grpc::Status status = stub.GetSettings(&reading, link_.scope(), &out); !status.ok()) return status;
+      request.set_version(out.version());
+      return stub.SetSetting(&context, request, &out);
+    });
   }
 
   Texts add_hosts(std::span<const cluster::Member> hosts) override {

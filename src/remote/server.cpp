@@ -9,6 +9,7 @@
 
 #include <thread>
 
+#include "cluster/client/settings.hpp"
 #include "cluster/config/certificates.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/io/files.hpp"
@@ -42,6 +43,10 @@ std::string table_of(const v1::Scope& scope) {
 
 std::chrono::milliseconds timeout_of(const v1::Scope& scope) {
   return scope.timeout_ms() != 0 ? std::chrono::milliseconds(scope.timeout_ms()) : 10s;
+}
+
+std::chrono::steady_clock::time_point deadline_of(const v1::Scope& scope) {
+  return std::chrono::steady_clock::now() + timeout_of(scope);
 }
 
 grpc::Status answer(const std::function<void()>& work) try {
@@ -275,8 +280,10 @@ class Server final : public v1::Rules::Service {
   grpc::Status GetSettings(ServerContext* call, const v1::Scope* scope, v1::Settings* out) override {
     return answer([&] {
       admit(*call, *scope, Need::kRead);
-      const auto settings = cluster::Client(config_, host_, {.timeout = timeout_of(*scope)}).settings();
-      out->mutable_values()->insert(settings.begin(), settings.end());
+      cluster::Session agent(config_, host_, {.timeout = timeout_of(*scope)});
+      const auto root = cluster::confirmed_status(agent, deadline_of(*scope));
+      out->mutable_values()->insert(root.settings.begin(), root.settings.end());
+      out->set_version(root.settings_version);
     });
   }
 
@@ -290,8 +297,9 @@ class Server final : public v1::Rules::Service {
       } catch (const cluster::Error& error) {
         throw InputError(error.what());
       }
-      cluster::Client(config_, host_, {.timeout = timeout_of(in->scope())})
-          .set_setting(in->key(), in->value());
+      cluster::Session agent(config_, host_, {.timeout = timeout_of(in->scope())});
+      if (!cluster::set_at_version(agent, in->key(), in->value(), in->version(), deadline_of(in->scope())))
+        throw Refusal(StatusCode::ABORTED, "the settings are at another version; read them again");
     });
   }
 

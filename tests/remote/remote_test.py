@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """The remote API, with two hosts that each have a server. Usage: remote_test.py BUILD [TEST...]"""
+import contextlib
 import json
 import os
 import shutil
@@ -23,6 +24,7 @@ os.environ.update(PYTHONPATH=str(SOURCE / "python"), PYTHONDONTWRITEBYTECODE="1"
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.environ["PYTHONPATH"])
 import gracetree  # noqa: E402
+from gracetree.link import Link, message  # noqa: E402
 
 
 def run(*words, text=None):
@@ -145,6 +147,11 @@ class Rights(Fleet):
 
 
 class Failover(Fleet):
+    def link(self, client):
+        link = Link(self.addresses.split(","), Path(client), "ddos", "", 60)
+        self.addCleanup(link.close)
+        return link
+
     def test_clients_reach_a_server_that_starts_after_them(self):
         self.addresses = self.addresses.split(",")[0]
         self.servers[0].kill()
@@ -185,10 +192,17 @@ class Failover(Fleet):
         self.assertRegex(self.remote("delete", "1", "--timeout", "0.2"), "^exit 1: .*cannot delete rule 1: no server")
         self.assertEqual(run("rules", "revision", "--table", "ddos"), "3\n")
 
+    def test_a_delayed_setting_cannot_follow_a_later_one(self):
+        link = self.link("boss")
+        for later in ("9", "9"):  # The second changes no value.
+            version = link.call("GetSettings", message("Scope", **link.scope)).version
+            delayed = message("SettingRequest", scope=link.scope, key="fanout", value="5", version=version)
+            self.assertEqual(run("settings", "set", "fanout", later, *self.as_client("boss")), "fanout = 9\n")
+            self.assertRaisesRegex(Exception, "another version", link.call, "SetSetting", delayed)
+            self.assertEqual(link.call("GetSettings", message("Scope", **link.scope)).values["fanout"], "9")
+
     def test_an_ended_session_changes_nothing_through_any_server(self):
-        from gracetree.link import Link, message
-        link = Link(self.addresses.split(","), Path("boss"), "ddos", "", 60)
-        self.addCleanup(link.close)
+        link = self.link("boss")
         old = {**link.scope, "session": link.call("Begin", message("Scope", **link.scope)).id}
         load = message("LoadPiece", options={"scope": old}, text=b"any\n", last=True)
         self.assertEqual(link.call("Load", iter([load])).receipt.revision, 1)
@@ -203,6 +217,15 @@ class Failover(Fleet):
         load.last, load.options.scope.session = False, 0
         self.assertRaisesRegex(Exception, "before its last piece", link.call, "Load", iter([load]))
         self.assertEqual(self.remote("revision"), "1\n")
+
+    @unittest.expectedFailure  # journal/bugs/one-client-ends-anothers-session.md
+    def test_a_client_cannot_end_anothers_session(self):
+        boss, detector = self.link("boss"), self.link("detector")
+        scope = {**boss.scope, "session": boss.call("Begin", message("Scope", **boss.scope)).id}
+        with contextlib.suppress(gracetree.Error):
+            detector.ask(lambda: detector.call("Begin", message("Scope", **scope)))
+        changes = message("Changes", scope={**scope, "table": "main"}, changes=[{"edits": ["insert 1 any"]}])
+        self.assertEqual(next(boss.call("Apply", iter([changes]))).receipts[0].reason, "")
 
 
 def ipv6_packet(next_header, payload):

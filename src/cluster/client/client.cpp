@@ -4,7 +4,7 @@
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
-#include "cluster/config/settings.hpp"
+#include "cluster/client/settings.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
@@ -34,15 +34,6 @@ Status status_of_root(Client& client, Clock::time_point deadline) {
 
 bool lists(const std::vector<HostStatus>& hosts, Incarnation incarnation) {
   return std::ranges::count(hosts, incarnation, &HostStatus::incarnation) > 0;
-}
-
-/// A root that has been replaced goes on answering for a moment, so the store must confirm this one.
-Status confirmed_status(Session& session, Clock::time_point deadline) {
-  for (;; host::sleep_for(kPoll)) {
-    const auto answer = session.call({{"verb", "status"}, {"confirmed", true}});
-    if (!answer.is_null()) return answer.get<Status>();
-    if (Clock::now() > deadline) throw Error(std::string(describe(Outcome::kNoQuorum)));
-  }
 }
 
 /// A host that is cut off stays joined, and knows only of the log as it was. This writes nothing, so it works
@@ -215,24 +206,6 @@ Status Client::summary() { return ask_status(*session_, "summary"); }
 
 std::vector<std::string> Client::hosts_behind() {
   return session_->call({{"verb", "behind"}}).get<std::vector<std::string>>();
-}
-
-std::map<std::string, std::string> Client::settings() {
-  return confirmed_status(*session_, Clock::now() + session_->options().timeout).settings;
-}
-
-void Client::set_setting(std::string_view key, std::string_view value) {
-  const std::uint64_t wanted = parse_setting(key, value);
-  for (const auto deadline = Clock::now() + session_->options().timeout;; host::sleep_for(kPoll / 5)) {
-    const Status root = confirmed_status(*session_, deadline);
-    protocol::Settings settings = settings_of({});
-    for (auto& [name, number] : settings) number = parse_setting(name, root.settings.at(name));
-    if (settings.at(std::string(key)) == wanted) return;
-    if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
-    settings.at(std::string(key)) = wanted;
-    session_->call(
-        {{"verb", "set"}, {"key", key}, {"version", root.settings_version}, {"settings", settings}});
-  }
 }
 
 void Client::join() {
