@@ -166,6 +166,8 @@ TEST(Gates, OneThatStaysClosedIsAtLastLeftToHousekeepers) {
 }
 
 // So many queues are added up only once the noted room is gone.
+// Each processor holds a mutex, and ThreadSanitizer cannot follow a thread that holds over 64.
+#ifndef GRACETREE_THREAD_SANITIZER
 TEST_F(Writing, ManyWritersFillTheCapExactlyBesideGatedFrees) {
   constexpr std::size_t kBytes = 16 << 10;
   const HeldSection reader(domain);
@@ -198,6 +200,7 @@ TEST(Queues, ThousandsOfRareWritersShareAFew) {
   ASSERT_EQ(domain.barrier(), Status::ok);
   EXPECT_EQ(domain.census().bytes, 0);
 }
+#endif
 
 TEST_F(Writing, AnyReferenceCanBePrefetched) {
   const Ref block = self.keep(numbered());
