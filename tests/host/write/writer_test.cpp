@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "host/support.hpp"
+#include "host/tree/foreign_reports.hpp"
 
 namespace gracetree::test {
 namespace {
