@@ -83,7 +83,10 @@ The driver is outside this repository; `classifier-bench rule-sets` has a like l
 | A block list of a million | 9.8, 7.2, 10.2 | 7.3, 5.3, 8.7 | **0.75** | 2 | 7.7, 6.5, 8.9 | 0.32 → 0.38 |
 
 **The block list was slower than in 0.5.0 in every round,** with no changes too, where 0.5.0 had 11.6, 8.1 and 11.2. That contradicts the single run on which it [was left to hashing](classifier-forest.md#misses),
-which had made ten times as many changes first. The cause was not found. The first three sets keep only 80 to 83% of their rate under changes, against an aim of 90.
+which had made ten times as many changes first. Run by itself on a busy machine, twice in turn, f50666e was level: 16.2 and 13.3, against 15.1 and 14.5. Its slower run had eight tuples, and the other three had seven.
+So the loss may come from its seven neighbours, whose trees use more of the shared cache, or from the count of tuples. Neither is shown.
+
+The first three sets keep only 80 to 83% of their rate under changes, against an aim of 90.
 The [roofline](classifier-forest.md) for a million rules is 10 to 20 million.
 
 ## The sweep
@@ -104,3 +107,6 @@ The [roofline](classifier-forest.md) for a million rules is 10 to 20 million.
 
 The sweep marked only the bold figures; in the others over 1.1, the old and new rounds overlap. The load's extra 1.2 µs a rule and the stream's extra 1.3 µs an edit fit the cost of building and editing a forest, which 0.5.0
 did not have at that size. Neither was profiled, and the list's 22 ms are unexplained. A limit of 50 s on each sweep cut off seeds 10693 and 17000, and 10694 never began.
+
+Three draws ran again on four busy cores, with a build from before f50666e. Seed 10693, with two hosts, finished at 0.37 to 0.68 in one round. The lookups of 7242 were at 0.87 in five rounds, and its list at 1.13.
+Seed 17000, with 300,000 ranges, loaded at 1.33 and applied at 1.72 in one round, so that slowdown repeats.
