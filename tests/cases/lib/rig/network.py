@@ -27,7 +27,7 @@ class Cluster:
         self.coordinators = [f"coordinator{i}" for i in range(coordinators)]
         self.hosts = [f"host{i}" for i in range(hosts)]
         self.members = self.coordinators + self.hosts
-        self.address = {name: f"10.77.0.{i + 1}" for i, name in enumerate(self.members)}
+        self.address = {name: f"10.42.0.{i + 1}" for i, name in enumerate(self.members)}
         self.agents, self.spaces, self.programs = {}, {}, {}
 
         def addresses(names):
