@@ -114,22 +114,23 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
 
 TEST_P(Forests, AreReplacedBesideAWriter) {
   grow_to(600);
-  std::atomic<int> plans = 0, rounds = 0;
+  std::atomic<int> plans = 0, edits = 0;
   const std::jthread planner([&](const std::stop_token& stop) {
     Processor processor(domain_, "planner");
     for (; !stop.stop_requested(); (void)processor.barrier()) {
       if (const Guard guard(processor); Forest* const forest = serving_forest(table_))
         forest->has_strays = true;
-      const int began = rounds;
-      plans += compile(table_, processor) == Status::ok && rounds != began ? 1 : 0;
+      const int began = edits;
+      plans += compile(table_, processor) == Status::ok && edits != began ? 1 : 0;
     }
   });
   // No writer waits for a planner, so this one slows down until the planner keeps up. It never stops.
   std::chrono::microseconds pause(1000);
-  for (const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(2); plans < 4; ++rounds) {
+  for (const auto limit = std::chrono::steady_clock::now() + std::chrono::minutes(2); plans < 4;) {
     ASSERT_LT(std::chrono::steady_clock::now(), limit);
     std::this_thread::sleep_for(pause += pause / 64);
-    ASSERT_NO_FATAL_FAILURE(edit(4));
+    // Counted here, since the scan's section holds the planner in its barrier.
+    for (int left = 4; left > 0; --left, ++edits) ASSERT_NO_FATAL_FAILURE(edit(1));
     ASSERT_NO_FATAL_FAILURE(expect_scan(20));
   }
 }
