@@ -57,7 +57,8 @@ class Waits {
   bool all_are_there = true;
   for (std::uint32_t version = 2;;) {
     for (const auto end = due + period; due < end; due += Clock::duration(1s) / rate, ++version) {
-      std::this_thread::sleep_until(due);
+      // A wakeup for each change would take most of a core.
+      if (const auto now = Clock::now(); now < due) std::this_thread::sleep_until(std::max(due, now + 500us));
       const std::uint32_t number = any(random);
       const RuleEdit edit{.number = number, .action = seal(number, version), .version = version};
       client.submit({&edit, 1}, [&, due, version, all_are_there](const ChangeReceipt& receipt) {
@@ -69,16 +70,27 @@ class Waits {
     }
     const std::vector<std::string> behind = client.cluster().hosts_behind();
     all_are_there = behind.empty();
-    fmt::print("{}/s, {} failed; healthy {}; in force {}; behind: {}\n", applied.exchange(0) / period.count(),
-               failed.exchange(0), healthy.take(), in_force.take(), fmt::join(behind, " "));
+    fmt::print("{}: {}/s, {} failed; healthy {}; in force {}; behind: {}\n", std::time(nullptr),
+               applied.exchange(0) / period.count(), failed.exchange(0), healthy.take(), in_force.take(),
+               fmt::join(behind, " "));
     std::fflush(stdout);
+  }
+}
+
+std::pair<Domain, Table> await_rules(const cluster::Member& host) {
+  for (;; std::this_thread::sleep_for(100ms)) {
+    try {
+      const Domain domain = Domain::open(host.domain, {.create = false, .housekeeping = false});
+      if (const auto table = Table::open(domain); table && table->totals().rules > 0) return {domain, *table};
+    } catch (const gracetree::Error&) {
+      // The agent has yet to make its domain.
+    }
   }
 }
 
 /// Throws if a rule is missing, torn or changed while it is held, or if the table goes back.
 [[noreturn]] void read(const cluster::Member& host) {
-  const Domain domain = Domain::open(host.domain, {.create = false, .housekeeping = false});
-  const Table table = Table::open(domain).value();
+  const auto [domain, table] = await_rules(host);
   Processor processor(domain, "reader");
   processor.busy();
   std::mt19937 random(std::random_device{}());
