@@ -41,5 +41,5 @@ A fenced incarnation that returns has its reader processes killed. A flag that r
 every section, and would not stop a reader that is already inside one.
 
 Each read of `/proc/locks` can wait for the kernel's own grace period. On a crowded machine that stopped an agent's event loop
-for up to 9 s, so the reading has its own thread. One reading at the start would have taken it off the path of a restart, but
+for up to 9 s, so the reading has its own thread, and [a join waits 5 s for it at most](bugs/slow-lock-list-delays-join.md). One reading at the start would have taken it off the path of a restart, but
 could vouch for an incarnation that began later.

@@ -91,6 +91,9 @@ TEST(ProofOfRestart, ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow) {
   earlier.segment = Evidence::gather(neighbour, 1).segment;
   EXPECT_FALSE(proves_gone(own, earlier));
   old.reset();
+  const std::stop_source stop;
+  stop.request_stop();
+  EXPECT_EQ(own.doubt(earlier, {}, stop.get_token()), "the agent is stopping");
   EXPECT_TRUE(proves_gone(own, earlier));
 }
 

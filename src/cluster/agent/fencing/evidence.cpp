@@ -159,7 +159,8 @@ std::optional<std::string> Evidence::doubt_of_reboots() const {
          "clone";
 }
 
-std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close) const {
+std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close,
+                                           const std::stop_token& stop) const {
   if (knows_destroyed(earlier)) return std::nullopt;
   if (earlier.machine != machine || earlier.segment.empty()) return "it had another folder or machine";
   if (earlier.boot != boot) {
@@ -171,14 +172,15 @@ std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer
   // earlier file has no name and no mapping.
   if (earlier.segment == segment) return std::nullopt;
   try {
-    return doubt_of_segment(earlier, close);
+    return doubt_of_segment(earlier, close, stop);
   } catch (const std::runtime_error& error) {
     return error.what();
   }
 }
 
 // The name is dealt with first. Otherwise a reader could come just after the look at the mappings.
-std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, const Closer& close) const {
+std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, const Closer& close,
+                                                      const std::stop_token& stop) const {
   const fs::path place = earlier.mount.empty() ? directory : earlier.directory;
   const bool in_sight = earlier.mount.empty() ? device_of(earlier.segment) == device_of(segment)
                                               : !place.empty() && mount_above(place) == earlier.mount;
@@ -200,7 +202,9 @@ std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, c
   }
   // A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
   // until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-  if (earlier.lock.empty() ? is_unlocked(earlier.segment, segment) : is_unlocked(earlier.lock, lock))
+  const auto open = [&stop] { return open_lock_list(stop); };
+  if (earlier.lock.empty() ? is_unlocked(earlier.segment, segment, open)
+                           : is_unlocked(earlier.lock, lock, open))
     return std::nullopt;
   return "a process may still have its domain open";
 }

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -49,8 +50,9 @@ struct Evidence {
 
   /// Why the machine that this was gathered on, just now, cannot vouch that `earlier` has no reader and will
   /// have none. Nothing if it can. The caller's own domain must have had no reader since its last incarnation
-  /// ended.
-  [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close) const;
+  /// ended. `stop` cuts a look short, which then proves nothing.
+  [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close,
+                                                 const std::stop_token& stop = {}) const;
   /// Whether that takes a look at another segment, which can be slow.
   [[nodiscard]] bool needs_look(const Evidence& earlier) const {
     return !knows_destroyed(earlier) && earlier.machine == machine && earlier.boot == boot &&
@@ -68,8 +70,8 @@ struct Evidence {
 
  private:
   [[nodiscard]] bool knows_destroyed(const Evidence& earlier) const;
-  [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier,
-                                                            const Closer& close) const;
+  [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier, const Closer& close,
+                                                            const std::stop_token& stop) const;
 };
 
 /// Records, in a member's folder, that this domain's name was removed while no process had it open. That is

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "cluster/io/files.hpp"
+#include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -17,7 +18,7 @@ constexpr std::size_t kStepBytes = 1536;
 constexpr std::size_t kCrowdBytes = 512;
 constexpr std::size_t kSharedEntries = 8;
 constexpr int kFewestTries = 64;
-/// Until the own lock has been seen. A read may wait for the kernel's grace period, and a join waits for all.
+/// Until the own lock has been seen. Each read holds up every file lock on the machine.
 constexpr int kFewestBlindTries = 4;
 constexpr int kWeightNeeded = 32;
 
@@ -106,8 +107,9 @@ bool lists(const Part& part, const std::string& word) {
 
 }  // namespace
 
-LockListReader open_lock_list() {
-  return [file = std::make_shared<File>("/proc/locks", O_RDONLY)](std::size_t bytes) {
+LockListReader open_lock_list(std::stop_token stop) {
+  return [file = std::make_shared<File>("/proc/locks", O_RDONLY), stop = std::move(stop)](std::size_t bytes) {
+    if (stop.stop_requested()) throw Error("the agent is stopping");
     return file->read(bytes);
   };
 }

@@ -9,6 +9,7 @@
 
 #include <chrono>
 #include <functional>
+#include <stop_token>
 #include <string>
 
 namespace gracetree::cluster {
@@ -16,13 +17,14 @@ namespace gracetree::cluster {
 /// Gives up to so many of the next bytes of the list. Throws Error if that fails.
 using LockListReader = std::function<std::string(std::size_t bytes)>;
 
-LockListReader open_lock_list();
+/// Its reads fail once `stop` is requested.
+LockListReader open_lock_list(std::stop_token stop);
 
 /// Whether no entry has the word `sought`. False also if the list changes too fast to tell, or lacks `own`,
 /// this process's word of the same kind. Throws Error if a read fails.
 /// Beside a program that takes locks without pause most readings break, so it keeps trying for `patience`.
 bool is_unlocked(const std::string& sought, const std::string& own,
-                 const std::function<LockListReader()>& open = open_lock_list,
+                 const std::function<LockListReader()>& open,
                  std::chrono::milliseconds patience = std::chrono::seconds(2));
 
 }  // namespace gracetree::cluster

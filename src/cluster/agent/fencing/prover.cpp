@@ -7,11 +7,18 @@
 #include "cluster/io/thread.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+/// A join after the proof gives exact answers to clients that resend, and those wait 10 s by default.
+constexpr std::chrono::seconds kJoinWaits{5};
+
+}  // namespace
 
 Prover::Prover(Context& context, Evidence own, std::function<void()> proven)
     : context_(context), own_(std::move(own)), booted_at_(now() - uptime()), proven_(std::move(proven)) {}
 
 Prover::~Prover() {
+  stop_.request_stop();
   if (thread_.joinable()) thread_.join();
 }
 
@@ -24,7 +31,14 @@ bool Prover::proves_gone(const protocol::Identity& earlier) {
     note(earlier.incarnation, doubt);
     return !doubt;
   }
+  const bool was_undecided = undecided();
   wanted_.try_emplace(earlier.incarnation, std::move(evidence));
+  if (!was_undecided && undecided()) {
+    patience_.expires_after(kJoinWaits);
+    patience_.async_wait([this](asio::error_code cancelled) {
+      if (!cancelled) stop_waiting();
+    });
+  }
   look();
   return false;
 }
@@ -44,25 +58,37 @@ bool Prover::undecided() const {
 
 void Prover::look() {
   if (thread_.joinable() || wanted_.empty()) return;
-  const auto body = [this, wanted = wanted_] {
+  const auto body = [this, wanted = wanted_](const std::stop_token& stop) {
     const auto close = [this](const Domain& earlier) {
       return close_earlier_domain(earlier, context_.config, context_.self);
     };
     Doubts verdicts;
-    for (const auto& [incarnation, evidence] : wanted) verdicts[incarnation] = own_.doubt(evidence, close);
+    for (const auto& [incarnation, evidence] : wanted)
+      verdicts[incarnation] = own_.doubt(evidence, close, stop);
     asio::post(context_.io, [this, verdicts] { finish(verdicts); });
   };
   try {
-    thread_ = start_thread("gt-prove", body);
+    thread_ = start_thread("gt-prove", [body, stop = stop_.get_token()] { body(stop); });
   } catch (const std::system_error&) {
-    body();  // Out of threads. A pause of the event loop costs less than frees that stay held.
+    body({});  // Out of threads. A pause of the event loop costs less than frees that stay held.
   }
 }
 
+void Prover::stop_waiting() {
+  if (!undecided()) return;
+  for (const auto& [incarnation, evidence] : wanted_) {
+    if (!doubts_.contains(incarnation))
+      note(incarnation, "the agent is still reading /proc/locks, which is slow on a crowded machine");
+  }
+  proven_();
+}
+
 bool Prover::note(protocol::Incarnation incarnation, const std::optional<std::string>& doubt) {
+  const auto before = this->doubt(incarnation);
   const bool first = doubts_.insert_or_assign(incarnation, doubt).second;
-  if (first && doubt)
+  if (doubt && doubt != before)
     context_.log.warn("incarnation {:016x} is not proved gone: {}", incarnation.value, *doubt);
+  if (before && !doubt) context_.log.info("incarnation {:016x} is now proved gone", incarnation.value);
   return first || !doubt;
 }
 

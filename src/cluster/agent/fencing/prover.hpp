@@ -1,7 +1,9 @@
-// Proves earlier incarnations gone without holding up the event loop: each read of the kernel's list of locks
-// can wait for the kernel's own grace period, which on a crowded machine takes seconds.
+// Proves earlier incarnations gone, on a thread of its own. A look at the kernel's list of locks has no bound
+// in time: it can take thousands of reads, and each waits for whichever process is taking a lock. So only
+// the earlier incarnation's release waits for a whole look. A join waits briefly, and an exit for one read.
 #pragma once
 
+#include <asio/steady_timer.hpp>
 #include <map>
 #include <thread>
 
@@ -21,17 +23,18 @@ class Prover {
 
   /// A no may only mean that it is still looking. A yes stays true.
   bool proves_gone(const protocol::Identity& earlier);
-  /// The reason for the latest no, for an operator. Nothing after a yes, or before a first look has ended.
+  /// The reason for the latest no, for an operator. Nothing after a yes, or while undecided().
   [[nodiscard]] std::optional<std::string> doubt(protocol::Incarnation earlier) const;
   /// How long this kernel has run, if the proof for `earlier` is a reboot. Otherwise zero.
   [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const;
-  /// Whether it has yet to finish a first look at some incarnation.
+  /// Whether a first look at some incarnation is under way, and began only lately.
   [[nodiscard]] bool undecided() const;
 
  private:
   using Doubts = std::map<protocol::Incarnation, std::optional<std::string>>;
 
   void look();
+  void stop_waiting();
   void finish(const Doubts& verdicts);
   /// Whether that is the first verdict, or a yes.
   bool note(protocol::Incarnation incarnation, const std::optional<std::string>& doubt);
@@ -42,6 +45,8 @@ class Prover {
   std::function<void()> proven_;
   std::map<protocol::Incarnation, Evidence> wanted_;
   Doubts doubts_;
+  asio::steady_timer patience_{context_.io};
+  std::stop_source stop_;
   std::thread thread_;  // Joinable during a look.
 };
 
