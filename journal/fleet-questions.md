@@ -12,3 +12,18 @@ Local processes share cores, a kernel and a loopback interface, and the simulato
 | How long do healthy hosts wait when the root or a gateway dies, with real handshakes? | 1,000 | |
 
 Every free waits for the slowest machine, so the tail at 1,000 does not follow from the tail at 110.
+
+## The second round
+
+The first left a wave of 31 ms against the floor's 13, and a rate that no agent's use of its core explained. Here, with every member on a few shared cores,
+a change takes 12 ms and nothing stands out. So:
+
+| Question | Smallest cluster | Beside |
+|---|---|---|
+| Which host and which stage end each wave, where a packet passes through a tunnel on the host's one core? | 33, the least with three full levels | A temporary build that stamps each batch |
+| Do the renewals of cached checkpoints, which all hosts fetch at once, make the tail? | 33 | The same run with none |
+| Is the rate bound by the slowest core, or by the pacer's window, which every host's stalls shrink? | 33, then 110 | The same run with a longer window |
+| Does the recorded history hold when unsynced writes are really lost, and peers get no reset? | 10 of those | |
+| Does each procedure refuse nothing with a fault in its middle, when members share no kernel or disk? | The same | |
+| Do 100 newcomers at most double p99 at 50,000 a second? Four cores carry that many only at 1,000 | 110 | The same run before and after |
+| With hosts dead, cut off and slow for five minutes, and then the root and a relay killed, what do the healthy hosts wait? | 110 | The same run's calm phase |

@@ -2,3 +2,9 @@ add_library(gracetree_baselines STATIC bare_wave.cpp batch.cpp etcd_watch.cpp fl
 gracetree_configure(gracetree_baselines)
 target_include_directories(gracetree_baselines INTERFACE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(gracetree_baselines PUBLIC gracetree_fleet)
+
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+add_executable(gracetree-bench-floor floor.cpp)
+gracetree_configure(gracetree-bench-floor)
+target_link_libraries(gracetree-bench-floor PRIVATE CLI11::CLI11 fmt::fmt)
