@@ -1,6 +1,6 @@
-// Keys go down one tree together, a level at a time, so that their cache misses overlap. A key drops out at a
-// edge whose bound is worse than its best entry so far. Keys are kept in sets, so that few branches depend on
-// one.
+// Keys go down the trees together, a level at a time, so that their cache misses overlap. A key drops out at
+// an edge whose bound is worse than its best entry so far. Keys are kept in sets, so that few branches depend
+// on one.
 #include "classifier/forest/descent.hpp"
 
 #include <numeric>
@@ -12,7 +12,6 @@
 namespace gracetree::classifier {
 namespace {
 
-using KeySet = std::uint32_t;
 using PerKey = std::array<std::uint32_t, kKeysAtOnce>;
 
 // With vector stores. For a known value, compilers use a string instruction, which is slow to start.
@@ -23,11 +22,6 @@ void fill(Words& words, std::uint32_t value) {
   const Eight eight = Eight{} + value;
   for (std::size_t at = 0; at < sizeof words; at += sizeof eight)
     std::memcpy(reinterpret_cast<std::byte*>(&words) + at, &eight, sizeof eight);
-}
-
-template <typename Visit>
-void for_each_key(std::uint64_t keys, Visit visit) {
-  for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
 }
 
 // For one key, the best entry so far in each lane of any leaf. Lanes are compared with each other for many
@@ -189,62 +183,108 @@ template <std::size_t kWords>
     __builtin_prefetch(memory.base + target + line);
 }
 
-template <std::size_t kWords, typename Machine>
+// With kLarge, each line is asked for in one pass over the keys and read in the next. A core can wait for a
+// hundred prefetches at once, but only for a dozen loads whose values it needs.
+template <std::size_t kWords, typename Machine, bool kLarge>
 class Descent {
  public:
-  Descent(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found)
-      : memory_(forest.memory<kWords>()), keys_(keys), found_(found), is_large_(forest.is_large) {}
+  Descent(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys, Candidates& found)
+      : memory_(forest.memory<kWords>()), slots_(slots), keys_(keys), found_(found) {}
 
+  // The first tree settles most keys, and goes alone. The others go a few at a time.
   void run(const Forest::Roots& roots) const {
     const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
-    alignas(64) PerKey targets, bounds;
     AllBest best;
     fill(found_.scores, Candidates::kNone);
     fill(best, kNoScore);
-    for (const SharedEdge& shared : roots) {
-      const Edge root = shared.load();
-      if (root.target == 0) break;
-      fill(bounds, root.bound);
-      KeySet wanted = all & Machine::at_most(bounds, found_.scores);
-      if (wanted == 0) continue;
-      fill(targets, root.target);
-      if (!root.is_leaf()) wanted = descend(memory_.node(root.target), wanted, targets, bounds);
-      if (wanted != 0) test_leaves(wanted, targets, best);
-    }
-    for (std::size_t key = 0; key < keys_.size(); ++key) {
-      const std::uint32_t lanes = Machine::lanes_at_most(best[key], found_.scores[key]);
-      const SlotPosition first = best[key].positions[std::countr_zero(lanes) % kLeafLanes];
-      found_.positions[key] = if_at_most(lanes & (lanes - 1), 0, first, Candidates::kTied);
+    found_.keys = 0;
+    for (std::size_t tree = 0, most = 1; tree < kMostTrees; most = kTreesAtOnce) {
+      std::array<Walk, kTreesAtOnce> walks;
+      std::size_t count = 0;
+      for (; tree < kMostTrees && count < most; ++tree) {
+        const Edge root = roots[tree].load();
+        if (root.target == 0) tree = kMostTrees;
+        count += root.target != 0 && enter(root, all, walks[count]) ? 1 : 0;
+      }
+      if (count == 0) return;
+      descend(std::span(walks).first(count));
+      KeySet tested = 0;
+      for (const Walk& walk : std::span(walks).first(count)) {
+        test_leaves(walk, best);
+        tested |= walk.at_leaves;
+      }
+      if (tested != 0) choose(tested, best);
     }
   }
 
  private:
+  static constexpr std::size_t kTreesAtOnce = 4;
   using AllBest = std::array<BestByLane, kKeysAtOnce>;
 
-  // Takes the keys from the root to their leaves, and returns those that arrive.
-  KeySet descend(Node<kWords>& root, KeySet wanted, PerKey& targets, PerKey& bounds) const {
-    const auto follow = [&](std::size_t key, const Node<kWords>& node, const SharedEdge* children) {
-      const Edge edge = children[node.template child_for<Machine::extract>(keys_[key])].load();
-      targets[key] = edge.target;
-      bounds[key] = edge.bound;
-    };
-    const Node<kWords> masks = root;  // a copy, which stays in registers
-    for_each_key(wanted, [&](std::size_t key) { follow(key, masks, root.children()); });
+  // The keys' places in one tree.
+  struct alignas(64) Walk {
+    PerKey targets, bounds;
+    PerKey edges;  // the offsets of those that the keys `at_edges` are to read
+    KeySet at_edges, at_leaves;
+  };
+
+  SharedEdge& edge_for(std::size_t key, const Node<kWords>& masks, Node<kWords>& node) const {
+    return node.children()[masks.template child_for<Machine::extract>(keys_[key])];
+  }
+
+  static void read(const SharedEdge& shared, std::size_t key, Walk& walk) {
+    const Edge edge = shared.load();
+    walk.targets[key] = edge.target;
+    walk.bounds[key] = edge.bound;
+  }
+
+  void approach(SharedEdge& edge, std::size_t key, Walk& walk) const {
+    if (!kLarge) return read(edge, key, walk);
+    __builtin_prefetch(&edge);
+    walk.edges[key] = static_cast<std::uint32_t>(reinterpret_cast<std::byte*>(&edge) - memory_.base);
+  }
+
+  // False if no key needs the tree.
+  bool enter(Edge root, KeySet keys, Walk& walk) const {
+    fill(walk.bounds, root.bound);
+    keys &= Machine::at_most(walk.bounds, found_.scores);
+    if (keys == 0) return false;
+    fill(walk.targets, root.target);
+    walk.at_leaves = root.is_leaf() ? keys : 0;
+    walk.at_edges = root.is_leaf() ? 0 : keys;
+    if (root.is_leaf()) return true;
+    Node<kWords>& node = memory_.node(root.target);
+    const Node<kWords> masks = node;  // a copy, which stays in registers
+    for_each_key(keys, [&](std::size_t key) { approach(edge_for(key, masks, node), key, walk); });
+    return true;
+  }
+
+  void descend(std::span<Walk> walks) const {
     for (;;) {
-      wanted &= Machine::at_most(bounds, found_.scores);
-      const KeySet at_nodes = wanted & ~Machine::odd(targets);
-      if (at_nodes == 0) return wanted;
-      for_each_key(at_nodes, [&](std::size_t key) {
-        Node<kWords>& node = memory_.node(targets[key]);
-        follow(key, node, node.children());
-      });
+      KeySet at_nodes = 0;
+      for (Walk& walk : walks) {
+        for_each_key(kLarge ? walk.at_edges : 0, [&](std::size_t key) {
+          read(*reinterpret_cast<const SharedEdge*>(memory_.base + walk.edges[key]), key, walk);
+        });
+        const KeySet going_on = walk.at_edges & Machine::at_most(walk.bounds, found_.scores);
+        for_each_key(kLarge ? going_on : 0,
+                     [&](std::size_t key) { prefetch_leaf(memory_, walk.targets[key]); });
+        walk.at_leaves |= going_on & Machine::odd(walk.targets);
+        at_nodes |= walk.at_edges = going_on & ~walk.at_leaves;
+      }
+      if (at_nodes == 0) return;
+      for (Walk& walk : walks) {
+        for_each_key(walk.at_edges, [&](std::size_t key) {
+          Node<kWords>& node = memory_.node(walk.targets[key]);
+          approach(edge_for(key, node, node), key, walk);
+        });
+      }
     }
   }
 
-  void test_leaves(KeySet wanted, const PerKey& targets, AllBest& best) const {
-    for_each_key(is_large_ ? wanted : 0, [&](std::size_t key) { prefetch_leaf(memory_, targets[key]); });
-    for_each_key(wanted, [&](std::size_t key) {
-      for (Edge next{targets[key]};;) {
+  void test_leaves(const Walk& walk, AllBest& best) const {
+    for_each_key(walk.at_leaves, [&](std::size_t key) {
+      for (Edge next{walk.targets[key]};;) {
         const Leaf<kWords>& leaf = memory_.leaf(next.target);
         Machine::keep_best(leaf, keys_[key], best[key]);
         next = leaf.next.load();
@@ -253,13 +293,26 @@ class Descent {
         if (next.bound != 0 && Machine::lanes_at_most(best[key], next.bound - 1) != 0) return;
       }
     });
+  }
+
+  // Gives the keys their best lanes, and asks for those slots.
+  void choose(KeySet tested, const AllBest& best) const {
     for (unsigned key = 0; key < kKeysAtOnce; key += 8) Machine::lower_eight(&best[key], &found_.scores[key]);
+    alignas(64) PerKey worst;
+    fill(worst, kWorstScore);
+    found_.keys = Machine::at_most(found_.scores, worst);
+    for_each_key(tested & found_.keys, [&](std::size_t key) {
+      const std::uint32_t lanes = Machine::lanes_at_most(best[key], found_.scores[key]);
+      const SlotPosition first = best[key].positions[std::countr_zero(lanes) % kLeafLanes];
+      found_.positions[key] = if_at_most(lanes & (lanes - 1), 0, first, Candidates::kTied);
+      if (kLarge) __builtin_prefetch(slots_ + static_cast<std::uint32_t>(first));
+    });
   }
 
   const TreeMemory<kWords> memory_;
+  const Slot* const slots_;
   const std::span<const Key<kWords>> keys_;
   Candidates& found_;
-  const bool is_large_;
 };
 
 template <std::size_t kWords, typename Machine>
@@ -303,9 +356,12 @@ void on_this_machine(Work work) {
 }  // namespace
 
 template <std::size_t kWords>
-void find_candidates(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found) {
+void find_candidates(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys,
+                     Candidates& found) {
+  const Forest::Roots& roots = forest.roots[Forest::family_of(kWords)];
   on_this_machine([&]<typename Machine>(Machine) {
-    Descent<kWords, Machine>(forest, keys, found).run(forest.roots[Forest::family_of(kWords)]);
+    forest.is_large ? Descent<kWords, Machine, true>(forest, slots, keys, found).run(roots)
+                    : Descent<kWords, Machine, false>(forest, slots, keys, found).run(roots);
   });
 }
 
@@ -314,8 +370,8 @@ void for_each_candidate(const Forest& forest, const Key<kWords>& key, const Cand
   on_this_machine([&]<typename Machine>(Machine) { descend_alone<kWords, Machine>(forest, key, visit); });
 }
 
-template void find_candidates(const Forest&, std::span<const Key<kIpv4Words>>, Candidates&);
-template void find_candidates(const Forest&, std::span<const Key<kIpv6Words>>, Candidates&);
+template void find_candidates(const Forest&, const Slot*, std::span<const Key<kIpv4Words>>, Candidates&);
+template void find_candidates(const Forest&, const Slot*, std::span<const Key<kIpv6Words>>, Candidates&);
 template void for_each_candidate(const Forest&, const Key<kIpv4Words>&, const CandidateVisitor&);
 template void for_each_candidate(const Forest&, const Key<kIpv6Words>&, const CandidateVisitor&);
 

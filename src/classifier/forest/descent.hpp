@@ -9,6 +9,12 @@
 namespace gracetree::classifier {
 
 inline constexpr std::size_t kKeysAtOnce = 32;
+using KeySet = std::uint32_t;
+
+template <typename Visit>
+void for_each_key(std::uint64_t keys, Visit visit) {
+  for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
+}
 
 // For each key, the best entry that holds it.
 struct alignas(64) Candidates {
@@ -17,10 +23,13 @@ struct alignas(64) Candidates {
 
   std::array<Score, kKeysAtOnce> scores;
   std::array<SlotPosition, kKeysAtOnce> positions;
+  KeySet keys;  // that have a candidate; the others have no position
 };
 
+// `slots` are the index's, and are only prefetched.
 template <std::size_t kWords>
-void find_candidates(const Forest& forest, std::span<const Key<kWords>> keys, Candidates& found);
+void find_candidates(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys,
+                     Candidates& found);
 
 // Is given an entry, and returns the score of the best rule so far. Made from std::ref(), it allocates
 // nothing.

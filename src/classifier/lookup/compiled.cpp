@@ -18,30 +18,27 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
     }
   }
   Candidates found;
-  find_candidates<kWords>(forest_, std::span(keys).first(count), found);
+  find_candidates<kWords>(forest_, &index_.slot({}), std::span(keys).first(count), found);
   if (!has_positions_) [[unlikely]]
-    find_positions(found, count);
+    find_positions(found);
 
   const Index index = index_;  // a copy, which stays in registers
-  if (forest_.is_large) {
-    std::array<const Rule*, kKeysAtOnce> rules;
-    for (std::size_t i = 0; i < count; ++i) rules[i] = index.rule(index.held_at(found.positions[i]));
-    for (std::size_t i = 0; i < count; ++i) {
-      __builtin_prefetch(rules[i]);
-      if (kWords == kIpv6Words) __builtin_prefetch(reinterpret_cast<const StoredRule*>(rules[i]) + 1);
-    }
-  }
+  for_each_key(forest_.is_large ? found.keys : 0, [&](std::size_t i) {
+    const StoredRule* const version = &index.stored(index.held_at(found.positions[i]));
+    __builtin_prefetch(version);
+    if (kWords == kIpv6Words) __builtin_prefetch(version + 1);
+  });
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
-    for (std::size_t i = 0; i < count; ++i) {
+    for_each_key(found.keys, [&](std::size_t i) {
       const Ref held = index.held_at(found.positions[i]);
       if (is_block(held) && scoring.of(index.rule(held)->key) == found.scores[i] &&
           matches(index.stored(held), packets[places(i)])) [[likely]] {
         answers[places(i)] = index.rule(held);
       } else {
-        unsettled |= found.scores[i] != Candidates::kNone ? host::bit(i) : 0;
+        unsettled |= host::bit(i);
       }
-    }
+    });
   };
   // The usual case gets a loop of its own.
   forest_.scoring.narrowness_bits == 0 ? check({}) : check(forest_.scoring);
@@ -50,18 +47,18 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
 }
 
 // By number, for a forest whose index has been replaced.
-[[gnu::noinline]] void ForestSearch::find_positions(Candidates& found, std::size_t count) const {
+[[gnu::noinline]] void ForestSearch::find_positions(Candidates& found) const {
   const NumberIndex numbers = index_.numbers();
-  const std::span<const Score> scores = std::span(found.scores).first(count);
-  for (const Score score : scores) __builtin_prefetch(&numbers.home(forest_.scoring.number_of(score)));
-  for (std::size_t i = 0; i < count; ++i) {
+  const auto number_of = [&](std::size_t i) { return forest_.scoring.number_of(found.scores[i]); };
+  for_each_key(found.keys, [&](std::size_t i) { __builtin_prefetch(&numbers.home(number_of(i))); });
+  for_each_key(found.keys, [&](std::size_t i) {
     unsigned rules = 0;
-    numbers.any_for_number(forest_.scoring.number_of(scores[i]), [&](SlotPosition position) {
+    numbers.any_for_number(number_of(i), [&](SlotPosition position) {
       found.positions[i] = position;
       return ++rules > 1;
     });
-    if (rules != 1 || scores[i] == kWorstScore) found.positions[i] = Candidates::kTied;
-  }
+    if (rules != 1 || found.scores[i] == kWorstScore) found.positions[i] = Candidates::kTied;
+  });
 }
 
 void ForestSearch::search_trees(std::span<const Packet> packets, const Rule** answers) const {

@@ -83,7 +83,7 @@ class ForestSearch {
 
   template <std::size_t kWords, typename AnyPacket, typename Places>
   void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;
-  void find_positions(Candidates& found, std::size_t count) const;
+  void find_positions(Candidates& found) const;
 
   const Index& index_;
   const Forest& forest_;
