@@ -3,8 +3,8 @@
 
 namespace gracetree::classifier {
 
-void search_batch(const Index& index, std::span<const HashedTuple> /*only*/, std::span<const Packet> packets,
-                  const Rule** answers) {
+void search_batch(const Index& index, std::span<const HashedTuple> /*only*/, PrefixSieve /*sieve*/,
+                  std::span<const Packet> packets, const Rule** answers) {
   std::array<std::uint16_t, kBatch> asking;
   std::array<Probe, kBatch> probes;
   std::array<std::pair<const Rule*, std::uint16_t>, kBatch> candidates;

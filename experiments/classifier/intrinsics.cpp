@@ -345,8 +345,8 @@ class Batch {
 
 }  // namespace
 
-void search_batch(const Index& index, std::span<const HashedTuple> /*only*/, std::span<const Packet> packets,
-                  const Rule** answers) {
+void search_batch(const Index& index, std::span<const HashedTuple> /*only*/, PrefixSieve /*sieve*/,
+                  std::span<const Packet> packets, const Rule** answers) {
   if (!__builtin_cpu_supports("avx512vbmi2")) std::abort();
   search(index, packets, answers);
 }

@@ -1,5 +1,7 @@
 #include "classifier/forest/division.hpp"
 
+#include <numeric>
+
 #include "classifier/index/placement.hpp"
 
 namespace gracetree::classifier {
@@ -11,13 +13,20 @@ constexpr unsigned kTimesMoreWithCrowd = 8;
 constexpr std::uint64_t kMostInForest = 1 << 24;
 constexpr std::uint64_t kSampledRules = 1 << 14;
 
+// Calls `visit(tuple, key)`.
+template <typename Visit>
+void for_each_sampled(const Index& index, std::uint64_t rules, Visit visit) {
+  for_each_place(
+      index, [&](const Place& place) { visit(tuple_of(index, place.held), index.rule(place.held)->key); }, 0,
+      static_cast<unsigned>(rules / kSampledRules + 1));
+}
+
 // Each sampled rule's tuple, with its number as the floor, in order of number.
 std::vector<HashedTuple> sample_of(const Index& index, std::uint64_t rules) {
   std::vector<HashedTuple> sample;
-  const auto add = [&](const Place& place) {
-    sample.push_back({tuple_of(index, place.held), index.rule(place.held)->key.number});
-  };
-  for_each_place(index, add, 0, static_cast<unsigned>(rules / kSampledRules + 1));
+  for_each_sampled(index, rules, [&](unsigned tuple, const RuleKey& key) {
+    sample.push_back({tuple, key.number});
+  });
   std::ranges::sort(sample, {}, &HashedTuple::floor);
   return sample;
 }
@@ -39,19 +48,97 @@ std::optional<std::uint32_t> floor_for(std::span<const HashedTuple> sample, std:
   return own * kLeastShare > rank ? std::optional(floor) : std::nullopt;
 }
 
+Tuple tuple_at(const Index& index, unsigned tuple) {
+  return Tuple::unpack(index.header->tuples[tuple].packed.load());
+}
+
+bool has_both_addresses(const Tuple& tuple) { return tuple.source != 0 && tuple.destination != 0; }
+
+// A shorter prefix would set too many of a sieve's cells.
+bool can_be_sifted(const Tuple& tuple) {
+  return !has_both_addresses(tuple) && tuple.source + tuple.destination >= 12;
+}
+
+// For an index of few tuples.
+bool is_list_of_prefixes(const Index& index) {
+  if (!index.is_large()) return false;
+  unsigned sifted = 0;
+  for (unsigned tuple = 0; tuple < index.few_tuples(); ++tuple) {
+    if (has_both_addresses(tuple_at(index, tuple))) return false;
+    sifted += can_be_sifted(tuple_at(index, tuple)) ? 1 : 0;
+  }
+  return sifted > 1;
+}
+
+bool needs_trees(const Index& index) {
+  return index.sifts() || index.has_wide_rules() || index.header->has_crowd.load();
+}
+
+// Up to `most` tuples that have nearly all the rules, spread over many of a sieve's cells; or none.
+std::vector<unsigned> tuples_of_prefixes(const Index& index, std::uint64_t rules, unsigned bits,
+                                         std::size_t most) {
+  std::array<std::vector<std::uint32_t>, kMaxTuples> cells;
+  std::size_t sampled = 0, spread = 0;
+  for_each_sampled(index, rules, [&](unsigned tuple, const RuleKey& key) {
+    ++sampled;
+    if (tuple == kWideTuple || !can_be_sifted(tuple_at(index, tuple))) return;
+    cells[tuple].push_back((tuple_at(index, tuple).source != 0 ? key.match.source : key.match.destination) >>
+                           (32 - bits));
+  });
+  std::vector<unsigned> tuples;
+  for (unsigned tuple = 0; tuple < kMaxTuples; ++tuple) {
+    std::ranges::sort(cells[tuple]);
+    cells[tuple].erase(std::unique(cells[tuple].begin(), cells[tuple].end()), cells[tuple].end());
+    if (!cells[tuple].empty()) tuples.push_back(tuple);
+  }
+  std::ranges::stable_sort(tuples, std::greater{}, [&](unsigned tuple) { return cells[tuple].size(); });
+  tuples.resize(std::min(tuples.size(), most));
+  for (const unsigned tuple : tuples) spread += cells[tuple].size();
+  return spread * 10 >= sampled * 9 ? tuples : std::vector<unsigned>();
+}
+
 }  // namespace
 
 bool gains_from_forest(const Index& index, std::uint64_t rules) {
   if (rules <= kFewRules) return rules != 0;
-  return index.sifts() || index.has_wide_rules() || index.header->has_crowd.load();
+  return needs_trees(index) || is_list_of_prefixes(index);
 }
 
 std::optional<Division> Division::of(const Index& index, std::uint64_t rules) {
+  const bool had_crowd = index.header->has_crowd;
+  std::optional<Division> division = choose(index, rules);
+  if (division) division->had_crowd_ = had_crowd;
+  return division;
+}
+
+std::optional<Division> Division::choose(const Index& index, std::uint64_t rules) {
   if (!gains_from_forest(index, rules)) return std::nullopt;
-  Division division;
+  if (rules > kFewRules && !needs_trees(index)) return of_prefixes(index, rules);
   // A crowd may be in any tuple, and only trees cut it apart.
   if (rules <= most_rules_undivided * (index.header->has_crowd.load() ? kTimesMoreWithCrowd : 1))
-    return division;
+    return Division{};
+  const std::optional<Division> sifted = of_prefixes(index, rules);
+  return sifted ? sifted : of_common_shapes(index, rules);
+}
+
+std::optional<Division> Division::of_prefixes(const Index& index, std::uint64_t rules) {
+  Division division;
+  // Two to four cells for each rule, down to the longest prefixes that the internet routes.
+  division.sieve_.bits = static_cast<std::uint8_t>(std::min<unsigned>(std::bit_width(rules) + 1, 24));
+  std::vector<unsigned> tuples(std::min<std::size_t>(index.tuples_to_search(), division.hashed_.size()));
+  std::iota(tuples.begin(), tuples.end(), 0);
+  if (needs_trees(index)) tuples = tuples_of_prefixes(index, rules, division.sieve_.bits, tuples.size());
+  for (const unsigned tuple : tuples) {
+    if (const Tuple shape = tuple_at(index, tuple); can_be_sifted(shape))
+      (shape.source != 0 ? division.sieve_.by_source : division.sieve_.by_destination) |= 1
+                                                                                          << division.count_;
+    division.hashed_[division.count_++] = {tuple};
+  }
+  return !tuples.empty() ? std::optional(division) : std::nullopt;
+}
+
+std::optional<Division> Division::of_common_shapes(const Index& index, std::uint64_t rules) {
+  Division division;
   const std::vector<HashedTuple> sample = sample_of(index, rules);
   std::uint64_t left = sample.size();
   for (std::uint32_t tuple = 0; tuple < kMaxTuples && division.count_ < division.hashed_.size(); ++tuple) {
@@ -66,11 +153,12 @@ std::optional<Division> Division::of(const Index& index, std::uint64_t rules) {
   return rules * left <= kMostInForest * sample.size() ? std::optional(division) : std::nullopt;
 }
 
-bool Division::is_hashed(const Index& index, Ref held) const {
-  if (count_ == 0) return false;
+std::optional<unsigned> Division::place_of(const Index& index, Ref held) const {
+  if (count_ == 0) return std::nullopt;
   const std::span<const HashedTuple> tuples = hashed();
   const auto found = std::ranges::find(tuples, tuple_of(index, held), &HashedTuple::tuple);
-  return found != tuples.end() && index.rule(held)->key.number >= found->floor;
+  if (found == tuples.end() || index.rule(held)->key.number < found->floor) return std::nullopt;
+  return found - tuples.begin();
 }
 
 }  // namespace gracetree::classifier

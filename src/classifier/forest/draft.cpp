@@ -37,7 +37,8 @@ std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const 
 void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
   const auto copy = [&](const Place& place) {
     ++rules_;
-    if (division_.is_hashed(index, place.held)) return;
+    if (const std::optional<unsigned> hashed = division_.place_of(index, place.held))
+      return PrefixSieve(division_.sieve(), cells_.data()).admit(index.rule(place.held)->key.match, *hashed);
     for_each_entry(index.stored(place.held), static_cast<Score>(keys_.size()), place.position,
                    [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
     keys_.push_back(index.rule(place.held)->key);
@@ -60,7 +61,8 @@ void ForestDraft::plan(const KeepGoing& keep_going) {
 
 Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   Forest& forest = *new (block) Forest{.scoring = scoring_, .index_id = index_id_, .division = division_};
-  std::uint64_t used = sizeof forest;
+  std::uninitialized_copy(cells_.begin(), cells_.end(), reinterpret_cast<HashedSet*>(&forest + 1));
+  std::uint64_t used = sizeof forest + cells_.size();
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     std::vector<Edge> roots;
     for (const TreePlan<kWords>& tree : family.plans)
@@ -70,7 +72,7 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   });
   forest.used_bytes = forest.planned_bytes = used;
   forest.capacity = capacity;
-  forest.is_large = used > kCachedBytes;
+  forest.is_large = used - cells_.size() > kCachedBytes;
   forest.planned_rules = rules_;
   return forest;
 }
@@ -87,7 +89,7 @@ bool ForestDraft::update(Forest& forest, const Index& index, SlotPosition positi
       erase_entry(forest, node.mapped(), Identity::kWithPosition);
   });
   bool fits = true;
-  forest.for_each_entry_of(index, {position, index.held_at(position)}, [&](const auto& entry) {
+  forest.take_in(index, {position, index.held_at(position)}, [&](const auto& entry) {
     family_of(entry).added.emplace(position, entry);
     fits = fits && insert_entry(forest, entry, Identity::kWithPosition);
   });

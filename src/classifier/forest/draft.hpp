@@ -10,7 +10,8 @@ namespace gracetree::classifier {
 
 class ForestDraft {
  public:
-  ForestDraft(const Index& index, const Division& division) : index_id_(index.id()), division_(division) {}
+  ForestDraft(const Index& index, const Division& division)
+      : index_id_(index.id()), division_(division), cells_(division.sieve().cells()) {}
 
   std::uint64_t index_id() const { return index_id_; }
   bool is_divided() const { return !division_.hashed().empty(); }
@@ -47,10 +48,11 @@ class ForestDraft {
 
   const std::uint64_t index_id_;
   const Division division_;
+  std::vector<PrefixSieve::Cell> cells_;
   Scoring scoring_;
   std::vector<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here
   std::tuple<Family<kIpv4Words>, Family<kIpv6Words>> families_;
-  std::uint64_t rules_ = 0, bytes_ = sizeof(Forest);
+  std::uint64_t rules_ = 0, bytes_ = sizeof(Forest) + cells_.size();
 };
 
 }  // namespace gracetree::classifier

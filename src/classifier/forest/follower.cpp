@@ -12,7 +12,7 @@ Identity identity_in(const Forest& forest, const Index& index) {
 // False if the forest has no room, or the process no memory.
 bool insert_rule(Forest& forest, const Index& index, SlotPosition position) noexcept try {
   bool fits = true;
-  forest.for_each_entry_of(index, {position, index.held_at(position)}, [&](const auto& entry) {
+  forest.take_in(index, {position, index.held_at(position)}, [&](const auto& entry) {
     fits = fits && insert_entry(forest, entry, identity_in(forest, index));
   });
   forest.insertions.store(forest.insertions.load(host::kRelaxed) + 1, host::kRelaxed);

@@ -24,11 +24,17 @@ struct alignas(64) Forest {
   TreeMemory<kWords> memory() const {
     return {reinterpret_cast<std::byte*>(const_cast<Forest*>(this))};
   }
+  // Its cells follow this header.
+  PrefixSieve sieve() const {
+    return {division.sieve(), reinterpret_cast<PrefixSieve::Cell*>(const_cast<Forest*>(this) + 1)};
+  }
   static constexpr std::size_t family_of(std::size_t words) { return words == kIpv4Words ? 0 : 1; }
 
   // Whether the forest has every rule of each epoch that began before this call.
   bool is_current() const { return missing.load() == 0; }
   bool is_lost() const { return missing.load() == kLost; }
+
+  bool has_trees() const { return (roots[0][0].load().target | roots[1][0].load().target) != 0; }
 
   // Another index has other tuples, so a division is good only for its own.
   bool serves(const Index& index) const { return index_id == index.id() || division.hashed().empty(); }
@@ -36,16 +42,28 @@ struct alignas(64) Forest {
   // Whether it is time for a new plan, since edits give worse trees.
   bool is_worn(const Index& index, std::uint64_t rules) const {
     constexpr std::uint64_t kFewBytes = 4096, kFewInsertions = 1 << 16;
-    return is_lost() || index_id != index.id() || has_strays ||
-           used_bytes > planned_bytes + planned_bytes / 4 + kFewBytes ||
-           insertions > 2 * planned_rules + kFewInsertions || rules < planned_rules / 2;
+    // A sieve keeps the cells of erased rules.
+    const std::uint64_t most_insertions = (sieve() ? planned_rules / 2 : 2 * planned_rules) + kFewInsertions;
+    return is_lost() || index_id != index.id() || has_strays || division.is_outdated(index) ||
+           used_bytes > planned_bytes + planned_bytes / 4 + kFewBytes || insertions > most_insertions ||
+           rules < planned_rules / 2;
   }
 
   // Calls `visit(entry)` for each entry that the forest should have for what a slot holds.
   template <typename Visit>
   void for_each_entry_of(const Index& index, const Place& place, Visit visit) const {
-    if (!is_block(place.held) || division.is_hashed(index, place.held)) return;
+    if (!is_block(place.held) || division.place_of(index, place.held)) return;
     for_each_entry(index.stored(place.held), scoring.of(index.rule(place.held)->key), place.position, visit);
+  }
+
+  // As for_each_entry_of(), but a hashed rule is admitted to the sieve.
+  template <typename Insert>
+  void take_in(const Index& index, const Place& place, Insert insert) {
+    if (!is_block(place.held)) return;
+    const RuleKey& key = index.rule(place.held)->key;
+    if (const std::optional<unsigned> hashed = division.place_of(index, place.held))
+      return sieve().admit(key.match, *hashed);
+    for_each_entry(index.stored(place.held), scoring.of(key), place.position, insert);
   }
 
   // Calls `visit(block)` for each version that may have the score. False if there are too many to try.

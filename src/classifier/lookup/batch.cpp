@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "classifier/lookup/batch_avx2.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -58,8 +59,12 @@ class Batch {
     best_[kNobody] = 0;
   }
 
-  void run(const Rule** answers) {
-    (joined_ & 2) != 0 ? request_first_tier() : search_first_tuple();
+  void run(PrefixSieve sieve, const Rule** answers) {
+    if (sieve) {
+      request_sifted(sieve);
+    } else {
+      (joined_ & 2) != 0 ? request_first_tier() : search_first_tuple();
+    }
     for (std::uint32_t steps = 0; reading_ != 0 || open_count_ != 0; ++steps) {
       finish_reading();
       // A probe sequence ends after bucket_count steps, even if every bucket has overflowed.
@@ -87,6 +92,40 @@ class Batch {
   // In place of branches, a rule that does not match meets an unbeatable rival, and a loser is stored aside.
   static constexpr std::size_t kNobody = kBatch;
   static constexpr std::size_t kLosers = kBatch + 1;
+
+  // Each packet asks at once for all the buckets that the sieve leaves it, so none stays open.
+  void request_sifted(const PrefixSieve sieve) {
+    static_assert(kSiftedBatch <= 64 && kSiftedBatch * 8 * sizeof(HashedSet) <= kMaxRequests);
+    const std::span packets(packets_, size_);
+    for (const Packet& packet : packets) sieve.prefetch(packet);
+    std::fill_n(winners_.begin(), size_, nullptr);
+    std::fill_n(best_.begin(), size_, kMaxRuleNumber);
+    std::array<HashedSet, kSiftedBatch> sets{};
+    std::ranges::transform(packets, sets.begin(),
+                           [&](const Packet& packet) { return sieve.tuples_for(packet); });
+    std::size_t requests = 0;
+    for (int tuple = 0; tuple <= std::popcount(later_tuples_); ++tuple) {
+      const Shape shape = shapes_[tuple];
+      host::for_each_bit(packets_with(sets, tuple), [&](unsigned id) {
+        keys_[requests] = (std::bit_cast<Words>(packets[id]) & shape.mask) + shape.seed;
+        askers_[requests++] = static_cast<PacketId>(id);
+      });
+    }
+    hash_keys(0, requests);
+    prefetch_buckets();
+    start_reading();
+  }
+
+  // The product moves one bit of each of eight bytes to its top byte.
+  std::uint64_t packets_with(const std::array<HashedSet, kSiftedBatch>& sets, int tuple) const {
+    std::uint64_t packets = 0;
+    for (std::size_t first = 0; first < size_; first += 8) {
+      std::uint64_t eight = 0;
+      std::memcpy(&eight, &sets[first], sizeof eight);
+      packets |= (eight >> tuple & 0x0101'0101'0101'0101) * 0x0102'0408'1020'4080 >> 56 << first;
+    }
+    return packets;
+  }
 
   // When the first tuple settles few packets by itself, all ask for the buckets of several at once.
   void request_first_tier() {
@@ -251,12 +290,16 @@ class Batch {
       } while ((tuples & -tuples & joined) != 0);
       to_search_[i] = tuples;
     }
-    requested_ = requests;
-    if (requests == before) return false;
-    std::memset(&keys_[requests], 0, kLanes * sizeof(Words));
-    const std::size_t added = requests - before;
-    hash(&keys_[before], kWide ? (added + kLanes - 1) / kLanes * kLanes : added, kAllBits, 0, before);
-    return true;
+    if (requests != before) hash_keys(before, requests);
+    return requests != before;
+  }
+
+  // Makes requests of the keys from `first` to `end`.
+  void hash_keys(std::size_t first, std::size_t end) {
+    requested_ = end;
+    std::memset(&keys_[end], 0, kLanes * sizeof(Words));
+    const std::size_t count = end - first;
+    hash(&keys_[first], kWide ? (count + kLanes - 1) / kLanes * kLanes : count, kAllBits, 0, first);
   }
 
   // Fills in `count` requests, from `first` on.
@@ -394,13 +437,13 @@ class Batch {
 
 }  // namespace
 
-void search_batch(const Index& index, std::span<const HashedTuple> only, std::span<const Packet> packets,
-                  const Rule** answers) {
+void search_batch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve,
+                  std::span<const Packet> packets, const Rule** answers) {
 #ifdef GRACETREE_CLASSIFIER_X86
   if (vectors_in_use != Vectors::kBaseline)
-    return with_avx2([&] { Batch<true>(index, only, packets).run(answers); });
+    return with_avx2([&] { Batch<true>(index, only, packets).run(sieve, answers); });
 #endif
-  Batch<false>(index, only, packets).run(answers);
+  Batch<false>(index, only, packets).run(sieve, answers);
 }
 
 }  // namespace gracetree::classifier

@@ -17,7 +17,7 @@ class ForestSearch {
 
   template <typename AnyPacket, typename Wanted>
   [[gnu::noinline]] const Rule* find(const AnyPacket& packet, Wanted wanted) const {
-    const Rule* winner = hashed_.empty() ? nullptr : HashSearch(index_, hashed_).find(packet, wanted);
+    const Rule* winner = hashed_.empty() ? nullptr : hash_search().find(packet, wanted);
     const auto consider = [&](Ref held) {
       if (is_block(held) && beats(index_.stored(held), packet, winner) && wanted(index_.stored(held)))
         winner = index_.rule(held);
@@ -49,11 +49,18 @@ class ForestSearch {
   }
 
  private:
-  static constexpr std::size_t kInBoth = 64;  // packets at once; more would take a signal handler's stack
+  static constexpr std::size_t kInBoth =
+      kSiftedBatch;  // packets at once; more would take a signal handler's stack
 
-  // The trees are searched while the first tuple's buckets are on their way.
+  HashSearch hash_search() const { return {index_, hashed_, forest_.sieve()}; }
+
+  // Asks for the first lines that hashing will read.
   template <typename AnyPacket>
-  [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
+  [[gnu::always_inline]] void prefetch_hashed(std::span<const AnyPacket> packets) const {
+    if (const PrefixSieve sieve = forest_.sieve()) {
+      for (const AnyPacket& packet : packets) sieve.prefetch(basic_part(packet));
+      return;
+    }
     const std::uint32_t first = std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple;
     const PacketWords mask = index_.header->tuples[first].load_mask();
     std::array<std::uint32_t, kInBoth> homes;
@@ -61,9 +68,15 @@ class ForestSearch {
       homes[i] = index_.home(basic_part(packets[i]), mask, first).bucket;
     for (const std::uint32_t home : std::span(homes).first(packets.size()))
       __builtin_prefetch(index_.buckets + home);
+  }
+
+  template <typename AnyPacket>
+  [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
+    if (!forest_.has_trees()) return hash_search().find_all(packets, answers);
+    prefetch_hashed(packets);
     search_trees(packets, answers);
     std::array<const Rule*, kInBoth> rivals;
-    HashSearch(index_, hashed_).find_all(packets, rivals.data());
+    hash_search().find_all(packets, rivals.data());
     for (std::size_t i = 0; i < packets.size(); ++i) {
       if (rivals[i] != nullptr && outranks(*rivals[i], answers[i])) answers[i] = rivals[i];
     }

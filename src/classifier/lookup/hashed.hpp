@@ -4,14 +4,15 @@
 #include "classifier/index/search.hpp"
 #include "classifier/lookup/batch.hpp"
 #include "classifier/lookup/beats.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
 
 class HashSearch {
  public:
   // Searches `only` those tuples, or if there are none, all tuples and the wide rules.
-  HashSearch(const Index& index, std::span<const HashedTuple> only)
-      : index_(index), only_(only), has_wide_rules_(only.empty() && index.has_wide_rules()) {}
+  HashSearch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve = {})
+      : index_(index), only_(only), sieve_(sieve), has_wide_rules_(only.empty() && index.has_wide_rules()) {}
 
   template <typename AnyPacket, typename Wanted>
   [[gnu::flatten]] const Rule* find(const AnyPacket& whole, Wanted wanted) const {
@@ -42,10 +43,10 @@ class HashSearch {
     return winner;
   }
 
-  // These two take up to kBatch packets, and search among all versions.
+  // These two take as many packets as search_batch(), and search among all versions.
   void find_all(std::span<const Packet> packets, const Rule** answers) const {
     const bool singly = has_wide_rules_ || packets.size() < kFewForVectors;
-    if (!singly) search_batch(index_, only_, packets, answers);
+    if (!singly) search_batch(index_, only_, sieve_, packets, answers);
     // The vectors take an ICMP type for flags in every rule.
     for (std::size_t i = 0; i < packets.size(); ++i) {
       if (singly || packets[i].has_icmp_type()) answers[i] = find(packets[i], kAnyVersion);
@@ -66,9 +67,12 @@ class HashSearch {
 
  private:
   TupleSet tuples_for(const Packet& packet) const {
-    TupleSet listed = 0;
-    for (const HashedTuple& hashed : only_) listed |= TupleSet{1} << hashed.tuple;
-    if (listed != 0) return listed;
+    if (!only_.empty()) {
+      TupleSet listed = 0;
+      host::for_each_bit(sieve_.tuples_for(packet) & (host::bit(only_.size()) - 1),
+                         [&](unsigned place) { listed |= TupleSet{1} << only_[place].tuple; });
+      return listed;
+    }
     // A table that has only four tuples is the one that must be quickest.
     if (!index_.lists_more_than(4)) return 0xF;
     return index_.sifts() ? index_.header->sieve.tuples_for(packet) : (1U << index_.few_tuples()) - 1;
@@ -76,6 +80,7 @@ class HashSearch {
 
   const Index& index_;
   const std::span<const HashedTuple> only_;
+  const PrefixSieve sieve_;
   const bool has_wide_rules_;
 };
 

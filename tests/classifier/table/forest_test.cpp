@@ -133,6 +133,8 @@ TEST_P(Forests, AreReplacedBesideAWriter) {
     for (int left = 4; left > 0; --left, ++edits) ASSERT_NO_FATAL_FAILURE(edit(1));
     ASSERT_NO_FATAL_FAILURE(expect_scan(20));
   }
+  // The last plan may have been published after the last scan.
+  expect_scan(500);
 }
 
 using OneForest = ForestFixture;
@@ -293,6 +295,60 @@ TEST_F(DividedForest, ExactRulesAreLeftToHashing) {
       ASSERT_NO_FATAL_FAILURE(expect_scan(100));
     }
   }
+}
+
+class SiftedForest : public ForestFixture {
+ protected:
+  SiftedForest() : ForestFixture(Kind::kPrefixes) {}
+};
+
+TEST_F(SiftedForest, PrefixesAreHashedBehindASieveAndOtherRulesGetTrees) {
+  most_rules_undivided = 125;
+  grow_to(3000);
+  ASSERT_NO_FATAL_FAILURE(plan_anew());
+  ASSERT_TRUE(forest().has_trees());
+  ASSERT_NE(forest().division.sieve().by_source, 0);
+  ASSERT_NE(forest().division.sieve().by_destination, 0);
+  for (int round = 0; round < 10; ++round) {
+    vectors_in_use = round % 2 == 0 ? widest_ : Vectors::kBaseline;
+    ASSERT_NO_FATAL_FAILURE(edit(30));
+    ASSERT_TRUE(is_served());
+    for (const std::size_t count : {1, 3, 300}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
+  }
+}
+
+TEST_F(SiftedForest, ALongBlockListSparesMostPacketsItsTuples) {
+  std::vector<NewRule> rules{{sealed_rule({kMaxRuleNumber, {}})}};
+  const auto prefix = [](std::uint32_t i) {
+    return Match{.source = static_cast<std::uint32_t>(mix(i)),
+                 .source_length = static_cast<std::uint8_t>(32 - i % 3 * 4)}
+        .canonical();
+  };
+  for (std::uint32_t i = 1; i <= 50'000; ++i) rules.push_back({sealed_rule({i, prefix(i)})});
+  TableBuilder builder(table_, rules.size());
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(is_served());
+  EXPECT_FALSE(forest().has_trees());
+  int searched = 0;
+  for (std::uint32_t i = 60'000; i < 61'000; ++i)
+    searched += std::popcount<unsigned>(forest().sieve().tuples_for(prefix(i).first_packet()) &
+                                        forest().division.sieve().by_source);
+  EXPECT_LT(searched, 500);
+  for (std::uint32_t i = 60'000; i < 60'100; ++i) {
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, {i, prefix(i)}}));
+    const Guard guard(processor_);
+    ASSERT_LE(table_.lookup(prefix(i).last_packet())->key.number, i);
+  }
+  ASSERT_TRUE(is_served());
+  expect_scan(100);
+
+  // Ranges that share no prefix join the default rule in its hashed tuple.
+  for (std::uint16_t i = 1; i <= 60; ++i)
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, {i, {.source_ports = {i, 40'000}}}}));
+  ASSERT_EQ(compile(table_, processor_), Status::ok);
+  const Guard guard(processor_);
+  EXPECT_FALSE(serving_forest(table_) != nullptr && !serving_forest(table_)->division.hashed().empty());
 }
 
 }  // namespace

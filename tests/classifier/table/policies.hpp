@@ -22,6 +22,7 @@ class Policy {
     kFlows,     // nearly all exact
     kIpv6,      // a firewall's, in both families
     kWide,      // every field and kind of list
+    kPrefixes,  // nearly all of one address, as in a block list
   };
 
   Policy(Kind kind, std::uint64_t seed) : kind_(kind), crowd_(seed), wide_(seed) {}
@@ -32,6 +33,7 @@ class Policy {
     if (kind_ == Kind::kWide && below(4) != 0) return pack(wide_.sound_match());
     if (kind_ == Kind::kIpv6 && below(4) != 0) return pack(ipv6_match());
     if (kind_ == Kind::kNested) return {Match{below(2) << 24, 0, wide_range(), wide_range(), 8, 8, 6, 0xFF}};
+    if (kind_ == Kind::kPrefixes && below(50) != 0) return {prefix()};
     const auto port = static_cast<std::uint16_t>(below(65536));
     if (kind_ == Kind::kFlows && below(50) != 0)
       return {Match{address(), address(), {port, port}, {80, 80}, 32, 32, 6, 0xFF}};
@@ -102,6 +104,13 @@ class Policy {
 
   std::uint32_t address() { return static_cast<std::uint32_t>(mix(below(6))) ^ below(1 << 14); }
   std::uint8_t length() { return std::array<std::uint8_t, 8>{0, 9, 22, 24, 27, 32, 32, 32}[below(8)]; }
+  Match prefix() {
+    const auto address = static_cast<std::uint32_t>(mix(below(1 << 30)));
+    const std::uint8_t bits = std::array<std::uint8_t, 6>{16, 21, 24, 27, 32, 32}[below(6)];
+    return (below(4) != 0 ? Match{.source = address, .source_length = bits}
+                          : Match{.destination = address, .destination_length = bits})
+        .canonical();
+  }
   PortRange wide_range() {
     return {static_cast<std::uint16_t>(below(32768)), static_cast<std::uint16_t>(32768 + below(32768))};
   }

@@ -142,13 +142,14 @@ class StoppedInAPolicy : public Rivals, public testing::WithParamInterface<Polic
  protected:
   ~StoppedInAPolicy() override { most_rules_undivided = undivided_; }
 
-  const std::uint64_t undivided_ =
-      std::exchange(most_rules_undivided, GetParam() == Policy::Kind::kFlows ? 100 : 10'000);
+  const std::uint64_t undivided_ = std::exchange(
+      most_rules_undivided,
+      GetParam() == Policy::Kind::kFlows || GetParam() == Policy::Kind::kPrefixes ? 100 : 10'000);
 };
 
 INSTANTIATE_TEST_SUITE_P(, StoppedInAPolicy,
                          testing::Values(Policy::Kind::kFirewall, Policy::Kind::kNested, Policy::Kind::kFlows,
-                                         Policy::Kind::kIpv6, Policy::Kind::kWide),
+                                         Policy::Kind::kIpv6, Policy::Kind::kWide, Policy::Kind::kPrefixes),
                          [](const auto& test) { return std::to_string(test.index); });
 
 // The writers stop anywhere: in the index, in a tree, with the forest's lock, or while they compile.
