@@ -78,10 +78,13 @@ class HostsAway : public Commands {
       readers_.emplace_back(domain_of(config_, "host" + std::to_string(host)));
   }
 
+  /// No two policies are alike, since a host needs nobody for a file that it still has.
   std::string load(const std::string& wait) {
     const fs::path path = folder_.path() / "policy";
     std::ofstream file(path);
-    for (std::uint32_t number = 1; number <= kRules; ++number) file << "src " << source_of(number) << '\n';
+    for (std::uint32_t number = 1; number <= kRules; ++number)
+      file << "src " << source_of(number) << " action " << loads_ << '\n';
+    ++loads_;
     file.close();
     return run({"rules", "load", path, wait, "--host", "host0", "--timeout", "60"});
   }
@@ -98,12 +101,29 @@ class HostsAway : public Commands {
     return receipt;
   }
 
+  fs::path folder_of(const std::string& name) const { return config_.directory_of(config_.index_of(name)); }
+
+  bool any_member_has(const std::string& file) const {
+    return std::ranges::any_of(config_.members, [&](const Member& member) {
+      return fs::exists(folder_of(member.name) / "files" / file);
+    });
+  }
+
+  /// An agent's log is written by a thread of its own.
+  void expect_in_log(const std::string& name, const std::string& words) const {
+    std::string log;
+    EXPECT_TRUE(eventually([&] {
+      return (log = read_file(folder_of(name) / "agent.log")).find(words) != std::string::npos;
+    })) << log;
+  }
+
   void stall(int host) {
     readers_[host].stalls = true;
     ASSERT_TRUE(eventually([&] { return readers_[host].is_stalled.load(); }));
   }
 
   Config config_;
+  int loads_ = 0;
   std::optional<classifier::RuleClient> client_;
   std::deque<CheckingReader> readers_;
 };
@@ -117,12 +137,19 @@ TEST_F(HostsAway, WritersGoOnPastADeadAPausedAndAStalledHostWhichThenCatchUpUnde
   stall(6);
   const auto struck = std::chrono::steady_clock::now();
   const classifier::ChangeReceipt first = replace_all(*client_, 1);
+  Words missed_file;
   for (int round = 0; round < 3; ++round) {
     const classifier::ChangeReceipt receipt = replace_all(*client_, 150);
     ASSERT_TRUE(receipt) << receipt.reason;
     EXPECT_THAT(load("--wait-healthy"), HasSubstr("host4, host5, host6\n"));
+    if (round != 1) continue;
+    // A host keeps just the last file that was loaded.
+    ASSERT_TRUE(
+        eventually([&] { return (missed_file = list_directory(folder_of("host0") / "files")).size() == 1; }));
   }
   EXPECT_THAT(run({"rules", "rollback", "--host", "host0", "--timeout", "60"}), HasSubstr("accepted"));
+  // With that file gone, only a checkpoint leads past its load. The log must grow to be trimmed.
+  ASSERT_TRUE(eventually([&] { return replace_all(*client_, 10) && !any_member_has(missed_file.front()); }));
   const classifier::ChangeReceipt last = replace_all(*client_, 150);
   Client& cluster = client_->cluster();
   EXPECT_TRUE(cluster.wait_healthy(last.position, 60s));
@@ -145,8 +172,7 @@ TEST_F(HostsAway, WritersGoOnPastADeadAPausedAndAStalledHostWhichThenCatchUpUnde
     EXPECT_TRUE(eventually([&] { return reader.revision == last.revision; }));
   for (const std::string host : {"host4", "host5", "host6"}) {
     EXPECT_EQ(rules({"--host", host}), rules({"--host", "host0"}));
-    EXPECT_THAT(read_file(config_.directory_of(config_.index_of(host)) / "agent.log"),
-                HasSubstr("moving its readers"));
+    expect_in_log(host, "moving its readers");
   }
   EXPECT_TRUE(eventually([&] { return staleness.get() < 1s; }));
 }
@@ -192,8 +218,8 @@ TEST_F(HostsAway, ASettingOutlastsARestartAndABadOneIsRefused) {
   run({"down"});
   run({"up"});
   EXPECT_THAT(run({"settings", "get"}), HasSubstr("max_waves = 3\n"));
-  EXPECT_THAT(read_file(Config::load(file_).directory_of(1) / "agent.log"),
-              HasSubstr("the cluster's max_waves is 3"));
+  config_ = Config::load(file_);
+  expect_in_log(config_.members[1].name, "the cluster's max_waves is 3");
 }
 
 }  // namespace
