@@ -1,4 +1,4 @@
-"""What a change and a load do to a table, written from docs/rules.md. No two rules of a table share a number or a match here."""
+"""What a change and a load do to a table, written from docs/rules.md. The audit's judges and the cases' history share this model."""
 from collections.abc import Callable, Iterable
 from enum import IntEnum
 from typing import Any, NamedTuple
@@ -30,19 +30,43 @@ class Edit(NamedTuple):
         return self._replace(stated=stated)
 
 
-def changed(rule_of: Callable[[int], Rule | None], edits: Iterable[Edit]) -> dict[int, Rule | None] | tuple[Rejection, int]:
-    """What each edited number holds after a change, or else the condition that fails and the place of its edit."""
-    touched: dict[int, Rule | None] = {}
+class Change(NamedTuple):
+    touched: dict[int, dict[Any, Rule]]  # the rules of each edited number afterwards, by match
+    steps: list[Rule | None]  # the rule that each edit left, or None for a delete
+
+
+def applied(rules_of: Callable[[int], Iterable[Rule]], edits: Iterable[Edit]) -> Change | tuple[Rejection, int]:
+    """What a change does, or else the condition that fails and the place of its edit. Rules may share a number."""
+    change = Change({}, [])
     for place, edit in enumerate(edits):
-        old = touched[edit.number] if edit.number in touched else rule_of(edit.number)
-        if bool(old) == (edit.verb == "insert"):
-            return Rejection.EXISTS if old else Rejection.ABSENT, place
-        old = old or Rule(None)
-        touched[edit.number] = None if edit.verb == "delete" else old._replace(version=old.version + 1, **edit.stated)
-    return touched
+        if edit.number not in change.touched:
+            change.touched[edit.number] = {rule.match: rule for rule in rules_of(edit.number)}
+        same_number, match = change.touched[edit.number], edit.stated.get("match")
+        if edit.verb == "insert":
+            if match in same_number:
+                return Rejection.EXISTS, place
+            old = Rule(match)
+        elif match in same_number or len(same_number) == 1:
+            old = same_number.pop(match if match in same_number else next(iter(same_number)))
+        else:
+            return Rejection.AMBIGUOUS if same_number else Rejection.ABSENT, place
+        new = None if edit.verb == "delete" else old._replace(version=old.version + 1, **edit.stated)
+        if new:
+            same_number[new.match] = new
+        change.steps.append(new)
+    return change
 
 
-def loaded(rules: dict[int, Rule], lines: Iterable[Edit]) -> dict[int, Rule]:
+def changed(rule_of: Callable[[int], Rule | None], edits: Iterable[Edit]) -> dict[int, Rule | None] | tuple[Rejection, int]:
+    """As `applied`, for a table in which no two rules share a number: gives what each edited number holds afterwards."""
+    change = applied(lambda number: filter(None, [rule_of(number)]), edits)
+    if not isinstance(change, Change):
+        return change
+    assert all(len(rules) <= 1 for rules in change.touched.values()), "two rules share a number"
+    return {number: next(iter(rules.values()), None) for number, rules in change.touched.items()}
+
+
+def loaded(rules: dict[Any, Rule], lines: Iterable[Edit]) -> dict[int, Rule]:
     """A line with no action takes that of the rule with its match. A version rises only with the action."""
     by_match = {rule.match: rule for rule in rules.values()}
     result = {}

@@ -9,7 +9,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from history.model import EMPTY, KEYS, MARKER, OTHER_REVISION, OVERTAKEN, judge, loaded, table_of, winner
+from auditor.model import Rejection
+from history.model import EMPTY, KEYS, MARKER, judge, loaded, table_of, winner
 
 NEVER = float("inf")
 APPLIED, REFUSED, UNKNOWN = 0, 1, 2
@@ -179,9 +180,9 @@ class Check:
 
     def cause_of_rejection(self, r, at):
         if r.condition not in (None, at):
-            return OTHER_REVISION, 0
+            return Rejection.OTHER_REVISION, 0
         if r.kind == "rollback":  # check_order() looks for the load that overtook it
-            return OVERTAKEN, 0
+            return Rejection.OVERTAKEN, 0
         return judge(self.tables[at], r.edits)[1] if r.kind == "change" else None
 
     def check_receipt(self, r):

@@ -1,6 +1,7 @@
 """Alters a sound record as a faulty product would have, to show that the checks can fail."""
+from auditor.model import Rejection
 from history.check import APPLIED, REFUSED
-from history.model import ABSENT, EXISTS, winner
+from history.model import winner
 
 MINUTE = 60 * 10**9
 
@@ -25,7 +26,7 @@ def forgeries(record, sound):
 
     landed = {line[1] for line in record["witness"] if line[0] == "edit"}
     applied = lines("writer", "done", lambda line: line[3] == APPLIED and line[8] in landed)
-    absent = lines("writer", "done", lambda line: line[5] == ABSENT and line[8])
+    absent = lines("writer", "done", lambda line: line[5] == Rejection.ABSENT and line[8])
     sections = lines("reader", "section", lambda line: len(line[6]) > 8)
     lists = lines("cli", "list", lambda line: len(line[4][0]) > 8 and line[4][0][0][0] == 1)
     rollbacks = lines("admin", "done", lambda line: line[3] == APPLIED and line[9])
@@ -35,7 +36,7 @@ def forgeries(record, sound):
         ("an applied change called refused", "refused never takes effect", applied, 3, lambda _: REFUSED),
         ("a wrong revision", "accepted is in the log", applied, 7, lambda old: old + 1),
         ("a lost change", "accepted is in the log", absent, 3, lambda _: APPLIED),
-        ("a wrong cause", "a rejection's cause", absent, 5, lambda _: EXISTS),
+        ("a wrong cause", "a rejection's cause", absent, 5, lambda _: Rejection.EXISTS),
         (
             "a burst with a wrong action",
             "a burst is of one revision",

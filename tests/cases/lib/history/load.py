@@ -14,7 +14,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from history.model import KEYS, MARKER
+from history.model import KEYS, MARKER, VERBS
 from rig.core import until
 from rig.network import Cluster, SetupFailed, now
 
@@ -156,7 +156,6 @@ class Run:
                 else ["r", key, dice.choice([-1, -1, 0, 1, 2]), next(tags)]
             )
 
-        verbs = {"i": "insert", "r": "replace", "d": "delete"}
         while not self.over:
             time.sleep(dice.random() * 0.15)
             with self.host_locks[host]:
@@ -175,7 +174,7 @@ class Run:
                     finish(
                         op,
                         rules(
-                            verbs[kind],
+                            VERBS[kind],
                             key,
                             *([match_text(key, variant)] if variant >= 0 else []),
                             "--action",
@@ -189,7 +188,7 @@ class Run:
                         for _ in range(dice.randrange(1, 40))
                     ]
                     line = lambda kind, key, variant, action: (
-                        f"{verbs[kind]} {key} {match_text(key, variant) if variant >= 0 else ''}"
+                        f"{VERBS[kind]} {key} {match_text(key, variant) if variant >= 0 else ''}"
                         f"{f' action {action}' if action else ''}\n"
                     )
                     for op, edits in changes:

@@ -1,8 +1,12 @@
-"""What a change or a load does to the table. A table is its rules by number and variant, and the count and sum of its fillers."""
+"""The actor's changes and loads, on the audit's model.
+A table is each rule's action and version by number and variant, and the count and sum of its fillers."""
 from collections import defaultdict
 
+from auditor import model
+from auditor.model import Edit, Rule
+
 KEYS, MARKER = 32, 999  # The marker's action names the load that a table came from.
-EXISTS, ABSENT, AMBIGUOUS, OTHER_REVISION, OVERTAKEN = 2, 3, 4, 6, 7
+VERBS = {"i": "insert", "r": "replace", "d": "delete"}
 EMPTY = {}, 0, 0
 
 
@@ -13,36 +17,33 @@ def table_of(dump):
     return dict(rules), dump[1], dump[2]
 
 
+def rules_at(table, key):
+    return [Rule((key, variant), *fields) for variant, fields in table[0].get(key, {}).items()]
+
+
+def by_variant(rules):
+    return {rule.match[1]: (rule.action, rule.version) for rule in rules}
+
+
+def edit_of(verb, key, variant, action):
+    stated = {"match": None if variant < 0 else (key, variant), "action": action}
+    return Edit(verb, key, {name: value for name, value in stated.items() if value is not None})
+
+
 def judge(table, edits):
     """The table after the edits and the rules that they leave, or else the rejection and its edit."""
-    rules, steps = dict(table[0]), []
-    for index, (kind, key, variant, action) in enumerate(edits):
-        same = dict(rules.get(key, {}))
-        if kind == "i":
-            if variant in same:
-                return None, (EXISTS, index)
-            old, version = variant, 0
-        else:
-            if variant not in same and len(same) != 1:
-                return None, (AMBIGUOUS if same else ABSENT, index)
-            old = variant if variant in same else next(iter(same))
-            version = same.pop(old)[1]
-        if kind != "d":
-            same[variant := old if variant < 0 else variant] = action, version + 1
-        steps.append([key] if kind == "d" else [key, variant, action, version + 1])
-        rules[key] = same
-        if not same:
-            del rules[key]
-    return (rules, *table[1:]), steps
+    change = model.applied(lambda key: rules_at(table, key), [edit_of(VERBS[kind], *rest) for kind, *rest in edits])
+    if not isinstance(change, model.Change):
+        return None, change
+    rules = table[0] | {key: by_variant(same.values()) for key, same in change.touched.items()}
+    steps = [[*rule.match, rule.action, rule.version] if rule else [edit[1]] for edit, rule in zip(edits, change.steps)]
+    return ({key: same for key, same in rules.items() if same}, *table[1:]), steps
 
 
 def loaded(table, request):
-    rules = {}
-    for key, variant, action in [*request.edits, [MARKER, 0, request.tag]]:
-        old = table[0].get(key, {}).get(variant)
-        action = action if action is not None else old[0] if old else 0
-        rules[key] = {variant: old if old and old[0] == action else (action, (old[1] if old else 0) + 1)}
-    return rules, request.fillers, request.fillers * request.tag
+    before = {rule.match: rule for key in table[0] for rule in rules_at(table, key)}
+    after = model.loaded(before, [edit_of("load", *line) for line in [*request.edits, [MARKER, 0, request.tag]]])
+    return {key: by_variant([rule]) for key, rule in after.items()}, request.fillers, request.fillers * request.tag
 
 
 def winner(table, key):
