@@ -24,11 +24,10 @@ void fill(Words& words, std::uint32_t value) {
     std::memcpy(reinterpret_cast<std::byte*>(&words) + at, &eight, sizeof eight);
 }
 
-// For one key, the best entry so far in each lane of any leaf. Lanes are compared with each other for many
-// keys at once, which takes far fewer steps than at each leaf.
-struct alignas(64) BestByLane {
-  std::array<Score, kLeafLanes> scores;
-  std::array<SlotPosition, kLeafLanes> positions;
+// The least score among a leaf's entries that hold a key, or kNoScore, and the lanes that have it.
+struct BestLanes {
+  Score score = kNoScore;
+  std::uint32_t lanes = 0;  // never none, once a leaf has been tested
 };
 
 struct Portable {
@@ -54,27 +53,13 @@ struct Portable {
   }
 
   template <std::size_t kWords>
-  static void keep_best(const Leaf<kWords>& leaf, const Key<kWords>& key, BestByLane& best) {
+  static BestLanes best_lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    BestLanes best{.lanes = 1};
     host::for_each_bit(lanes(leaf, key), [&](unsigned lane) {
       const Score score = leaf.score(lane);
-      if (score > best.scores[lane]) return;
-      best.positions[lane] =
-          score < best.scores[lane] ? leaf.positions[lane].load(host::kRelaxed) : Candidates::kTied;
-      best.scores[lane] = score;
+      if (score <= best.score) best = {score, (score == best.score ? best.lanes : 0) | 1U << lane};
     });
-  }
-
-  static std::uint32_t lanes_at_most(const BestByLane& best, Score limit) {
-    std::uint32_t lanes = 0;
-    for (unsigned lane = 0; lane < kLeafLanes; ++lane)
-      lanes |= (best.scores[lane] <= limit ? 1U : 0U) << lane;
-    return lanes;
-  }
-
-  // Lowers the scores of eight keys to their best lanes'.
-  static void lower_eight(const BestByLane* best, Score* scores) {
-    for (unsigned key = 0; key < 8; ++key)
-      scores[key] = std::min(scores[key], std::ranges::min(best[key].scores));
+    return best;
   }
 };
 
@@ -86,10 +71,6 @@ struct Avx2 {
 
   [[gnu::target("avx2")]] static __m256i load(const void* lanes) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(lanes));
-  }
-
-  [[gnu::target("avx2")]] static void store(void* to, __m256i lanes) {
-    _mm256_storeu_si256(static_cast<__m256i*>(to), lanes);
   }
 
   [[gnu::target("avx2")]] static __m256i in_every_lane(const void* key, std::size_t piece) {
@@ -144,43 +125,34 @@ struct Avx2 {
   }
 
   template <std::size_t kWords>
-  [[gnu::target("avx2")]] static void keep_best(const Leaf<kWords>& leaf, const Key<kWords>& key,
-                                                BestByLane& best) {
-    const __m256i scores = load(&leaf.scores) | ~holding(leaf, key), before = load(&best.scores);
-    const __m256i least = _mm256_min_epu32(scores, before);
-    const __m256i positions =
-        _mm256_blendv_epi8(load(&leaf.positions), load(&best.positions), _mm256_cmpeq_epi32(least, before));
-    store(&best.scores, least);
-    store(&best.positions, positions | _mm256_cmpeq_epi32(scores, before));
-  }
-
-  [[gnu::target("avx2")]] static std::uint32_t lanes_at_most(const BestByLane& best, Score limit) {
-    return at_most(load(&best.scores), in_every_lane(&limit, 0));
-  }
-
-  [[gnu::target("avx2")]] static __m256i least_of_two(const BestByLane* best) {
-    const __m256i a = load(&best[0].scores), b = load(&best[1].scores);
-    return _mm256_min_epu32(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
-  }
-
-  [[gnu::target("avx2")]] static __m256i least_of_four(const BestByLane* best) {
-    const __m256i a = least_of_two(best), b = least_of_two(best + 2);
-    return _mm256_min_epu32(_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
-  }
-
-  [[gnu::target("avx2")]] static void lower_eight(const BestByLane* best, Score* scores) {
-    const __m256i a = least_of_four(best), b = least_of_four(best + 4);
-    const __m256i least =
-        _mm256_min_epu32(_mm256_blend_epi32(a, b, 0xF0), _mm256_permute2x128_si256(a, b, 0x21));
-    store(scores, _mm256_min_epu32(least, load(scores)));
+  [[gnu::target("avx2")]] static BestLanes best_lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    const __m256i scores = load(&leaf.scores) | ~holding(leaf, key);
+    __m256i least = _mm256_min_epu32(scores, _mm256_permute2x128_si256(scores, scores, 1));
+    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0x4E));
+    least = _mm256_min_epu32(least, _mm256_shuffle_epi32(least, 0xB1));
+    return {static_cast<Score>(_mm256_cvtsi256_si32(least)), top_bits(_mm256_cmpeq_epi32(scores, least))};
   }
 };
 #endif
 
-template <std::size_t kWords>
-[[gnu::always_inline]] inline void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
-  for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
-    __builtin_prefetch(memory.base + target + line);
+// Gives the better of `best` and the entries that hold the key in a leaf, and in those that follow it.
+template <std::size_t kWords, typename Machine>
+Candidate best_from(TreeMemory<kWords> memory, std::uint32_t target, const Key<kWords>& key, Candidate best) {
+  const auto test = [&](const Leaf<kWords>& leaf) {
+    const auto [score, lanes] = Machine::best_lanes(leaf, key);
+    SlotPosition position = leaf.positions[__builtin_ctz(lanes)].load(host::kRelaxed);
+    position = if_at_most(lanes & (lanes - 1), 0, position, Candidate::kTied);
+    position = if_at_most(best.score, score, Candidate::kTied, position);
+    best = {std::min(score, best.score), if_at_most(score, best.score, position, best.position)};
+  };
+  test(memory.leaf(target));
+  // Few leaves lead on, and few of a long run hold the key.
+  for (Edge next = memory.leaf(target).next.load(); next.bound <= best.score;) [[unlikely]] {
+      const Leaf<kWords>& leaf = memory.leaf(next.target);
+      if (Machine::lanes(leaf, key) != 0) test(leaf);
+      next = leaf.next.load();
+    }
+  return best;
 }
 
 // With kLarge, each line is asked for in one pass over the keys and read in the next. A core can wait for a
@@ -194,10 +166,8 @@ class Descent {
   // The first tree settles most keys, and goes alone. The others go a few at a time.
   void run(const Forest::Roots& roots) const {
     const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
-    AllBest best;
-    fill(found_.scores, Candidates::kNone);
-    fill(best, kNoScore);
-    found_.keys = 0;
+    fill(found_.scores, Candidate::kNone);
+    fill(found_.positions, 0);
     for (std::size_t tree = 0, most = 1; tree < kMostTrees; most = kTreesAtOnce) {
       std::array<Walk, kTreesAtOnce> walks;
       std::size_t count = 0;
@@ -206,20 +176,17 @@ class Descent {
         if (root.target == 0) tree = kMostTrees;
         count += root.target != 0 && enter(root, all, walks[count]) ? 1 : 0;
       }
-      if (count == 0) return;
+      if (count == 0) break;
       descend(std::span(walks).first(count));
-      KeySet tested = 0;
-      for (const Walk& walk : std::span(walks).first(count)) {
-        test_leaves(walk, best);
-        tested |= walk.at_leaves;
-      }
-      if (tested != 0) choose(tested, best);
+      for (const Walk& walk : std::span(walks).first(count)) test_leaves(walk);
     }
+    alignas(64) PerKey worst;
+    fill(worst, kWorstScore);
+    found_.keys = Machine::at_most(found_.scores, worst);
   }
 
  private:
   static constexpr std::size_t kTreesAtOnce = 4;
-  using AllBest = std::array<BestByLane, kKeysAtOnce>;
 
   // The keys' places in one tree.
   struct alignas(64) Walk {
@@ -282,30 +249,13 @@ class Descent {
     }
   }
 
-  void test_leaves(const Walk& walk, AllBest& best) const {
+  void test_leaves(const Walk& walk) const {
     for_each_key(walk.at_leaves, [&](std::size_t key) {
-      for (Edge next{walk.targets[key]};;) {
-        const Leaf<kWords>& leaf = memory_.leaf(next.target);
-        Machine::keep_best(leaf, keys_[key], best[key]);
-        next = leaf.next.load();
-        if (next.target == 0) [[likely]]
-          return;
-        if (next.bound != 0 && Machine::lanes_at_most(best[key], next.bound - 1) != 0) return;
-      }
-    });
-  }
-
-  // Gives the keys their best lanes, and asks for those slots.
-  void choose(KeySet tested, const AllBest& best) const {
-    for (unsigned key = 0; key < kKeysAtOnce; key += 8) Machine::lower_eight(&best[key], &found_.scores[key]);
-    alignas(64) PerKey worst;
-    fill(worst, kWorstScore);
-    found_.keys = Machine::at_most(found_.scores, worst);
-    for_each_key(tested & found_.keys, [&](std::size_t key) {
-      const std::uint32_t lanes = Machine::lanes_at_most(best[key], found_.scores[key]);
-      const SlotPosition first = best[key].positions[std::countr_zero(lanes) % kLeafLanes];
-      found_.positions[key] = if_at_most(lanes & (lanes - 1), 0, first, Candidates::kTied);
-      if (kLarge) __builtin_prefetch(slots_ + static_cast<std::uint32_t>(first));
+      const Candidate best = best_from<kWords, Machine>(memory_, walk.targets[key], keys_[key],
+                                                        {found_.scores[key], found_.positions[key]});
+      found_.scores[key] = best.score;
+      found_.positions[key] = best.position;
+      if (kLarge) __builtin_prefetch(slots_ + static_cast<std::uint32_t>(best.position));
     });
   }
 
@@ -315,32 +265,18 @@ class Descent {
   Candidates& found_;
 };
 
-template <std::size_t kWords, typename Machine>
-void descend_alone(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
+// Calls `test(leaf's target)` for each tree in which the key may do as well as `limit`, which that may lower.
+template <std::size_t kWords, typename Machine, typename Test>
+void descend_alone(const Forest& forest, const Key<kWords>& key, const Score& limit, Test test) {
   const TreeMemory<kWords> memory = forest.memory<kWords>();
-  const Forest::Roots& roots = forest.roots[Forest::family_of(kWords)];
-  // The first trees are the large ones, and a lone key's misses in them can overlap.
-  for (const SharedEdge& root : std::span(roots).first(forest.is_large ? 3 : 0)) {
-    const Edge edge = root.load();
-    if (!edge.is_node()) break;
-    Node<kWords>& node = memory.node(edge.target);
-    prefetch_leaf(memory, node.children()[node.template child_for<Machine::extract>(key)].load().target);
-  }
-  Score limit = kWorstScore;
-  for (const SharedEdge& root : roots) {
+  for (const SharedEdge& root : forest.roots[Forest::family_of(kWords)]) {
     Edge edge = root.load();
     if (edge.target == 0) return;
     while (edge.bound <= limit && !edge.is_leaf()) {
       Node<kWords>& node = memory.node(edge.target);
       edge = node.children()[node.template child_for<Machine::extract>(key)].load();
     }
-    for (; edge.bound <= limit; edge = memory.leaf(edge.target).next.load()) {
-      const Leaf<kWords>& leaf = memory.leaf(edge.target);
-      host::for_each_bit(Machine::lanes(leaf, key), [&](unsigned lane) {
-        if (const Score score = leaf.score(lane); score <= limit)
-          limit = visit(score, leaf.positions[lane].load(host::kRelaxed));
-      });
-    }
+    if (edge.bound <= limit) test(edge);
   }
 }
 
@@ -365,11 +301,55 @@ void find_candidates(const Forest& forest, const Slot* slots, std::span<const Ke
   });
 }
 
+// The first trees are the large ones, and a lone key's misses in them can overlap.
 template <std::size_t kWords>
-void for_each_candidate(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
-  on_this_machine([&]<typename Machine>(Machine) { descend_alone<kWords, Machine>(forest, key, visit); });
+void prefetch_way(const Forest& forest, const Key<kWords>& key, Reach reach) {
+  const TreeMemory<kWords> memory = forest.memory<kWords>();
+  on_this_machine([&]<typename Machine>(Machine) {
+    for (const SharedEdge& root : std::span(forest.roots[Forest::family_of(kWords)]).first(3)) {
+      const Edge edge = root.load();
+      if (!edge.is_node()) return;
+      Node<kWords>& node = memory.node(edge.target);
+      const SharedEdge& first = node.children()[node.template child_for<Machine::extract>(key)];
+      reach == Reach::kEdges ? __builtin_prefetch(&first) : prefetch_leaf(memory, first.load().target);
+    }
+  });
 }
 
+template <std::size_t kWords>
+Candidate find_candidate(const Forest& forest, const Key<kWords>& key) {
+  Candidate found;
+  on_this_machine([&]<typename Machine>(Machine) {
+    Candidate best;
+    descend_alone<kWords, Machine>(forest, key, best.score, [&](Edge edge) {
+      best = best_from<kWords, Machine>(forest.memory<kWords>(), edge.target, key, best);
+    });
+    found = best;
+  });
+  return found;
+}
+
+template <std::size_t kWords>
+void for_each_candidate(const Forest& forest, const Key<kWords>& key, const CandidateVisitor& visit) {
+  const TreeMemory<kWords> memory = forest.memory<kWords>();
+  Score limit = kWorstScore;
+  on_this_machine([&]<typename Machine>(Machine) {
+    descend_alone<kWords, Machine>(forest, key, limit, [&](Edge edge) {
+      for (; edge.bound <= limit; edge = memory.leaf(edge.target).next.load()) {
+        const Leaf<kWords>& leaf = memory.leaf(edge.target);
+        host::for_each_bit(Machine::lanes(leaf, key), [&](unsigned lane) {
+          if (const Score score = leaf.score(lane); score <= limit)
+            limit = visit(score, leaf.positions[lane].load(host::kRelaxed));
+        });
+      }
+    });
+  });
+}
+
+template void prefetch_way(const Forest&, const Key<kIpv4Words>&, Reach);
+template void prefetch_way(const Forest&, const Key<kIpv6Words>&, Reach);
+template Candidate find_candidate(const Forest&, const Key<kIpv4Words>&);
+template Candidate find_candidate(const Forest&, const Key<kIpv6Words>&);
 template void find_candidates(const Forest&, const Slot*, std::span<const Key<kIpv4Words>>, Candidates&);
 template void find_candidates(const Forest&, const Slot*, std::span<const Key<kIpv6Words>>, Candidates&);
 template void for_each_candidate(const Forest&, const Key<kIpv4Words>&, const CandidateVisitor&);

@@ -16,20 +16,33 @@ void for_each_key(std::uint64_t keys, Visit visit) {
   for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
 }
 
-// For each key, the best entry that holds it.
-struct alignas(64) Candidates {
+// The best entry that holds a key.
+struct Candidate {
   static constexpr Score kNone = kNoScore - 1;
   static constexpr SlotPosition kTied{UINT32_MAX};  // several entries have the best score
 
+  Score score = kNone;
+  SlotPosition position{};
+};
+
+struct alignas(64) Candidates {
   std::array<Score, kKeysAtOnce> scores;
   std::array<SlotPosition, kKeysAtOnce> positions;
-  KeySet keys;  // that have a candidate; the others have no position
+  KeySet keys;  // that have a candidate
 };
 
 // `slots` are the index's, and are only prefetched.
 template <std::size_t kWords>
 void find_candidates(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys,
                      Candidates& found);
+
+template <std::size_t kWords>
+Candidate find_candidate(const Forest& forest, const Key<kWords>& key);
+
+// Asks for the first edges that a lone key will follow, or for what those lead to.
+enum class Reach : std::uint8_t { kEdges, kTargets };
+template <std::size_t kWords>
+void prefetch_way(const Forest& forest, const Key<kWords>& key, Reach reach);
 
 // Is given an entry, and returns the score of the best rule so far. Made from std::ref(), it allocates
 // nothing.

@@ -34,7 +34,7 @@ struct alignas(64) Forest {
   bool is_current() const { return missing.load() == 0; }
   bool is_lost() const { return missing.load() == kLost; }
 
-  bool has_trees() const { return (roots[0][0].load().target | roots[1][0].load().target) != 0; }
+  bool has_roots() const { return (roots[0][0].load().target | roots[1][0].load().target) != 0; }
 
   // Another index has other tuples, so a division is good only for its own.
   bool serves(const Index& index) const { return index_id == index.id() || division.hashed().empty(); }

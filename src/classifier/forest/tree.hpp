@@ -159,4 +159,11 @@ struct TreeMemory {
   std::byte* base;
 };
 
+// For a node, these lines hold its mask and its first children.
+template <std::size_t kWords>
+[[gnu::always_inline]] inline void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
+  for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
+    __builtin_prefetch(memory.base + target + line);
+}
+
 }  // namespace gracetree::classifier

@@ -3,6 +3,14 @@
 #include "classifier/lookup/compiled.hpp"
 
 namespace gracetree::classifier {
+namespace {
+
+template <typename AnyPacket>
+bool is_answer(const Index& index, Ref held, Scoring scoring, Score score, const AnyPacket& packet) {
+  return is_block(held) && scoring.of(index.rule(held)->key) == score && matches(index.stored(held), packet);
+}
+
+}  // namespace
 
 // For the packets at `places(0)` to `places(count - 1)`, which are of one family.
 template <std::size_t kWords, typename AnyPacket, typename Places>
@@ -32,8 +40,7 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
   const auto check = [&](const Scoring scoring) {
     for_each_key(found.keys, [&](std::size_t i) {
       const Ref held = index.held_at(found.positions[i]);
-      if (is_block(held) && scoring.of(index.rule(held)->key) == found.scores[i] &&
-          matches(index.stored(held), packets[places(i)])) [[likely]] {
+      if (is_answer(index, held, scoring, found.scores[i], packets[places(i)])) [[likely]] {
         answers[places(i)] = index.rule(held);
       } else {
         unsettled |= host::bit(i);
@@ -46,6 +53,43 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
                      [&](unsigned i) { answers[places(i)] = find(packets[places(i)], kAnyVersion); });
 }
 
+// A lone packet would wait in turn for an edge, a leaf, a slot and a rule. The slot is in one of the packet's
+// buckets, so hashing can fetch it and the rule meanwhile.
+[[gnu::flatten]] void ForestSearch::prefetch_alone(const Packet& packet) const {
+  const Key<kIpv4Words> key = ipv4_key(packet);
+  prefetch_way(forest_, key, Reach::kEdges);
+  std::array<Probe, 8> homes;
+  std::size_t count = 0;
+  for (TupleSet tuples = index_.header->sieve.tuples_for(packet); tuples != 0 && count < homes.size();
+       tuples &= tuples - 1) {
+    const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
+    homes[count] = index_.home(packet, index_.header->tuples[tuple].load_mask(), tuple);
+    __builtin_prefetch(index_.buckets + homes[count++].bucket);
+  }
+  prefetch_way(forest_, key, Reach::kTargets);
+  for (const Probe home : std::span(homes).first(count)) {
+    const Bucket& bucket = index_.buckets[home.bucket];
+    bucket.for_each_of(bucket.slots_with(home.fingerprint),
+                       [&](Ref held) { __builtin_prefetch(index_.rule(held)); });
+  }
+}
+
+template <typename AnyPacket>
+[[gnu::flatten]] const Rule* ForestSearch::find_alone(const AnyPacket& packet) const {
+  if (!hashed_.empty() || !has_positions_) return find(packet, kAnyVersion);
+  const auto [score, position] = with_key(packet, [&]<std::size_t kWords>(const Key<kWords>& key) {
+    if (kWords == kIpv4Words && forest_.is_large && index_.is_large()) prefetch_alone(basic_part(packet));
+    return find_candidate(forest_, key);
+  });
+  if (score == Candidate::kNone) return nullptr;
+  const Ref held = index_.held_at(position);
+  return is_answer(index_, held, forest_.scoring, score, packet) ? index_.rule(held)
+                                                                 : find(packet, kAnyVersion);
+}
+
+template const Rule* ForestSearch::find_alone(const Packet&) const;
+template const Rule* ForestSearch::find_alone(const WidePacket&) const;
+
 // By number, for a forest whose index has been replaced.
 [[gnu::noinline]] void ForestSearch::find_positions(Candidates& found) const {
   const NumberIndex numbers = index_.numbers();
@@ -57,7 +101,7 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
       found.positions[i] = position;
       return ++rules > 1;
     });
-    if (rules != 1 || found.scores[i] == kWorstScore) found.positions[i] = Candidates::kTied;
+    if (rules != 1 || found.scores[i] == kWorstScore) found.positions[i] = Candidate::kTied;
   });
 }
 

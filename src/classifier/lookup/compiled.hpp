@@ -7,6 +7,15 @@
 
 namespace gracetree::classifier {
 
+template <typename Work>
+auto with_key(const Packet& packet, Work work) {
+  return work(ipv4_key(packet));
+}
+template <typename Work>
+auto with_key(const WidePacket& packet, Work work) {
+  return packet.is_ipv6() ? work(ipv6_key(packet)) : work(ipv4_key(packet.basic));
+}
+
 class ForestSearch {
  public:
   ForestSearch(const Index& index, const Forest& forest)
@@ -31,7 +40,7 @@ class ForestSearch {
       }
       return winner != nullptr ? forest_.scoring.of(winner->key) : kWorstScore;
     };
-    visit_candidates(packet, std::ref(best_score));
+    with_key(packet, [&](const auto& key) { for_each_candidate(forest_, key, std::ref(best_score)); });
     return found_all ? winner : HashSearch(index_, {}).find(packet, wanted);
   }
 
@@ -39,7 +48,7 @@ class ForestSearch {
   template <typename AnyPacket>
   void find_all(std::span<const AnyPacket> packets, const Rule** answers) const {
     if (packets.size() == 1) {
-      *answers = find(packets.front(), kAnyVersion);
+      *answers = find_alone(packets.front());
       return;
     }
     std::fill_n(answers, packets.size(), nullptr);
@@ -72,7 +81,7 @@ class ForestSearch {
 
   template <typename AnyPacket>
   [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
-    if (!forest_.has_trees()) return hash_search().find_all(packets, answers);
+    if (!forest_.has_roots()) return hash_search().find_all(packets, answers);
     prefetch_hashed(packets);
     search_trees(packets, answers);
     std::array<const Rule*, kInBoth> rivals;
@@ -86,13 +95,9 @@ class ForestSearch {
   void search_trees(std::span<const Packet> packets, const Rule** answers) const;
   void search_trees(std::span<const WidePacket> packets, const Rule** answers) const;
 
-  void visit_candidates(const Packet& packet, const CandidateVisitor& visit) const {
-    for_each_candidate(forest_, ipv4_key(packet), visit);
-  }
-  void visit_candidates(const WidePacket& packet, const CandidateVisitor& visit) const {
-    packet.is_ipv6() ? for_each_candidate(forest_, ipv6_key(packet), visit)
-                     : visit_candidates(packet.basic, visit);
-  }
+  template <typename AnyPacket>
+  const Rule* find_alone(const AnyPacket& packet) const;
+  void prefetch_alone(const Packet& packet) const;
 
   template <std::size_t kWords, typename AnyPacket, typename Places>
   void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;

@@ -306,7 +306,7 @@ TEST_F(SiftedForest, PrefixesAreHashedBehindASieveAndOtherRulesGetTrees) {
   most_rules_undivided = 125;
   grow_to(3000);
   ASSERT_NO_FATAL_FAILURE(plan_anew());
-  ASSERT_TRUE(forest().has_trees());
+  ASSERT_TRUE(forest().has_roots());
   ASSERT_NE(forest().division.sieve().by_source, 0);
   ASSERT_NE(forest().division.sieve().by_destination, 0);
   for (int round = 0; round < 10; ++round) {
@@ -329,7 +329,7 @@ TEST_F(SiftedForest, ALongBlockListSparesMostPacketsItsTuples) {
   builder.add(rules);
   ASSERT_TRUE(writer_.switch_to(builder));
   ASSERT_TRUE(is_served());
-  EXPECT_FALSE(forest().has_trees());
+  EXPECT_FALSE(forest().has_roots());
   int searched = 0;
   for (std::uint32_t i = 60'000; i < 61'000; ++i)
     searched += std::popcount<unsigned>(forest().sieve().tuples_for(prefix(i).first_packet()) &
