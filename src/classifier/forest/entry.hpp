@@ -75,6 +75,12 @@ struct Entry {
     return bits;
   }
 
+  // Whether a port of one side, within the entry's range, agrees with the cell's transport word.
+  bool has_port_within(unsigned side, std::uint64_t cell_mask, std::uint64_t cell_value) const {
+    return least_from(ports[side].low, cell_mask >> 16 * side & 0xFFFF, cell_value >> 16 * side & 0xFFFF) <=
+           ports[side].high;
+  }
+
   bool touches(const Pattern<kWords>& cell) const {
     for (std::size_t word = 0; word + 1 < kWords; ++word) {
       if (((fixed.value[word] ^ cell.value[word]) & fixed.mask[word] & cell.mask[word]) != 0) return false;

@@ -13,6 +13,7 @@
 // epochs find it. An erasure that cannot be made at once is left out, and the forest is planned again.
 #pragma once
 
+#include "classifier/forest/descent.hpp"
 #include "classifier/forest/link_log.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/turn.hpp"
@@ -28,6 +29,13 @@ class Follower {
         heap_(table.domain().base()),
         root_(TableAccess::header(table).root_in(heap_)),
         first_seen_(forest()) {}
+
+  // Asks for the lines that linking or erasing a rule with this match will read: first for Reach::kEdges, and
+  // a cache miss later for Reach::kTargets.
+  void prefetch(const Match& match, Reach reach) const {
+    if (first_seen_ != nullptr && first_seen_->is_large && !match.is_wide())
+      prefetch_way(*first_seen_, ipv4_key(match.first_packet()), reach);
+  }
 
   void linked(SlotPosition position) const {
     if (first_seen_ != nullptr) add(position);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "classifier/forest/plan.hpp"
-#include "gracetree/processor.hpp"
+#include "classifier/forest/touched_children.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -49,47 +49,34 @@ class TreeEditor {
  private:
   using Cell = Pattern<kWords>;
   using OwnLeaf = Leaf<kWords>;
+  using Children = TouchedChildren<kWords>;
 
   // Calls `visit(edge, cell)` for each edge whose cell the entry touches, parents first. False if that
   // returned false, or one node has more than `most` such edges.
   template <typename Visit>
-  bool for_each_edge(SharedEdge& edge, const Cell& cell, std::size_t most, Visit visit) const {
+  bool for_each_edge(SharedEdge& edge, const Cell& cell, std::size_t most, const Visit& visit) const {
     const Edge seen = edge.load();
     if (!visit(edge, cell)) return false;
     if (!seen.is_node()) return true;
     Node<kWords>& node = memory_.node(seen.target);
-    Cell fixed = entry_.fixed, child = cell;
-    if (static_cast<std::uint32_t>(node.mask.back()) != 0) {
-      const auto bits = entry_.transport_within(cell.mask.back(), cell.value.back()).value();
-      fixed.mask.back() = bits.mask[0];
-      fixed.value.back() = bits.value[0];
-    }
-    Key<kWords> free;
-    int free_count = 0;
-    for (std::size_t word = 0; word < kWords; ++word) {
-      free[word] = node.mask[word] & ~fixed.mask[word];
-      free_count += word + 1 < kWords ? std::popcount(free[word]) : 0;
-      child.mask[word] |= node.mask[word] & fixed.mask[word];
-      child.value[word] |= node.mask[word] & fixed.value[word];
-    }
-    return std::size_t{1} << free_count <= most && for_each_cell(child, free, [&](const Cell& each) {
-             return for_each_edge(node.children()[node.child_for(each.value)], each, most, visit);
+    Children children(entry_, node, cell);
+    return children.fewest() <= most && look_ahead(node, children, most) &&
+           children.for_each([&](std::size_t child, const Cell& part) {
+             return for_each_edge(node.children()[child], part, most, visit);
            });
   }
 
-  // Calls `visit(part)` for each value of the `free` bits with which the entry touches the cell.
-  template <typename Visit>
-  bool for_each_cell(Cell cell, Key<kWords> free, const Visit& visit) const {
-    std::size_t word = kWords;
-    while (word > 0 && free[word - 1] == 0) --word;
-    if (word-- == 0) return visit(cell);
-    const std::uint64_t bit = std::bit_floor(free[word]);
-    free[word] ^= bit;
-    cell.mask[word] |= bit;
-    for (int side = 0; side < 2; ++side, cell.value[word] |= bit) {
-      const bool touched = word + 1 < kWords || entry_.transport_within(cell.mask.back(), cell.value.back());
-      if (touched && !for_each_cell(cell, free, visit)) return false;
-    }
+  // Overlaps the cache misses of the first few children. False if there are more than `most`.
+  bool look_ahead(Node<kWords>& node, Children& children, std::size_t most) const {
+    if (children.is_single() || !forest_.is_large) return true;
+    std::array<const SharedEdge*, 64> edges;
+    std::size_t count = 0;
+    children.for_each([&](std::size_t child, const Cell&) {
+      __builtin_prefetch(edges[count++] = &node.children()[child]);
+      return count < edges.size() && count <= most;
+    });
+    if (most != SIZE_MAX) return count <= most;
+    for (const SharedEdge* edge : std::span(edges).first(count)) prefetch_leaf(memory_, edge->load().target);
     return true;
   }
 
@@ -109,7 +96,7 @@ class TreeEditor {
     const bool counted = for_each_edge(root, {}, limit, [&](const SharedEdge& edge, const Cell&) {
       const Edge seen = edge.load();
       if (seen.is_leaf() && leaves++ < sample.size())
-        prefetch(*(sample[leaves - 1] = &memory_.leaf(seen.target)));
+        prefetch_room(*(sample[leaves - 1] = &memory_.leaf(seen.target)));
       return (cost += seen.is_node() ? 0 : 1) < limit;
     });
     if (!counted || leaves == 0) return counted ? cost : limit;
@@ -129,9 +116,10 @@ class TreeEditor {
     return lane;
   }
 
-  static void prefetch(const OwnLeaf& leaf) {
-    for (std::size_t line = 0; line < sizeof leaf; line += 64)
-      prefetch_to_write(reinterpret_cast<const std::byte*>(&leaf) + line);
+  // Not for writing: most sampled leaves stay as they are, and must stay in the readers' caches.
+  [[gnu::always_inline]] static void prefetch_room(const OwnLeaf& leaf) {
+    __builtin_prefetch(&leaf.scores);
+    __builtin_prefetch(&leaf.next);
   }
 
   // The last of all trees is never cut, and so takes any entry.
@@ -224,7 +212,10 @@ class TreeEditor {
     if (seen.target == 0) return add_to_empty_cell(edge);
     OwnLeaf& head = memory_.leaf(seen.target);
     if (head.next.load().is_leaf() || &edge == &roots_.back()) return add_to_chain(seen);
-    if (put_in(head)) return true;
+    if (&head == last_leaf_ || put_in(head)) {
+      last_leaf_ = &head;
+      return true;
+    }
     // The entries that the cell leaves behind will not be erased there, so no other cell may come to the
     // leaf.
     if (*open_leaf_ == seen.target) *open_leaf_ = 0;
@@ -289,6 +280,7 @@ class TreeEditor {
   const Entry<kWords>& entry_;
   const Identity identity_;
   std::uint32_t* open_leaf_ = nullptr;  // of the tree that takes the entry
+  const OwnLeaf* last_leaf_ = nullptr;  // known to have the entry; neighbouring cells often share it
 };
 
 }  // namespace

@@ -145,6 +145,11 @@ Status Editor::replace(const Place& place, const Rule& next, bool same_match, co
 // Stages the edit, or makes it in place if it may and the edit keeps its rule's match.
 Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (!edit.valid()) return result_of(Status::invalid);
+  // The misses of linking and unlinking overlap those of the steps before.
+  const Follower follower(table_, processor_);
+  const bool brings_match =
+      edit.operation == Operation::kInsert || edit.target == Target::kNumberWithNewMatch;
+  if (brings_match) follower.prefetch(edit.key.match, Reach::kEdges);
   Place place;
   const auto in_next_epoch = [this](const StoredRule& version) {
     return version.lifetime().includes(epoch_ + 1) && !(postponed_ && postponed_->contains(&version));
@@ -181,7 +186,10 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (may_swap && same_key) {
     status = replace_in_place(place, result.after, bytes, details.get());
   } else {
+    if (place.held) follower.prefetch(result.before.key.match, Reach::kEdges);
+    if (brings_match) follower.prefetch(edit.key.match, Reach::kTargets);
     if (edit.operation != Operation::kErase) status = link(result.after, bytes, details.get());
+    if (place.held) follower.prefetch(result.before.key.match, Reach::kTargets);
     if (status == Status::ok && place.held) status = end_version(place);
   }
   return status == Status::ok ? result : result_of(status);

@@ -1,0 +1,88 @@
+// The children of a node whose cells an entry touches.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "classifier/forest/tree.hpp"
+
+namespace gracetree::classifier {
+
+template <std::size_t kWords>
+class TouchedChildren {
+ public:
+  // `cell` is the node's, and the entry touches it.
+  TouchedChildren(const Entry<kWords>& entry, const Node<kWords>& node, const Pattern<kWords>& cell)
+      : entry_(entry), cell_(cell) {
+    Pattern<kWords> fixed = entry.fixed;
+    for (unsigned side = 0; side < entry.ports.size(); ++side) {
+      const auto [low, high] = entry.ports[side];
+      const std::uint64_t shared = 0xFFFF & 0xFFFF << std::bit_width<std::uint32_t>(low ^ high);
+      fixed.mask.back() |= shared << 16 * side;
+      fixed.value.back() |= (low & shared) << 16 * side;
+    }
+    std::uint32_t step = 1;
+    for (std::uint8_t word = kWords; word-- > 0;) {
+      const std::uint64_t ones = node.mask[word] & fixed.value[word];
+      cell_.mask[word] |= node.mask[word] & fixed.mask[word];
+      cell_.value[word] |= ones;
+      host::for_each_bit(node.mask[word], [&](unsigned bit) {
+        first_ += (ones >> bit & 1) * step;
+        if ((fixed.mask[word] >> bit & 1) == 0)
+          free_[free_count_++] = {step, word, static_cast<std::uint8_t>(bit)};
+        step *= 2;
+      });
+    }
+  }
+
+  bool is_single() const { return free_count_ == 0; }
+
+  // A bound on their number.
+  std::size_t fewest() const {
+    return std::size_t{1} << std::count_if(free_.begin(), free_.begin() + free_count_,
+                                           [](const FreeBit& bit) { return !bit.is_of_port(); });
+  }
+
+  // Calls `visit(child, cell)` for each, in order, while that returns true.
+  template <typename Visit>
+  bool for_each(const Visit& visit) {
+    return for_each_from(free_count_, first_, visit);
+  }
+
+ private:
+  // A bit of the node's mask that the entry does not fix.
+  struct FreeBit {
+    bool is_of_port() const { return word == kWords - 1 && bit < kSignsShift; }
+
+    std::uint32_t step;  // what it adds to a child's number
+    std::uint8_t word, bit;
+  };
+
+  // Tries both values of the highest of `left` bits.
+  template <typename Visit>
+  bool for_each_from(unsigned left, std::size_t child, const Visit& visit) {
+    if (left == 0) return visit(child, std::as_const(cell_));
+    const FreeBit free = free_[left - 1];
+    const auto try_side = [&](std::size_t number) {
+      const bool touched =
+          !free.is_of_port() || entry_.has_port_within(free.bit / 16, cell_.mask.back(), cell_.value.back());
+      return !touched || for_each_from(left - 1, number, visit);
+    };
+    const std::uint64_t flag = host::bit(free.bit);
+    cell_.mask[free.word] ^= flag;
+    bool goes_on = try_side(child);
+    cell_.value[free.word] ^= flag;
+    goes_on = goes_on && try_side(child + free.step);
+    cell_.value[free.word] ^= flag;
+    cell_.mask[free.word] ^= flag;
+    return goes_on;
+  }
+
+  const Entry<kWords>& entry_;
+  Pattern<kWords> cell_;
+  std::size_t first_ = 0;
+  unsigned free_count_ = 0;
+  std::array<FreeBit, 32> free_;  // a node lies in a block of under 4 GiB
+};
+
+}  // namespace gracetree::classifier
