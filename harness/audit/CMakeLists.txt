@@ -21,3 +21,4 @@ add_custom_target(audit_clients DEPENDS gracetree-audit-host gracetree-audit-pri
 add_test(NAME audit COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR} host-brief cluster-brief
                             plant/host-brief/early-free plant/host-brief/lost-free plant/cluster-brief/early-release)
 set_tests_properties(audit PROPERTIES LABELS release-only RUN_SERIAL ON TIMEOUT 600)
+add_test(NAME Audit.Rollback COMMAND ${PROJECT_SOURCE_DIR}/tests/harness/audit/rollback_test.py)

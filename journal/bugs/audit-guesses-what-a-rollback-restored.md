@@ -1,11 +1,17 @@
-# The audit guesses whether a rollback restored a rule that was expiring
+# The audit guessed whether a rollback restored a rule that was expiring
 
-**Open.** `operators-fleet` failed once on commit 9d3717e2, with seed 377896. The other 33 runs of that check held.
+**Symptom.** `operators-fleet` failed once on commit 9d3717e2, with seed 377896. One remote listing of 135,294 checks matched no revision. It lacked one rule,
+whose deadline fell while a rollback's command ran, 106 ms before its switch. With the judge's guess about that rule reversed, the whole record held.
 
-**Symptom.** One remote listing of 135,294 checks matched no revision. It lacked one rule, whose deadline fell while a rollback's command ran, 106 ms before its switch.
+**What the product does.** The root stamps a rollback's `Stage` with its batch's time (`root.cpp`), and a `Stage` is never logged again. Every replica builds from that
+time, whenever it builds, and leaves out the rules whose deadlines are not after it (`ImageNotes::take`). The rest expire by records after the switch.
+So a rule whose deadline falls between the command's start and the switch may be restored or not, alike on every host. The listing was one of the two right answers.
+The failed run's record is gone and never had the time of the `Stage`, so that time itself stays unconfirmed.
 
-**Likely cause.** A rollback leaves out the rules that have expired when it is logged, and the record does not show that moment. `_came_back` in the judge's
-`history.py` infers the answer from a later expiry. Here a load came first, so it guessed that the rule was restored. With that one guess reversed, the whole record holds.
-The time at which the rollback was logged was not confirmed, so a fault of the product is not ruled out.
+**Cause.** The judge inferred the answer from the next edit or expiry of that number. If a load came first, it assumed that the rule was restored.
 
-**Next.** Let the judge keep both answers open until a listing or an expiry settles which it was.
+**Fix.** The judge lists what a rollback may have left out, for each moment of its command, and takes the outcome that the edits, expiries, lists, refusals and
+bursts do not contradict. All checks then run on that one timeline. This is stricter in one way: the rules of a rollback must agree on one moment.
+
+**Tests.** `Expiry.ARollbackGoesByTheTimeOfItsStageAndExpiresTheRestAfterItsSwitch` shows the product's side. `Audit.Rollback` gives the judge each right answer,
+which the old one failed on, and planted faults: a rule revived, a rule lost, two moments in one rollback, and hosts that disagree.

@@ -6,21 +6,23 @@ import json
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import combinations, product
 from pathlib import Path
 from typing import Any
 
 from . import model
 from .model import Edit, Rule
 from .policies import WORD, mix
-from .record import Record
+from .record import NEVER, Record
 from .site import Call
 from .traffic import STAMP, STAMP_MS
 from .words import Match, matches, milliseconds, read_edit, read_packet, read_rules
 
 Entry = dict[str, Any]  # a line of `rules watch --json`
+Outcome = frozenset[int]  # the numbers that a rollback left out
 
 
 @dataclass
@@ -72,10 +74,14 @@ class Evidence:
 
 
 class Timeline:
-    """One table at every revision. The replay stops at the first revision that it cannot explain, and `fault` says why."""
+    """One table at every revision. The replay stops at the first revision that it cannot explain, and `fault` says why.
 
-    def __init__(self, evidence: Evidence, table: str):
-        self.name, self._packets = table, evidence.packets
+    The record does not show when a rollback was logged. `outcomes` has what each may have done, and `chosen` picks one, by default the first.
+    """
+
+    def __init__(self, evidence: Evidence, table: str, chosen: dict[int, Outcome]):
+        self.name, self._packets, self.chosen = table, evidence.packets, chosen
+        self.outcomes: dict[int, list[Outcome]] = {}  # by revision
         self.requests = [request for request in evidence.requests if request.call["table"] == table]
         self.entries = {entry["revision"]: entry for watcher, entries in evidence.watched.items()
                         if evidence.record.lives[watcher].about["table"] == table for entry in entries}
@@ -86,6 +92,7 @@ class Timeline:
         self._past: dict[int, list[tuple[int, Rule | None]]] = defaultdict(list)
         self._rules: dict[int, Rule] = {}
         self._before_load: dict[int, Rule] = {}
+        self._loads: dict[int, int] = {}  # their revisions, by the actions of their stamps
         self._matching: list[set[int]] = [set() for _ in self._packets]
         self._by_destination = sorted((packet["dst"], index) for index, packet in enumerate(self._packets))
         self._matched = cache(self._packets_matched)
@@ -130,32 +137,39 @@ class Timeline:
         time = self._logged.get(rules[0].stated["action"], self.causes[revision].call["wall"][0])
         return [line.logged_at(time) for line in rules]
 
-    def _came_back(self, rollback: int, number: int, may: bool) -> bool:
-        """Whether a rollback restored a rule that had expired by its switch. It `may` have if the deadline came after the
-        command began. The next edit of that number tells, or else an expiry that passes it over."""
-        is_exact = self._before_load[STAMP].action in self._logged
-        revision, passed_over = rollback, False
-        while (entry := self.entries.get(revision := revision + 1)) and entry["edits"]:
-            for edit in map(read_edit, entry["edits"]):
-                if edit.number == number:
-                    return edit.verb != "insert" and (may or not is_exact)
-            passed_over |= entry["kind"] == "expiry"
-        return may and entry is not None and not passed_over
+    def _outcomes_of(self, rollback: int) -> list[Outcome]:
+        """A rollback leaves out what has expired at one moment between its command's start and its switch. The latest comes first."""
+        begin, switch = self.causes[rollback].call["wall"][0] - 1, milliseconds(self.entries[rollback]["time"])
+        deadlines = {number: rule.until for number, rule in self._before_load.items() if rule.until is not None}
+        stamp, unsure, most_delay = self._before_load[STAMP].action, set(), 0
+        if stamp not in self._logged:  # The deadlines that the table's load gave may all be later, by one amount.
+            load = self._loads[stamp]
+            unsure = {line.number for line in read_rules(self.causes[load].lines)
+                      if "expires-in" in line.stated and (rule := self.rule_at(load, line.number)) and rule.until == deadlines.get(line.number)}
+            most_delay = self.times[load] - self.causes[load].call["wall"][0]
+        found = set()
+        for delay in range(max(most_delay, 0) + 1):
+            ends = {number: until + delay * (number in unsure) for number, until in deadlines.items()}
+            for moment in {begin, *(end for end in ends.values() if begin < end <= switch)}:
+                found.add(frozenset(number for number, end in ends.items() if end <= moment))
+        return sorted(found, key=lambda outcome: (-len(outcome), sorted(outcome)))
 
     def _effect(self, revision: int) -> object:
         """What each number that the revision touched holds, or else what is wrong."""
-        kind, time = self.entries[revision]["kind"], milliseconds(self.entries[revision]["time"])
+        kind = self.entries[revision]["kind"]
         if kind != "expiry" and revision not in self.causes:
             return "nobody sent it"
         if kind in ("edits", "expiry"):
             return model.changed(self._rules.get, self.edits_of(revision))
-        begin = self.causes[revision].call["wall"][0]
         if kind == "load":
+            begin = self.causes[revision].call["wall"][0]
             rules, self._before_load = model.loaded(self._rules, self.edits_of(revision)), dict(self._rules)
+            self._loads[rules[STAMP].action] = revision
             kept = {number: rule for number, rule in rules.items() if rule.until is None or rule.until >= begin}
         else:
-            kept = {number: rule for number, rule in self._before_load.items()
-                    if rule.until is None or rule.until > time or self._came_back(revision, number, rule.until >= begin)}
+            outcomes = self.outcomes[revision] = self._outcomes_of(revision)
+            left_out = self.chosen[revision] if self.chosen.get(revision) in outcomes else outcomes[0]
+            kept = {number: rule for number, rule in self._before_load.items() if number not in left_out}
         return dict.fromkeys(self._rules) | kept
 
     def _packets_matched(self, match: Match) -> list[int]:
@@ -180,3 +194,25 @@ class Timeline:
                 print_ += mix(number << 32 | winner.version) + winner.action * 2
             print_ = mix(print_ % WORD)
         self.revisions_of_print[print_].append(revision)
+
+
+def settled(evidence: Evidence, table: str, explains: Callable[[Timeline], float]) -> Timeline:
+    """The timeline whose rollbacks explain the most of the record. `explains` gives the revision at which one is first contradicted.
+
+    Every timeline is one that the manual allows, so a search that falls short can only report a breach too many.
+    """
+    def rivals(timeline: Timeline, reach: float) -> Iterator[Timeline]:
+        unsure = [revision for revision, outcomes in reversed(timeline.outcomes.items()) if len(outcomes) > 1 and revision <= reach]
+        for rollbacks in (*combinations(unsure, 1), *combinations(unsure[:4], 2)):
+            for outcomes in product(*(timeline.outcomes[revision] for revision in rollbacks)):
+                other = dict(zip(rollbacks, outcomes))
+                if all(other[revision] != timeline.chosen.get(revision, timeline.outcomes[revision][0]) for revision in rollbacks):
+                    yield Timeline(evidence, table, timeline.chosen | other)
+
+    best = Timeline(evidence, table, {})
+    while any(len(outcomes) > 1 for outcomes in best.outcomes.values()) and (reach := explains(best)) != NEVER:
+        better = next((rival for rival in rivals(best, reach) if explains(rival) > reach), None)
+        if better is None:
+            break
+        best = better
+    return best

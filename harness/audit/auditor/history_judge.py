@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from . import model
-from .history import Evidence, Request, Timeline
+from .history import Evidence, Request, Timeline, settled
 from .model import Rejection, Rule
 from .record import NEVER, Event
 from .site import Call
@@ -40,6 +40,10 @@ class Claim(NamedTuple):
     spared: Iterable[str] = ()
 
 
+def revisions_seen(timeline: Timeline, burst: Event) -> list[int]:
+    return [revision for revision in timeline.revisions_of_print.get(burst.a, []) if revision <= burst.b]
+
+
 def left_out(call: Call) -> set[str]:
     return {name for names in re.findall(r"did not wait for (.*)", call["errors"]) for name in names.split(", ")}
 
@@ -51,22 +55,46 @@ class HistoryJudge(Judge):
     def __init__(self, evidence: Evidence):
         super().__init__(evidence.record)
         self.evidence = evidence
-        self.timelines = {table: Timeline(evidence, table) for table in TABLES}
+        self.accepted = {table: Watermark((request.call["time"], request.revision) for request in evidence.requests
+                                          if request.revision and request.call["table"] == table) for table in TABLES}
+        self.timelines = {table: settled(evidence, table, self._first_contradiction) for table in TABLES}
         self.bursts = [burst for burst in map(self._burst, self.events["burst"])
                        if burst.event.b <= self.timelines[burst.table].last or not self.timelines[burst.table].fault]
         self.hosts = {burst.host for burst in self.bursts}
-        self.accepted = {table: Watermark((request.call["time"], request.revision) for request in timeline.requests if request.revision)
-                         for table, timeline in self.timelines.items()}
 
     def _burst(self, event: Event) -> Burst:
         table = TABLES[event.thread - 1]
-        revisions = [revision for revision in self.timelines[table].revisions_of_print.get(event.a, []) if revision <= event.b]
-        return Burst(event, self.lives[event.process].about["member"], table, revisions)
+        return Burst(event, self.lives[event.process].about["member"], table, revisions_seen(self.timelines[table], event))
 
-    def _window(self, call: Call) -> range:
+    def _window(self, timeline: Timeline, call: Call) -> range:
         """The revisions that a command can have met."""
-        times = self.timelines[call["table"]].times
-        return range(self.accepted[call["table"]].before(call["begin"]), bisect_right(times, call["wall"][1] + CLOCK_MS))
+        return range(self.accepted[timeline.name].before(call["begin"]), bisect_right(timeline.times, call["wall"][1] + CLOCK_MS))
+
+    def _lists(self, timeline: Timeline) -> Iterator[tuple[Call, bool]]:
+        """Each list of the table, and whether it is the table at one revision within its command."""
+        for call in self.evidence.answered("rules", "list"):
+            if call.get("table") == timeline.name:
+                lines = read_rules(call["output"])
+                rules = {line.number: Rule(**line.stated) for line in lines}
+                yield call, len(rules) == len(lines) and any(timeline.holds(revision, rules) for revision in self._window(timeline, call))
+
+    def _rejections(self, timeline: Timeline) -> Iterator[tuple[Request, bool]]:
+        """Each change that was refused for a condition, and whether that failed at some revision within its command."""
+        for request in timeline.requests:
+            rejection = re.fullmatch(r"(?:edit (\d+): )?(.*)", request.refusal or "")
+            if rejection and rejection[2] in CAUSES:
+                edits = [read_edit(line).logged_at(0) for line in request.lines]
+                blamed = CAUSES[rejection[2]], int(rejection[1] or 1) - 1
+                yield request, any(model.changed(partial(timeline.rule_at, revision), edits) == blamed
+                                   for revision in self._window(timeline, request.call))
+
+    def _first_contradiction(self, timeline: Timeline) -> float:
+        """The least revision by which the replay, a list, a refusal or a burst shows the timeline to be wrong."""
+        calls = [call for call, fits in self._lists(timeline) if not fits]
+        calls += [request.call for request, fits in self._rejections(timeline) if not fits]
+        bursts = (event for event in self.events["burst"] if TABLES[event.thread - 1] == timeline.name and not revisions_seen(timeline, event))
+        return min([timeline.last + 1 if timeline.fault else NEVER, *(self._window(timeline, call).stop for call in calls),
+                    *(event.b for event in bursts)])
 
     def _confirmed(self, option: str) -> Iterator[tuple[Call, Claim]]:
         for request in self.evidence.requests:
@@ -127,13 +155,9 @@ class HistoryJudge(Judge):
             for request in timeline.requests:
                 true = request.places == [request.revision] if request.revision else len(request.places) <= (request.refusal is None)
                 self.expect(true, lambda: f"{request} was answered {request.revision or request.refusal}, and made {request.places}")
-                rejection = re.fullmatch(r"(?:edit (\d+): )?(.*)", request.refusal or "")
-                if rejection and rejection[2] in CAUSES and not timeline.fault:
-                    edits = [read_edit(line).logged_at(0) for line in request.lines]
-                    blamed = CAUSES[rejection[2]], int(rejection[1] or 1) - 1
-                    self.expect(any(model.changed(partial(timeline.rule_at, revision), edits) == blamed
-                                    for revision in self._window(request.call)),
-                                lambda: f"{request} was refused with '{request.refusal}', which is so in none of {self._window(request.call)}")
+            for request, fits in self._rejections(timeline) if not timeline.fault else ():
+                self.expect(fits, lambda: f"{request} was refused with '{request.refusal}', which is so in none of "
+                                          f"{self._window(timeline, request.call)}")
 
     def check_watch(self) -> None:
         """A watcher prints each revision after the one that it was given, once, as every other does, with what was sent and by whom."""
@@ -167,12 +191,10 @@ class HistoryJudge(Judge):
         """A burst's answers are the first matches at one revision. A list is the table at one revision within its command."""
         for event, host, table, revisions in self.bursts:
             self.expect(revisions, lambda: f"the answers of {self.span(event)} on {host} fit no revision of {table} up to {event.b}")
-        for call in self.evidence.answered("rules", "list"):
-            if "table" in call and not (timeline := self.timelines[call["table"]]).fault:
-                lines = read_rules(call["output"])
-                rules = {line.number: Rule(**line.stated) for line in lines}
-                self.expect(len(rules) == len(lines) and any(timeline.holds(revision, rules) for revision in self._window(call)),
-                            lambda: f"{call['host']}'s list of {call['table']} at {self.at(call['time'])} is none of {self._window(call)}")
+        for table, timeline in self.timelines.items():
+            for call, fits in self._lists(timeline) if not timeline.fault else ():
+                self.expect(fits, lambda: f"{call['host']}'s list of {table} at {self.at(call['time'])} is none of "
+                                          f"{self._window(timeline, call)}")
 
     def check_tables(self) -> None:
         """A new table is there for every host and is empty, also under a deleted table's name."""

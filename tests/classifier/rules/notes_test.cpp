@@ -153,6 +153,26 @@ TEST_P(Expiry, ALoadOrARollbackLeavesOutWhatHasExpired) {
   EXPECT_EQ(rules(), 1);
 }
 
+TEST_P(Expiry, ARollbackGoesByTheTimeOfItsStageAndExpiresTheRestAfterItsSwitch) {
+  for (const char* edit : {"insert 1 any expires-in 1000ms", "insert 2 any expires-in 1001ms",
+                           "insert 3 any expires-in 1106ms", "insert 4 any expires-in 1107ms"})
+    member_.edit(edit);
+  const std::string image = member_.snapshot();
+  ASSERT_TRUE(member_.load(image_of({})).took_effect());
+  pass(1s);
+  ASSERT_EQ(member_.stage(image, kAmpleRoom, true), cluster::Readiness::kReady);
+  pass(106ms);
+  // A host that restarts, or is late, builds the table after the deadlines.
+  member_.replica.reset();
+  member_.replica = make_replica(member_.domain, {.threads = 1, .compact = GetParam()});
+  std::istringstream again(image);
+  ASSERT_EQ(member_.replica->stage(member_.staged, again, {}), cluster::Readiness::kReady);
+  ASSERT_TRUE(member_.switch_over().took_effect());
+  EXPECT_EQ(rules(), 3);
+  EXPECT_EQ(pass(0ms), 1);
+  EXPECT_EQ(pass(1ms), 0);
+}
+
 class Counting : public testing::Test {
  protected:
   explicit Counting(const Domain& domain = small_domain()) : member_(domain) {}
