@@ -1,10 +1,9 @@
-# Counters that come and go behind a stalled reader pause a host
+# Counters that come and go behind a stalled reader paused a host
 
-**Symptom.** Once about 196,000 counters have been made behind a stalled reader, or sooner if they fill the heap, its host applies nothing until that reader leaves.
+**Symptom.** Once about 196,000 counters had been made behind a stalled reader, or sooner if they filled the heap, its host applied nothing until that reader left.
 
-**Cause.** A removed counter's column is used again only after a grace period, since the reader may be about to add to it. The cap on retired bytes does not count columns, so the root goes on accepting changes.
+**Cause.** A removed counter's column is used again only after a grace period, since the reader may be about to add to it, and every counter needed a column.
 
-**Why it is open.** Using a column sooner could give a packet to the wrong rule. Declaring 2 KiB for each would refuse large changes that fit today, and a client cannot tell which replacements make a counter.
-A fix needs the root to limit held counters as it limits held bytes.
+**Fix.** A counter with no column counts in its home, which can be used again at once. See [counters.md](../counters.md).
 
-**Test.** The case `counter-churn-waits-for-a-stalled-reader`, which is expected to fail.
+**Tests.** The case `counter-churn-waits-for-a-stalled-reader`, and `Counting.GoesOnBehindAStalledReaderWhoseLatePacketsReachNoOtherRule`.

@@ -9,62 +9,71 @@ namespace {
 
 constexpr std::size_t kBurst = 64;
 
-struct Hit {
-  const StoredRule* version;
-  std::uint64_t hash;
-  std::uint32_t bytes;
-};
+// The owner is read after the word, and a new owner raises the word first. So if the swap succeeds, the home
+// was still this counter's.
+void add_at_home(CounterHome* home, std::uint64_t hash, std::uint32_t bytes) {
+  if (home == nullptr) return;
+  for (const auto& [word, amount] :
+       {std::pair(&home->cell.packets, 1U), std::pair(&home->cell.bytes, bytes)}) {
+    std::uint64_t seen = *word;
+    while (home->owner.load().is_for(hash) && !word->compare_exchange_weak(seen, seen + amount)) continue;
+  }
+}
 
 // Each pass starts the cache misses of the next.
-void count_burst(CounterSet& set, std::byte* heap, TableId table, std::span<const Rule* const> answers,
-                 const std::uint32_t* lengths) {
+void count_burst(const CounterSet& set, const Domain& domain, TableId table,
+                 std::span<const Rule* const> answers, const std::uint32_t* lengths) {
+  struct Hit {
+    const StoredRule* version;
+    std::uint64_t hash;
+    CounterCell* cell;
+    std::uint32_t bytes;
+  };
   std::array<Hit, kBurst> room;
   std::size_t found = 0;
   for (std::size_t i = 0; i < answers.size(); ++i) {
     const auto* const version = reinterpret_cast<const StoredRule*>(answers[i]);
     if (version == nullptr) continue;
-    const std::size_t has_details = version->details() != nullptr ? 1 : 0;
-    __builtin_prefetch(version + has_details);
     room[found].version = version;
     room[found].bytes = lengths[i];
-    found += has_details;
+    found += version->details() != nullptr ? 1 : 0;
   }
   if (found == 0) return;
-  for (Hit& hit : std::span(room).first(found)) {
+  const std::span hits = std::span(room).first(found);
+  for (Hit& hit : hits) {
+    __builtin_prefetch(hit.version + 1);
     hit.hash = CounterName::hash_of(table, hit.version->rule.key);
-    __builtin_prefetch(&set.bucket(hit.hash));
+    __builtin_prefetch(&set.index.first_line(hit.hash));
   }
   const OwnCore core;
-  const std::size_t shared_row = set.row_offset(set.shared_row());
-  const std::size_t own_row = set.row_offset(std::min(core.number(), set.shared_row()));
-  for (const Hit& hit : std::span(room).first(found)) {
-    const std::uint64_t first = set.bucket(hit.hash).load(std::memory_order_relaxed);
-    __builtin_prefetch(heap + first);
-    __builtin_prefetch(heap + first + own_row);
+  const std::uint32_t row = std::min(core.number(), set.cores);
+  for (Hit& hit : hits) {
+    const CounterPlace place =
+        has_counter(&hit.version->wide_terms()) ? set.index.find(hit.hash) : CounterPlace{};
+    hit.cell = place.is_column() ? set.cell(domain, place.number(), row) : nullptr;
+    __builtin_prefetch(hit.cell, 1);
+    if (place && !place.is_column()) [[unlikely]]
+      add_at_home(set.home(domain, place.number()), hit.hash, hit.bytes);
   }
-  for (const Hit& hit : std::span(room).first(found)) {
-    if (!has_counter(hit.version->details())) continue;
-    auto* const entry = reinterpret_cast<std::byte*>(set.search(heap, hit.hash).second);
-    if (entry == nullptr) continue;  // The rule has just been deleted.
-    const auto cell = [entry](std::size_t row) -> auto& {
-      return *reinterpret_cast<CounterCell*>(entry + row);
-    };
-    if (own_row == shared_row || !core.add(cell(own_row), hit.bytes)) [[unlikely]]
-      add_atomically(cell(shared_row), hit.bytes);
+  const std::size_t to_last_row = std::size_t{set.cores - row} * set.columns;
+  for (const Hit& hit : hits) {
+    if (hit.cell != nullptr && (to_last_row == 0 || !core.add(*hit.cell, hit.bytes))) [[unlikely]]
+      add_atomically(hit.cell[to_last_row], hit.bytes);
   }
 }
 
-std::vector<RuleCount> read_columns(const Domain& domain, const CounterSet& set, TableId table) {
-  std::vector<RuleCount> counts;
-  set.for_each_entry(domain, [&](CounterEntry& entry) {
-    const std::uint64_t hash = entry.hash;
-    const CounterName name = set.name(entry);
-    const std::uint64_t origin = set.origin(entry);
-    if (name.table != table || name.hash() != hash || entry.hash != hash) return;
-    const auto [packets, bytes] = set.sum(entry, CounterEntry::at(domain, origin));
-    if (entry.hash == hash) counts.push_back({name.key, packets, bytes});
-  });
-  return counts;
+// Nothing if the home is not the table's, or lies in a page that has been freed.
+std::optional<RuleCount> read_home(const Domain& domain, const CounterSet& set, const CounterHome& home,
+                                   TableId table) {
+  for (;;) {
+    const std::uint64_t changes = home.changes;
+    const CounterPlace owner = home.owner;
+    const CounterName name = home.name.load();
+    if (!owner || name.table != table || !owner.is_for(name.hash())) return std::nullopt;
+    const auto [packets, bytes] =
+        home.cell.load() + (owner.is_column() ? set.sum_of_column(domain, owner.number()) : home.rest.load());
+    if (home.owner == owner && home.changes == changes) return RuleCount{name.key, packets, bytes};
+  }
 }
 
 }  // namespace
@@ -74,9 +83,9 @@ void Table::count(std::span<const Rule* const> answers,
   // Acquire: pairs with the store in CounterKeeper::add().
   const std::uint64_t offset = header_->counters.load(std::memory_order_acquire);
   if (offset == 0) return;
-  auto& set = *reinterpret_cast<CounterSet*>(domain_.base() + offset);
+  const auto& set = *reinterpret_cast<const CounterSet*>(domain_.base() + offset);
   for (std::size_t first = 0; first < answers.size(); first += kBurst)
-    count_burst(set, domain_.base(), id_, answers.subspan(first, std::min(kBurst, answers.size() - first)),
+    count_burst(set, domain_, id_, answers.subspan(first, std::min(kBurst, answers.size() - first)),
                 &lengths[first]);
 }
 
@@ -84,16 +93,13 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   std::vector<RuleCount> counts;
   const CounterSet* const set = CounterSet::find(domain);
   if (set == nullptr) return counts;
-  for (std::optional<std::uint64_t> moves; moves != set->moves_ended.load();) {
-    moves = set->moves_ended.load();
-    counts = read_columns(domain, *set, table);
-  }
-  // A counter may be seen in two columns, and then its origin has only a part of its count.
-  std::ranges::sort(counts, [](const RuleCount& a, const RuleCount& b) {
-    return std::tie(a.key, b.packets) < std::tie(b.key, a.packets);
+  set->for_each_home(domain, [&](const CounterHome& home, std::uint32_t /*number*/) {
+    if (const auto count = read_home(domain, *set, home, table)) counts.push_back(*count);
   });
-  const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
-  counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
+  // A rule that was deleted and inserted again meanwhile may have been seen in two homes.
+  std::ranges::sort(counts, {}, &RuleCount::key);
+  const auto repeats = std::ranges::unique(counts, {}, &RuleCount::key);
+  counts.erase(repeats.begin(), repeats.end());
   return counts;
 }
 

@@ -1,199 +1,187 @@
 #include "classifier/counters/keeper.hpp"
 
-#include <fmt/format.h>
 #include <sys/sysinfo.h>
 
 #include "classifier/details/details.hpp"
-#include "classifier/index/rebuild.hpp"
 #include "classifier/table/directory.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+#include "cluster/config/domains.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::string_view kProcessorName = "counters";
+// The first page of each kind stays though it is empty, so that a counter comes and goes cheaply.
+constexpr std::size_t kPagesKept = 1;
 
-// A load may bring as many new counters as it takes away, and so may the last load, which readers still hold.
-constexpr std::uint32_t kMostColumns = 3 * kMaxCounters;
-
-constexpr std::uint32_t columns_for(std::uint32_t cores) {
-  constexpr std::uint32_t kInTwoLines = 8;
-  return static_cast<std::uint32_t>(kExtentUnitBytes / sizeof(CounterCell) /
-                                    (cores + CounterSet::kOtherRows) / kInTwoLines * kInTwoLines);
+void set_owner(CounterHome& home, CounterPlace owner) {
+  home.owner = owner;
+  ++home.changes;
 }
-static_assert(columns_for(CounterSet::kMostCores) * std::tuple_size_v<decltype(CounterSet::pages)> >=
-              kMostColumns);
 
 }  // namespace
 
-CounterSet* CounterKeeper::open() try {
-  if (set_ != nullptr) return set_;
-  set_ = CounterSet::find(domain_);
-  if (set_ == nullptr) return nullptr;
-  if (set_->pages_used == 0) {
-    set_->cores = std::clamp<std::uint32_t>(get_nprocs_conf(), 1, CounterSet::kMostCores);
-    set_->columns = columns_for(set_->cores);
-  }
-  const Ticket ticket = domain_.start_grace_period();
-  for (Slot& slot : set_->pages) {
-    if (slot.load()) adopt(slot, ticket);
-  }
-  free_empty_pages();
-  return set_;
+std::uint64_t room_for_columns(const Domain& domain) {
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain);
+  const std::uint64_t most = cluster::most_tally_bytes();
+  if (agent == nullptr || most == 0) return 0;
+  const std::uint64_t all = domain.counters().heap_bytes;
+  return std::min(all - std::min(all, agent->heap_bytes + agent->cache_bytes), most);
+}
+
+bool CounterKeeper::open() try {
+  if (stock_) return true;
+  if (CounterSet* const set = CounterSet::find(domain_)) take_stock(*set);
+  return stock_.has_value();
 } catch (...) {
-  set_ = nullptr;
-  pages_.clear();
-  moving_.clear();
+  stock_.reset();
   throw;
 }
 
-void CounterKeeper::adopt(Slot& slot, Ticket usable) {
-  const std::span entries(domain_.get<CounterEntry>(slot.load()), set_->columns);
-  Page& page = pages_.emplace(entries.data(), Page{&slot}).first->second;
-  for (CounterEntry& entry : entries) {
-    CounterEntry* const linked = set_->search(domain_.base(), entry.hash).second;
-    if (linked == &entry) continue;
-    if (linked != nullptr && set_->origin(*linked) == offset_of(&entry)) {
-      moving_.insert(linked);
-      continue;
+void CounterKeeper::take_stock(CounterSet& set) {
+  if (set.homes_used == 0) set.lay_out(static_cast<std::uint32_t>(get_nprocs_conf()));
+  const std::span column_pages =
+      std::span(set.column_pages)
+          .first(std::min<std::size_t>(set.column_pages.size(), CounterPlace::kNumbers / set.columns));
+  Stock& stock = stock_.emplace(
+      Stock{set, {domain_, set.home_pages, CounterSet::kHomesInPage}, {domain_, column_pages, set.columns}});
+  stock.column_pages = stock.columns.end();
+  std::set<std::uint32_t> linked;
+  set.for_each_home(domain_, [&](CounterHome& home, std::uint32_t number) {
+    const CounterPlace place = set.index.find(home.name.load().hash());
+    if (!place) return set_owner(home, {});
+    stock.homes.claim(number);
+    if (place.is_column()) linked.insert(place.number());
+    if (const CounterPlace owner = home.owner; owner.is_column()) {
+      stock.home_of_column[owner.number()] = number;
+    } else {
+      stock.without_column.insert(number);
     }
-    entry.hash = 0;
-    page.freed.push_back({&entry, usable});
-  }
-}
-
-void CounterKeeper::add_page() {
-  if (pages_.size() * set_->columns >= kMostColumns)
-    throw Error("cannot add a counter while a reader holds the old ones");
-  std::uint32_t number = 0;
-  while (set_->pages[number].load()) ++number;
-  set_->pages_used = std::max(set_->pages_used.load(), number + 1);
-  Processor processor(domain_, kProcessorName, Admission::exempt);
-  const Status status = processor.replace(set_->pages[number], processor.allocate_extent(kExtentUnitBytes));
-  was_short_ = status != Status::ok;
-  if (was_short_) throw Error(fmt::format("cannot add a counter: {}", to_string(status)));
-  adopt(set_->pages[number], Ticket{});
-}
-
-// The room counts only the counters that are left. A page that cannot be retired now goes with the next.
-void CounterKeeper::free_empty_pages() {
-  std::erase_if(pages_, [this](const auto& each) {
-    const auto& [first, page] = each;
-    return first != last_taken_from_ && page.freed.size() == set_->columns &&
-           Processor(domain_, kProcessorName, Admission::exempt)
-                   .erase(*page.slot, page.slot->load(), local_retirement(domain_)) == Status::ok;
   });
-}
-
-CounterEntry& CounterKeeper::take_column() {
-  for (;; add_page()) {
-    for (auto& [first, page] : pages_) {
-      if (page.freed.empty() || !domain_.poll(page.freed.front().ticket)) continue;
-      CounterEntry& entry = *page.freed.front().entry;
-      page.freed.pop_front();
-      if (std::exchange(last_taken_from_, first) != first) free_empty_pages();
-      return entry;
-    }
+  stock.last_removal = domain_.start_grace_period();
+  for (std::uint32_t column = 0; column < stock.columns.end() * set.columns; ++column) {
+    if (!column_pages[column / set.columns].load()) continue;
+    stock.columns.claim(column);
+    if (!linked.contains(column)) stock.unlinked.push_back({column, stock.last_removal});
   }
-}
-
-std::uint64_t CounterKeeper::offset_of(const void* item) const {
-  return static_cast<std::uint64_t>(static_cast<const std::byte*>(item) - domain_.base());
-}
-
-std::uint64_t CounterKeeper::make_entry(const CounterName& name, std::uint64_t origin, std::uint64_t next) {
-  CounterEntry& entry = take_column();
-  const auto halves = std::bit_cast<std::array<CounterSet::NameHalf, 2>>(name);
-  for (const std::uint32_t half : {0U, 1U}) set_->name_half(entry, half).store(halves[half]);
-  // Relaxed: the store of the hash releases these to local_counts(), and that of the link to Table::count().
-  for (std::uint32_t core = 0; core <= set_->shared_row(); ++core) {
-    set_->cell(entry, core).packets.store(0, std::memory_order_relaxed);
-    set_->cell(entry, core).bytes.store(0, std::memory_order_relaxed);
-  }
-  set_->inherited(entry).packets = 0;
-  set_->inherited(entry).bytes = 0;
-  set_->origin(entry) = origin;
-  entry.next = next;
-  entry.hash = name.hash();
-  return offset_of(&entry);
-}
-
-void CounterKeeper::free_column(CounterEntry& unlinked) {
-  unlinked.hash = 0;
-  Page& page = std::prev(pages_.upper_bound(&unlinked))->second;
-  page.freed.push_back({&unlinked, domain_.start_grace_period()});
-  if (page.freed.size() == set_->columns) free_empty_pages();
 }
 
 void CounterKeeper::add(const Table& table, const RuleKey& key) {
-  if (open() == nullptr) {
-    was_short_ = true;  // unless this returns
-    give_zeroed_block(domain_, domain_.root(CounterSet::kRoot), sizeof(CounterSet));
-    was_short_ = false;
-  }
-  CounterSet& set = *open();
-  if (host::Word& known = TableAccess::header(table).counters; known == 0) known = offset_of(&set);
+  const auto refuse = [this] {
+    was_short_ = true;
+    throw Error("cannot take memory for a counter");
+  };
+  if (!open() && (make_page(domain_, domain_.root(CounterSet::kRoot)) != Status::ok || !open())) refuse();
+  CounterSet& set = stock_->set;
+  if (host::Word& known = TableAccess::header(table).counters; known == 0)
+    known = static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&set) - domain_.base());
   const CounterName name{table.id(), key};
-  const auto [link, found] = set.search(domain_.base(), name.hash());
-  if (found == nullptr) *link = make_entry(name, {}, 0);
+  if (set.index.find(name.hash())) return;
+  const std::optional<std::uint32_t> number = stock_->homes.take(CounterSet::kHomePages);
+  if (!number) return refuse();
+  if (*number >= set.homes_used) set.homes_used = *number + 1;
+  CounterHome& made = home(*number);
+  made.rest.store({0 - ++made.cell.packets, 0 - ++made.cell.bytes});
+  made.name.store(name);
+  set_owner(made, CounterPlace::home(name.hash(), *number));
+  set.index.set(name.hash(), made.owner);
+  stock_->without_column.insert(*number);
 }
 
-// Until the store to origin() nothing reads inherited(), so a kill at any step leaves the same sum.
-bool CounterKeeper::end_moves(std::chrono::seconds patience) {
-  if (domain_.synchronize(patience) != Status::ok) return false;
-  while (!moving_.empty()) {
-    CounterEntry& entry = *moving_.extract(moving_.begin()).value();
-    auto& old = *reinterpret_cast<CounterEntry*>(domain_.base() + set_->origin(entry));
-    const CounterSet::Sum sum = set_->sum(old, nullptr);
-    set_->inherited(entry).packets = sum.packets;
-    set_->inherited(entry).bytes = sum.bytes;
-    set_->origin(entry) = 0;
-    ++set_->moves_ended;
-    free_column(old);
-  }
+// The column begins with the home's rest, so the store of the owner leaves the count as it is.
+bool CounterKeeper::give_column(std::uint32_t number) {
+  const std::optional<std::uint32_t> column = stock_->columns.take(stock_->column_pages);
+  if (!column) return false;
+  CounterSet& set = stock_->set;
+  CounterHome& owner = home(number);
+  CounterCell* const first = set.cell(domain_, *column, 0);
+  for (std::size_t row = 0; row <= set.cores; ++row)
+    first[row * set.columns].store(row == set.cores ? owner.rest.load() : CounterSum{});
+  stock_->home_of_column[*column] = number;
+  const std::uint64_t hash = owner.name.load().hash();
+  set_owner(owner, CounterPlace::column(hash, *column));
+  set.index.set(hash, owner.owner);
   return true;
 }
 
-// An empty entry takes each one's place. The old one is its origin, and so still counts.
+void CounterKeeper::unlink_column(std::uint32_t column) {
+  stock_->unlinked.push_back({column, domain_.start_grace_period()});
+}
+
+// Nothing reads the rest until the store of the owner, so a kill at any step leaves the same count.
+void CounterKeeper::free_column(std::uint32_t column) {
+  if (const auto used = stock_->home_of_column.extract(column)) {
+    CounterHome& owner = home(used.mapped());
+    owner.rest.store(stock_->set.sum_of_column(domain_, column));
+    set_owner(owner, CounterPlace::home(owner.name.load().hash(), used.mapped()));
+    stock_->without_column.insert(used.mapped());
+  }
+  stock_->columns.give_back(column);
+}
+
+void CounterKeeper::allow(std::uint64_t counters) {
+  if (!open()) return;
+  const std::size_t pages =
+      (counters + kCountersForPage - 1) / kCountersForPage + room_for_columns(domain_) / kExtentUnitBytes;
+  const std::size_t before = std::exchange(stock_->column_pages, pages);
+  CounterSet& set = stock_->set;
+  const std::size_t end = std::min(before, stock_->columns.end()) * set.columns;
+  for (auto column = static_cast<std::uint32_t>(pages * set.columns); column < end; ++column) {
+    const auto used = stock_->home_of_column.find(column);
+    if (used == stock_->home_of_column.end()) continue;
+    const std::uint64_t hash = home(used->second).name.load().hash();
+    if (!set.index.find(hash).is_column()) continue;
+    set.index.set(hash, CounterPlace::home(hash, used->second));
+    unlink_column(column);
+  }
+  tend();
+}
+
+void CounterKeeper::tend() {
+  if (!stock_) return;
+  Stock& stock = *stock_;
+  for (; !stock.unlinked.empty() && domain_.poll(stock.unlinked.front().ticket); stock.unlinked.pop_front())
+    free_column(stock.unlinked.front().column);
+  while (!stock.without_column.empty() && give_column(*stock.without_column.begin()))
+    stock.without_column.erase(stock.without_column.begin());
+  stock.columns.free_empty_pages(kPagesKept);
+  // A stalled reader would hold every page of homes that came and went.
+  if (stock.homes.end() > kPagesKept && domain_.poll(stock.last_removal))
+    stock.homes.free_empty_pages(kPagesKept);
+}
+
 void CounterKeeper::pack() {
-  if (open() == nullptr || (!moving_.empty() && !end_moves(std::chrono::seconds(1)))) return;
-  std::size_t live = 0;
-  for (const auto& [first, page] : pages_) live += set_->columns - page.freed.size();
-  std::vector<CounterEntry*> moved;
-  std::size_t columns_kept = 0;
-  for (const auto& [first, page] : pages_) {
-    for (CounterEntry& entry : std::span(first, columns_kept >= live ? set_->columns : 0)) {
-      if (entry.hash != 0) moved.push_back(&entry);
-    }
-    if (page.freed.size() != set_->columns) columns_kept += set_->columns;
-  }
-  // After this, every free column may be taken.
-  if (moved.empty() || domain_.synchronize(std::chrono::seconds(1)) != Status::ok) return;
-  for (CounterEntry* const old : moved) {
-    const std::uint64_t entry = make_entry(set_->name(*old), offset_of(old), old->next);
-    moving_.insert(CounterEntry::at(domain_, entry));
-    *set_->search(domain_.base(), old->hash).first = entry;
-  }
-  end_moves(std::chrono::seconds(10));
+  if (!open()) return;
+  if (!stock_->unlinked.empty() || !domain_.poll(stock_->last_removal))
+    (void)domain_.synchronize(std::chrono::seconds(1));
+  tend();
+  stock_->columns.free_empty_pages(0);
+  stock_->homes.free_empty_pages(0);
 }
 
 void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& name) {
-  const auto [link, entry] = set_->search(domain_.base(), name.hash());
-  if (entry == nullptr) return;
+  Stock& stock = *stock_;
+  const CounterPlace place = stock.set.index.find(name.hash());
+  if (!place) return;
   if (const Rule* rule = table.find(name.key); rule != nullptr && has_counter(details_of(*rule))) return;
-  *link = entry->next.load();
-  moving_.erase(entry);
-  if (CounterEntry* const old = CounterEntry::at(domain_, set_->origin(*entry))) free_column(*old);
-  free_column(*entry);
+  const std::uint32_t number = place.is_column() ? stock.home_of_column.at(place.number()) : place.number();
+  if (const CounterPlace owner = home(number).owner; owner.is_column())
+    stock.home_of_column.erase(owner.number());
+  stock.set.index.set(name.hash(), {});
+  set_owner(home(number), {});
+  if (place.is_column()) unlink_column(place.number());
+  stock.without_column.erase(number);
+  stock.homes.give_back(number);
+  if (number >= CounterSet::kHomesInPage) stock.last_removal = domain_.start_grace_period();
 }
 
 void CounterKeeper::review(const Table& table, const RuleKey& key) {
-  if (open() != nullptr) remove_unless_wanted(table, {table.id(), key});
+  if (open()) remove_unless_wanted(table, {table.id(), key});
 }
 
 void CounterKeeper::sweep(TableId id, const Table& table) {
-  if (open() == nullptr) return;
-  set_->for_each_entry(domain_, [&](CounterEntry& entry) {
-    if (const CounterName name = set_->name(entry); name.table == id) remove_unless_wanted(table, name);
+  if (!open()) return;
+  stock_->set.for_each_home(domain_, [&](const CounterHome& home, std::uint32_t /*number*/) {
+    if (const CounterName name = home.name.load(); name.table == id) remove_unless_wanted(table, name);
   });
 }
 

@@ -1,16 +1,23 @@
 // Gives rules their counters, and takes them back. For the applier's thread.
 //
 // A counter is added before a lookup can find its rule, and removed after none can. Every step may be
-// repeated, so a killed agent leaves at most counters without rules, which sweep() removes.
+// repeated, so a killed agent leaves at most counters without rules, which sweep() removes. Only pack() waits
+// for readers.
 #pragma once
 
 #include <deque>
-#include <map>
-#include <set>
+#include <unordered_map>
 
 #include "classifier/counters/layout.hpp"
+#include "classifier/counters/pages.hpp"
 
 namespace gracetree::classifier {
+
+// The room has a page of columns for so many counters, which is enough for 127 cores.
+inline constexpr std::uint32_t kCountersForPage = 1024;
+
+// What a host with more cores has for columns beside its heap.
+std::uint64_t room_for_columns(const Domain& domain);
 
 class CounterKeeper {
  public:
@@ -22,43 +29,45 @@ class CounterKeeper {
   void review(const Table& table, const RuleKey& key);
   // The same for every counter under the id. `table` may have been deleted.
   void sweep(TableId id, const Table& table);
+  // Says how many counters the room counts, which limits the pages of columns. Then as tend().
+  void allow(std::uint64_t counters);
+  // Does what readers no longer hold up: frees pages, and gives columns to the counters that have none.
+  void tend();
   // Whether add() has lacked memory since the last call.
   bool take_shortage() { return std::exchange(was_short_, false); }
-  // Moves the counters into as few pages as hold them, for a host whose heap is full. It waits for readers,
-  // so the caller is in no section. If a kill or a stalled reader cuts it short, the next call goes on.
+  // Frees all that the room does not count, for a host whose heap is full. The caller is in no section.
   void pack();
 
  private:
-  struct Freed {
-    CounterEntry* entry;
+  // A column that the index no longer leads to.
+  struct Unlinked {
+    std::uint32_t column;
     Ticket ticket;
   };
-  struct Page {
-    Slot* slot;
-    std::deque<Freed> freed = {};
+  // What the keeper knows of the set, all of which follows from the heap.
+  struct Stock {
+    CounterSet& set;
+    PagedNumbers homes, columns;
+    std::unordered_map<std::uint32_t, std::uint32_t> home_of_column = {};
+    std::set<std::uint32_t> without_column = {};  // homes
+    std::deque<Unlinked> unlinked = {};           // in order of ticket
+    Ticket last_removal = {};
+    std::size_t column_pages = 0;  // that may be used
   };
 
-  // Null if there is no set. The first call to find one takes stock of it.
-  CounterSet* open();
-  void adopt(Slot& slot, Ticket usable);
-  void add_page();
-  void free_empty_pages();
-  CounterEntry& take_column();
-  // Returns the offset of an entry that is yet to be linked.
-  std::uint64_t make_entry(const CounterName& name, std::uint64_t origin, std::uint64_t next);
-  // Waits for readers, and then frees every origin. False if they took too long.
-  bool end_moves(std::chrono::seconds patience);
-  std::uint64_t offset_of(const void* item) const;
-  void free_column(CounterEntry& unlinked);
+  // False if there is no set. The first call to find one takes stock of it.
+  bool open();
+  void take_stock(CounterSet& set);
+  CounterHome& home(std::uint32_t number) const { return *stock_->set.home(domain_, number); }
+  // False if no column can be had.
+  bool give_column(std::uint32_t number);
+  void unlink_column(std::uint32_t column);
+  void free_column(std::uint32_t column);
   void remove_unless_wanted(const Table& table, const CounterName& name);
 
   const Domain domain_;
-  CounterSet* set_ = nullptr;
+  std::optional<Stock> stock_;
   bool was_short_ = false;
-  std::map<CounterEntry*, Page> pages_;  // by their first entries
-  std::set<CounterEntry*> moving_;       // the linked entries that have origins
-  const CounterEntry* last_taken_from_ =
-      nullptr;  // That page stays, so that one counter can come and go cheaply.
 };
 
 }  // namespace gracetree::classifier

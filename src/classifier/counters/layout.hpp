@@ -1,9 +1,14 @@
-// A host's counters, as they lie in its heap. Readers add to the cells, and the agent writes all the rest.
+// A host's counters, as they lie in its heap. Readers add to cells, and the agent writes all the rest.
 //
 // A counter is found by a hash of its table and its rule's key, so the rule's block says only that there is
-// one, and every version with that key shares it. It is one column of a page. The page's rows are the
-// entries, one row of cells for each core, one that threads share when they have just been moved, two for
-// the names, and two for what a counter counted before it was moved to this column.
+// one, and every version with that key shares it. Each counter has a home, whose size is the same on every
+// host. As a rule it also has a column, with a cell for each core. A counter with no column is as exact, but
+// all cores add to its home. So no change waits for a column, or for the memory of one.
+//
+// Invariants:
+//  - A count is the home's cell, plus the column's cells if the home has a column, or else the home's rest.
+//  - A column is read for the last time, or used again, only a grace period after the index last led to it.
+//  - A home is used again at once. Its cell only rises, and rises between owners, so a late addition fails.
 #pragma once
 
 #include "classifier/hash.hpp"
@@ -28,97 +33,168 @@ struct CounterName {
   std::array<std::uint64_t, 2> tally_key() const { return {key.number, hash()}; }
 };
 
-// An entry keeps its `next` when it is unlinked, and is used again only after a grace period.
-struct CounterEntry {
-  static CounterEntry* at(const Domain& domain, std::uint64_t offset) {
-    return offset != 0 ? reinterpret_cast<CounterEntry*>(domain.base() + offset) : nullptr;
+// Where a counter is added to: the number of a home or of a column, under the top 44 bits of the name's hash.
+class CounterPlace {
+ public:
+  static constexpr std::uint32_t kNumbers = 1 << 18;
+
+  CounterPlace() = default;
+  static CounterPlace home(std::uint64_t hash, std::uint32_t number) { return {hash, kHome | number}; }
+  static CounterPlace column(std::uint64_t hash, std::uint32_t number) { return {hash, kColumn | number}; }
+
+  explicit operator bool() const { return bits_ != 0; }
+  bool is_for(std::uint64_t hash) const { return (bits_ ^ hash) <= kLowBits; }
+  bool is_column() const { return (bits_ & kColumn) != 0; }
+  std::uint32_t number() const { return bits_ % kNumbers; }
+  bool operator==(const CounterPlace&) const = default;
+
+ private:
+  static constexpr std::uint64_t kHome = kNumbers, kColumn = 2 * kHome, kLowBits = 2 * kColumn - 1;
+
+  CounterPlace(std::uint64_t hash, std::uint64_t low_bits) : bits_((hash & ~kLowBits) | low_bits) {}
+
+  std::uint64_t bits_ = 0;
+};
+
+// Open addressing by lines. A place never moves, so a search finds it whatever else comes and goes.
+class CounterIndex {
+ public:
+  struct alignas(64) Line {
+    std::array<std::atomic<CounterPlace>, 7> places;
+    // A byte of the hash of each place, or of its last. The top byte is at least how many places lie past
+    // this line though their search meets it, and sticks at its most.
+    host::Word hints;
+  };
+
+  const Line& first_line(std::uint64_t hash) const { return lines_[start(hash)]; }
+
+  // Acquire: pairs with the stores in set(), which follow the making of the home or column.
+  CounterPlace find(std::uint64_t hash) const {
+    constexpr std::uint64_t kOnes = 0x0001'0101'0101'0101;
+    for (std::size_t line = start(hash), left = kLines; left > 0; --left, line = (line + 1) % kLines) {
+      const std::uint64_t hints = lines_[line].hints.load(std::memory_order_relaxed);
+      const std::uint64_t differences = hints ^ (hash >> 56) * kOnes;
+      for (std::uint64_t zeros = (differences - kOnes) & ~differences & kOnes << 7; zeros != 0;
+           zeros &= zeros - 1) {
+        const CounterPlace place =
+            lines_[line].places[std::countr_zero(zeros) / 8].load(std::memory_order_acquire);
+        if (place.is_for(hash)) return place;
+      }
+      if (hints < kOnePassed) break;
+    }
+    return {};
   }
 
-  host::Word hash;  // 0 if the column is free
-  host::Word next;  // an offset in the heap, or 0
+  // Adds, changes or removes the hash's place. A kill can only leave too many counted as passed.
+  void set(std::uint64_t hash, CounterPlace place) {
+    const CounterPlace old = find(hash);
+    for (std::size_t line = start(hash);; line = (line + 1) % kLines) {
+      auto& [places, hints] = lines_[line];
+      const auto found = std::ranges::find(places, old, [](const auto& each) { return each.load(); });
+      if (found == places.end()) {
+        if (!old && hints < kMostPassed) hints += kOnePassed;
+        continue;
+      }
+      const auto shift = 8 * (found - places.begin());
+      hints = (hints & ~(std::uint64_t{0xFF} << shift)) | hash >> 56 << shift;
+      *found = place;
+      for (std::size_t before = start(hash); !place && before != line; before = (before + 1) % kLines) {
+        if (lines_[before].hints < kMostPassed) lines_[before].hints -= kOnePassed;
+      }
+      return;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kLines = 24'576;
+  static constexpr std::uint64_t kOnePassed = std::uint64_t{1} << 56, kMostPassed = 0xFF * kOnePassed;
+
+  // By the bits that a place does not keep.
+  static std::size_t start(std::uint64_t hash) { return (hash & 0xF'FFFF) * kLines >> 20; }
+
+  std::array<Line, kLines> lines_;
+};
+
+struct CounterSum {
+  std::uint64_t packets = 0, bytes = 0;  // modulo 2^64
+
+  CounterSum operator+(CounterSum other) const { return {packets + other.packets, bytes + other.bytes}; }
 };
 
 struct CounterCell {
+  CounterSum load() const { return {packets, bytes}; }
+  // Relaxed: the store of the home's owner releases these.
+  void store(CounterSum sum) {
+    packets.store(sum.packets, std::memory_order_relaxed);
+    bytes.store(sum.bytes, std::memory_order_relaxed);
+  }
+
   host::Word packets, bytes;
 };
 
+struct CounterHome {
+  CounterCell cell;
+  std::atomic<CounterPlace> owner;  // this home or its column, or nothing if the home is free
+  host::Word changes;               // Raised after each store to `owner`, for local_counts().
+  CounterCell rest;
+  host::Racy<CounterName> name;
+};
+
+// Homes and columns lie in pages, each of which is the least extent. A page of columns has a row for each
+// core, and then one for threads that have just been moved.
 struct CounterSet {
-  static constexpr std::string_view kRoot = "classifier.counters";
-  static constexpr std::uint32_t kMostCores = 1018;  // Any others use the shared row.
-  static constexpr std::uint32_t kOtherRows = 6;
-  using NameHalf = std::array<std::uint64_t, 2>;
+  static constexpr std::string_view kRoot = "classifier.counts";
+  static constexpr std::uint32_t kMostCores = 8191;  // Any others use the last row.
+  static constexpr std::uint32_t kHomesInPage = kExtentUnitBytes / sizeof(CounterHome);
+  // A change adds its counters before it removes any.
+  static constexpr std::uint32_t kHomePages = (2 * kMaxCounters + kHomesInPage - 1) / kHomesInPage;
 
   // Null until a rule has had a counter.
   static CounterSet* find(const Domain& domain) { return domain.get<CounterSet>(domain.root(kRoot).load()); }
 
-  host::Word& bucket(std::uint64_t hash) { return buckets[hash >> 48]; }
-  // The link that leads to the entry with this hash, or else a null link. Acquire: pairs with the stores to
-  // links in keeper.cpp.
-  std::pair<host::Word*, CounterEntry*> search(std::byte* heap, std::uint64_t hash) {
-    for (host::Word* link = &bucket(hash);;) {
-      const std::uint64_t offset = link->load(std::memory_order_acquire);
-      if (offset == 0) return {link, nullptr};
-      auto* const entry = reinterpret_cast<CounterEntry*>(heap + offset);
-      if (entry->hash.load(std::memory_order_relaxed) == hash) return {link, entry};
-      link = &entry->next;
-    }
+  // Before the first page is made. Rows share no pair of lines, since processors fetch those together.
+  void lay_out(std::uint32_t host_cores) {
+    constexpr std::uint32_t kInTwoLines = 128 / sizeof(CounterCell);
+    cores = std::clamp(host_cores, 1U, kMostCores);
+    columns = kExtentUnitBytes / sizeof(CounterCell) / (cores + 1) / kInTwoLines * kInTwoLines;
+    per_column = (std::uint64_t{1} << 40) / columns + 1;
   }
 
-  // A page that is freed meanwhile stays mapped, and no name there then has its entry's hash.
-  template <typename Visit>
-  void for_each_entry(const Domain& domain, Visit visit) const {
-    for (const Slot& slot : std::span(pages).first(pages_used)) {
-      for (std::uint32_t column = 0; column < columns; ++column) {
-        auto* const entries = domain.get<CounterEntry>(slot.load());
-        if (entries == nullptr) break;
-        if (entries[column].hash != 0) visit(entries[column]);
-      }
-    }
+  // These two give null if the page has been freed.
+  CounterHome* home(const Domain& domain, std::uint32_t number) const {
+    auto* const page = domain.get<CounterHome>(home_pages[number / kHomesInPage].load());
+    return page != nullptr ? page + number % kHomesInPage : nullptr;
   }
-  std::uint32_t shared_row() const { return cores; }
-  // How many bytes after its entry a column has this row.
-  std::size_t row_offset(std::uint32_t row) const { return sizeof(CounterEntry) * columns * (row + 1); }
-  template <typename Item>
-  Item& below(CounterEntry& entry, std::uint32_t row) const {
-    static_assert(sizeof(Item) == sizeof entry);
-    return *reinterpret_cast<Item*>(reinterpret_cast<std::byte*>(&entry) + row_offset(row));
+  CounterCell* cell(const Domain& domain, std::uint32_t column, std::uint32_t row) const {
+    const std::size_t number = column * per_column >> 40;
+    auto* const page = domain.get<CounterCell>(column_pages[number % column_pages.size()].load());
+    return page != nullptr ? page + (std::size_t{row} * columns + column - number * columns) : nullptr;
   }
-  CounterCell& cell(CounterEntry& entry, std::uint32_t core) const { return below<CounterCell>(entry, core); }
-  struct Sum {
-    std::uint64_t packets = 0, bytes = 0;
-  };
-  // The offset of the entry that this one was moved from, while readers may still add to that. Else 0.
-  host::Word& origin(CounterEntry& entry) const { return below<CounterEntry>(entry, cores + 3).next; }
-  // The final sum of that entry. It holds once origin() is 0.
-  CounterCell& inherited(CounterEntry& entry) const { return cell(entry, cores + 4); }
-  // `origin` is the entry's, or null. An origin has none of its own.
-  Sum sum(CounterEntry& entry, CounterEntry* origin) const {
-    const CounterCell& first = inherited(origin != nullptr ? *origin : entry);
-    const Sum start{first.packets, first.bytes};
-    return add_cells(entry, origin != nullptr ? add_cells(*origin, start) : start);
-  }
-  Sum add_cells(CounterEntry& entry, Sum sum) const {
-    for (std::uint32_t core = 0; core <= shared_row(); ++core) {
-      sum.packets += cell(entry, core).packets;
-      sum.bytes += cell(entry, core).bytes;
+  CounterSum sum_of_column(const Domain& domain, std::uint32_t column) const {
+    CounterSum sum;
+    if (const CounterCell* const first = cell(domain, column, 0)) {
+      for (std::size_t row = 0; row <= cores; ++row) sum = sum + first[row * columns].load();
     }
     return sum;
   }
-  host::Racy<NameHalf>& name_half(CounterEntry& entry, std::uint32_t half) const {
-    return below<host::Racy<NameHalf>>(entry, cores + 1 + half);
-  }
-  CounterName name(CounterEntry& entry) const {
-    return std::bit_cast<CounterName>(std::array{name_half(entry, 0).load(), name_half(entry, 1).load()});
+
+  // Visits the homes that have owners, with their numbers. A page that is freed meanwhile stays mapped.
+  template <typename Visit>
+  void for_each_home(const Domain& domain, Visit visit) const {
+    for (std::uint32_t number = 0; number < homes_used; ++number) {
+      if (CounterHome* const each = home(domain, number); each != nullptr && each->owner.load())
+        visit(*each, number);
+    }
   }
 
-  // These two are set before the first page is made.
   std::uint32_t cores;
-  std::uint32_t columns;  // in a page
-  alignas(64)
-      std::atomic<std::uint32_t> pages_used;  // No later one has ever been made. Earlier ones may be null.
-  host::Word moves_ended;  // Raised before an origin is freed, so that local_counts() reads again.
-  std::array<Slot, 2048> pages;
-  std::array<host::Word, kMaxCounters> buckets;
+  std::uint32_t columns;     // in a page
+  std::uint64_t per_column;  // 2^40 / columns, rounded up
+  std::array<Slot, kHomePages> home_pages;
+  std::array<Slot, 4096> column_pages;
+  alignas(64) std::atomic<std::uint32_t> homes_used;  // No later one has ever had an owner.
+  CounterIndex index;
 };
+static_assert(sizeof(CounterSet) <= kExtentUnitBytes);
 
 }  // namespace gracetree::classifier

@@ -68,7 +68,8 @@ std::uint64_t cache_bytes(std::uint64_t heap_bytes, const std::filesystem::path&
   std::error_code ignored;  // opening the domain reports it
   const std::uint64_t memory = std::min<std::uint64_t>(std::filesystem::space(directory, ignored).available,
                                                        host::MemoryLimits().room());
-  return std::min(most_cache_bytes(heap_bytes), (memory - std::min(memory, heap_bytes)) / 2);
+  return std::min(most_cache_bytes(heap_bytes) + most_tally_bytes(),
+                  (memory - std::min(memory, heap_bytes)) / 2);
 }
 
 }  // namespace

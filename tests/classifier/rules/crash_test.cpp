@@ -165,58 +165,54 @@ void expect_tables_to_outlast_kills(bool compact) {
 TEST(Crash, TablesCountersAndHistoryOutlastKillsOnAHost) { expect_tables_to_outlast_kills(false); }
 TEST(Crash, TablesOutlastKillsOnACoordinator) { expect_tables_to_outlast_kills(true); }
 
-// Plays a forwarder that has found a counter, and adds a packet only once the agent has moved it and been
-// killed. False, with nothing added, if the move fell between two sections.
-bool count_across_a_move(const Domain& domain, std::uint64_t hash, const CounterEntry* old, pid_t agent) {
-  CounterSet& set = *CounterSet::find(domain);
-  Processor self(domain, "forwarder");
-  for (;;) {
-    const Guard section(self);
-    CounterEntry* const found = set.search(domain.base(), hash).second;
-    kill(agent, SIGCONT);
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    if (set.search(domain.base(), hash).second == old) continue;
-    kill(agent, SIGKILL);
-    waitpid(agent, nullptr, 0);
-    if (found == old) ++set.cell(*found, set.shared_row()).packets;
-    return found == old;
-  }
-}
-
-TEST(Crash, CountersStayExactThroughAKillWhileTheyMove) {
+// Counts a packet for each rule, while the agent moves their counters to and fro and is killed.
+TEST(Crash, CountersStayExactThroughKillsWhileTheyMove) {
+  constexpr std::uint32_t kRules = 64, kKills = 30;
   const std::string name = "counters-crash-" + std::to_string(getpid());
   Options without_threads = small_options();
   without_threads.housekeeping = false;
-  const Domain untended = Domain::open(name, without_threads);
-  const RuleKey stray{1};
-  const pid_t agent = fork();
-  if (agent == 0) {
-    const Table table = Table::create(Domain::open(name, small_options()));
-    CounterKeeper keeper(table.domain());
-    keeper.add(table, {2});
-    const std::uint32_t last = 1 + CounterSet::find(table.domain())->columns;
-    for (std::uint32_t number = 3; number <= last; ++number) keeper.add(table, {number});
-    keeper.add(table, stray);
-    for (std::uint32_t number = 3; number <= last; ++number) keeper.review(table, {number});
-    for (raise(SIGSTOP);;) keeper.pack();
-  }
-  int status = 0;
-  waitpid(agent, &status, WUNTRACED);
-  const Domain domain = Domain::open(name, small_options());
-  Domain::remove(name);
-  ASSERT_TRUE(WIFSTOPPED(status));
-  CounterSet& set = *CounterSet::find(domain);
-  const std::uint64_t hash = CounterName::hash_of(kMainTable, stray);
-  const bool sent = count_across_a_move(domain, hash, set.search(domain.base(), hash).second, agent);
-
-  const auto expect_exact = [&] {
-    const std::vector<RuleCount> counts = local_counts(domain, kMainTable);
-    ASSERT_EQ(counts.size(), 2U);
-    EXPECT_EQ(counts.front().packets, sent ? 1U : 0U);
+  const Domain domain = Domain::open(name, without_threads);
+  const auto as_agent = [&](auto work) {
+    const pid_t agent = fork();
+    if (agent != 0) return agent;
+    work(Domain::open(name, small_options()));
+    _exit(0);
   };
-  expect_exact();
-  for (CounterKeeper successor(domain); set.pages[1].load();) successor.pack();
-  expect_exact();
+  waitpid(as_agent([](const Domain& own) {
+            Member member(own);
+            for (std::uint32_t number = 1; number <= kRules; ++number)
+              member.edit("insert " + std::to_string(number) + " src 0.0.0." + std::to_string(number) +
+                          " counter");
+          }),
+          nullptr, 0);
+  const Table table = Table::create(domain);
+  Processor self(domain, "forwarder");
+  std::uint64_t sent = 0;
+  for (std::uint32_t kills = 0; kills < kKills; ++kills) {
+    const pid_t agent = as_agent([](const Domain& own) {
+      CounterKeeper keeper(own);
+      raise(SIGSTOP);
+      for (std::uint32_t round = 0;; ++round, (void)own.synchronize())
+        keeper.allow(round % 3 == 0 ? kRules : 0);
+    });
+    waitpid(agent, nullptr, WUNTRACED);
+    kill(agent, SIGCONT);
+    const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(10'000 + 137 * kills);
+    for (; std::chrono::steady_clock::now() < end; ++sent) {
+      const Guard section(self);
+      for (std::uint32_t number = 1; number <= kRules; ++number) {
+        const Rule* const rule = table.lookup(Packet{number});
+        table.count({&rule, 1}, std::array{number});
+      }
+    }
+    kill(agent, SIGKILL);
+    waitpid(agent, nullptr, 0);
+    const std::vector<RuleCount> counts = local_counts(domain, kMainTable);
+    EXPECT_EQ(counts.size(), kRules);
+    for (const auto& [key, packets, bytes] : counts)
+      EXPECT_EQ(std::pair(packets, bytes), std::pair(sent, sent * key.number));
+  }
+  Domain::remove(name);
 }
 
 }  // namespace

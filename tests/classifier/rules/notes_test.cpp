@@ -1,10 +1,11 @@
 // Deadlines, counters and the history, in a replica that is driven by hand.
 #include <fmt/format.h>
 
+#include <latch>
 #include <thread>
 
 #include "classifier/cluster/replica/history.hpp"
-#include "classifier/counters/layout.hpp"
+#include "classifier/counters/keeper.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -190,6 +191,10 @@ class Counting : public testing::Test {
       text += fmt::format("{}:{}/{} ", key.number, packets, bytes);
     return text;
   }
+  CounterPlace place_of(std::uint32_t number) const {
+    return CounterSet::find(member_.domain)
+        ->index.find(CounterName::hash_of(kMainTable, {number, host_match(number)}));
+  }
   static std::string counted_rules(std::uint32_t first, std::uint32_t count) {
     const Details counted(Notes{.counter = true});
     std::vector<RuleLine> lines;
@@ -248,19 +253,20 @@ TEST_F(CountingInAFullHeap, ScatteredCountersAreGatheredAndStayExact) {
   std::vector<RuleEdit> erasures;
   for (std::uint32_t number = 2; number < last; ++number)
     erasures.push_back({Operation::kErase, number, host_match(number)});
-  ASSERT_TRUE(member_.change(erasures).took_effect());
   std::uint64_t sent = 0;
   {
     const std::jthread forwarder([&](const std::stop_token& stop) {
       for (; !stop.stop_requested() || sent == 0; sent += 64) send(1, 64), send(last, 64);
     });
+    ASSERT_TRUE(member_.change(erasures).took_effect());
     std::vector too_large(
         300, RuleEdit{.operation = Operation::kInsert, .match = host_match(0), .bytes = kMaxRuleBytes});
     for (std::uint32_t number = last; RuleEdit & edit : too_large) edit.number = ++number;
     EXPECT_THROW(member_.change(too_large), Error);
   }
   const auto is_held = [](const Slot& page) { return static_cast<bool>(page.load()); };
-  EXPECT_EQ(std::ranges::count_if(CounterSet::find(member_.domain)->pages, is_held), 1);
+  EXPECT_EQ(std::ranges::count_if(CounterSet::find(member_.domain)->column_pages, is_held), 1);
+  EXPECT_TRUE(place_of(last).is_column());
   EXPECT_EQ(counts(), fmt::format("1:{0}/{0}00 {1}:{0}/{0}00 ", sent, last));
 }
 
@@ -317,9 +323,45 @@ TEST_F(Counting, IsExactBesideRulesThatComeAndGo) {
   EXPECT_EQ(counts(), fmt::format("1:{}/{} ", sent.load(), 7 * sent));
 }
 
+TEST_F(Counting, GoesOnBehindAStalledReaderWhoseLatePacketsReachNoOtherRule) {
+  member_.load(counted_rules(1, 1));
+  std::latch has_answer(1), may_go_on(1);
+  std::jthread stalled([&] {
+    Processor self(member_.domain, "stalled");
+    const Guard section(self);
+    const Rule* const answer = member_.table.lookup(Packet{1});
+    const CounterPlace place = place_of(1);
+    has_answer.count_down();
+    may_go_on.wait();
+    ++CounterSet::find(member_.domain)->cell(member_.domain, place.number(), 0)->packets;
+    member_.table.count({&answer, 1}, std::array{1U});
+  });
+  has_answer.wait();
+  const std::uint32_t rules = CounterSet::find(member_.domain)->columns;
+  const std::uint32_t rounds = 2 + (rules + kCountersForPage - 1) / kCountersForPage;
+  for (std::uint32_t round = 1; round <= rounds; ++round)
+    EXPECT_TRUE(member_.load(counted_rules(1 + round * rules, rules)).took_effect());
+  const std::uint32_t first = 1 + rounds * rules;
+  EXPECT_FALSE(place_of(first).is_column()) << "the reader holds them all";
+  send(first, 3);
+  may_go_on.count_down();
+  stalled.join();
+  ASSERT_EQ(member_.domain.synchronize(), Status::ok);
+  member_.replica->release(Position{member_.position});
+  EXPECT_TRUE(place_of(first).is_column());
+  send(first, 4);
+  const std::vector<RuleCount> counts = local_counts(member_.domain, kMainTable);
+  ASSERT_EQ(counts.size(), rules);
+  for (const auto& [key, packets, bytes] : counts)
+    ASSERT_EQ(packets * 1000 + bytes, key.number == first ? 7700 : 0);
+}
+
 TEST_F(Counting, GivesBackItsMemoryWithItsRoom) {
   const auto bytes_held = [this] {
-    member_.replica->release(Position{member_.position});
+    for (int step = 0; step < 2; ++step) {
+      EXPECT_EQ(member_.domain.synchronize(), Status::ok);
+      member_.replica->release(Position{member_.position});
+    }
     EXPECT_EQ(member_.domain.barrier(), Status::ok);
     return member_.domain.heap_usage().block_bytes;
   };

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "classifier/counters/keeper.hpp"
+
 namespace gracetree::classifier {
 namespace {
 
@@ -27,8 +29,9 @@ std::uint64_t bytes_when_built(const Totals& totals) {
 }
 
 std::uint64_t footprint_of_counters(std::uint32_t counters) {
-  constexpr std::uint64_t kCountersInSpan = 1024;
-  return counters == 0 ? 0 : (1 + divide_up(counters, kCountersInSpan)) * kSpanBytes;
+  static_assert(CounterSet::kHomePages == 6 && kCountersForPage == 1024);
+  const std::uint64_t home_pages = std::min(counters, CounterSet::kHomePages);  // One counter keeps a page.
+  return counters == 0 ? 0 : (1 + home_pages + divide_up(counters, kCountersForPage)) * kSpanBytes;
 }
 
 BlockSizes BlockSizes::of(const Totals& totals) {

@@ -18,7 +18,7 @@ std::uint32_t share_of_span(std::uint32_t bytes);
 // About what a table that has just been built takes of a host's memory. No verdict depends on it.
 std::uint64_t bytes_when_built(const Totals& totals);
 
-// What a table with so many counters counts for them. It covers a load on a host of 58 cores.
+// What a table with so many counters counts for them. See counters/layout.hpp.
 std::uint64_t footprint_of_counters(std::uint32_t counters);
 
 class BlockSizes {

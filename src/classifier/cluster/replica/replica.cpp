@@ -71,12 +71,22 @@ bool TableReplica::may_have(std::uint32_t counters) const {
 
 void TableReplica::begin_batch() {
   sizes_.get();
+  if (counters_charged_ != 0) allow_counters();
   store_->begin_batch();
   in_batch_ = true;
 }
 
 void TableReplica::end_batch() {
   if (std::exchange(in_batch_, false)) store_->end_batch();
+}
+
+void TableReplica::release(Position through) {
+  store_->release(through);
+  commons_.counters.tend();
+}
+
+void TableReplica::allow_counters() {
+  if (for_lookups_) commons_.counters.allow(commons_.counters_used);
 }
 
 void TableReplica::give_back(Position failed) {
@@ -180,6 +190,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   if (had_counters && for_lookups_) {
     for (const Step& step : change.steps) commons_.counters.review(*for_lookups_, step.before.key);
   }
+  if (had_counters || after.counters != 0) allow_counters();
   if (deadlines_) deadlines_->note(change.steps, after.deadlines);
   tell_observer(record.position, revision);
   return {0, revision};

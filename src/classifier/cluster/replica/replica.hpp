@@ -51,7 +51,7 @@ class TableReplica {
   void give_back(cluster::Position failed);
   // Frees what a host holds for any table and the room does not count. Not for use within a batch.
   void drop_uncounted();
-  void release(cluster::Position through) { store_->release(through); }
+  void release(cluster::Position through);
 
   // No rule expires before this.
   Deadline next_deadline();
@@ -120,6 +120,7 @@ class TableReplica {
   void switch_to(Stage& stage, const Conditions& conditions, cluster::Position position);
   void publish(StagedRules& rules, std::span<const RuleKey> counted, const Terms& terms);
   void sweep_counters();
+  void allow_counters();
   std::shared_ptr<Stage> current_stage() const;
   void set_stage(std::shared_ptr<Stage> stage);
   // The agent stages the file again when the switch finds no table.

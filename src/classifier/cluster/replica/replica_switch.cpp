@@ -61,13 +61,14 @@ void TableReplica::give_way() {
 
 void TableReplica::erase(const Disposal& disposal) {
   store_->erase_table(disposal);
-  sweep_counters();
   charge(0, 0);
+  sweep_counters();
 }
 
 // No section is needed: rules are packed only between batches, for a load that is being built.
 void TableReplica::sweep_counters() {
   if (for_lookups_) commons_.counters.sweep(id_, *for_lookups_);
+  allow_counters();
 }
 
 cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::istream& contents,

@@ -4,6 +4,7 @@
 #include "classifier/cluster/replica/lookup/packer.hpp"
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/counters/keeper.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "classifier/table/directory.hpp"
 #include "host/os/clock.hpp"
@@ -41,7 +42,8 @@ void drop_compiled_forms(const Table& any) {
 
 std::uint64_t HeapRoom::bytes_beside() const {
   const Domain& domain = table_.domain();
-  return RoomLimits(domain, {}).regions() + History::later_bytes(domain) + shared_.bytes_beside;
+  return RoomLimits(domain, {}).regions() + History::later_bytes(domain) + room_for_columns(domain) +
+         shared_.bytes_beside;
 }
 
 bool HeapRoom::surely_fits(std::uint64_t next) const {
