@@ -11,7 +11,7 @@ A change that a client gave up may still wait in a paused server, and must not t
 | One epoch for all remote clients | One client's move refuses the others' changes |
 | A session in each record, ended by a record | Chosen. A move costs one commit |
 
-A session is a position in the log, so replicas keep only the 512 highest ended ones, and count all lower ones as ended. That is 4 KiB, changed by one store.
+A session is a position in the log, so replicas keep only the 512 highest ended ones of each client, and count all lower ones as ended. That is 4 KiB a client, changed by one store.
 A client ends a session only after an unknown change, so the list turns over slowly.
 
 ## Where gRPC lies

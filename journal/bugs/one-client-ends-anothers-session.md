@@ -1,12 +1,10 @@
-# One client can end another's session
+# One client could end another's session
 
-**Symptom.** A client with any write right can pass another's session to `Begin`. The other's changes are then refused, with
-no effect, until it begins anew. The shipped clients do that before their next change, and end only their own sessions.
+**Symptom.** A client with any write right could pass another's session to `Begin`, or end 512 of its own. The other's changes were then refused, with no effect, until it began anew.
 
-**Cause.** A session is a position in the log, and nothing records whose it is.
+**Cause.** A session is a position in the log, and the hosts kept one list of ended sessions for all clients.
 
-**Not fixed.** A check in the server would not be enough. Hosts remember 512 ended sessions for all clients together, and count
-older ones as ended, so a client could do the same by ending 512 of its own. A fix needs an owner in each record and load,
-and a list for each owner in the domain and in snapshots.
+**Fix.** They keep a list for each owner, which is the author up to any slash: the name that the server vouches for. Nothing need record whose a session is, since ending it ends it only for that owner.
+Past 128 owners, the one with the oldest sessions gives up its row, and all sessions up to its newest count as ended. Only `ca.key` makes more names.
 
-**Test.** `test_a_client_cannot_end_anothers_session`, in `Remote.Failover`, is expected to fail.
+**Tests.** `test_a_client_cannot_end_anothers_session` in `Remote.Failover`, and `Tables.ASessionEndsOnlyForItsOwner`.

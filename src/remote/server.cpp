@@ -114,8 +114,8 @@ class Server final : public v1::Rules::Service {
 
   grpc::Status Begin(ServerContext* call, const v1::Scope* scope, v1::Session* out) override {
     return answer([&] {
-      admit(*call, *scope, Need::kWrite);
-      RuleClient client(config_, host_, {.timeout = timeout_of(*scope), .wait_for_room = true});
+      RuleClient client(config_, host_, {.timeout = timeout_of(*scope), .wait_for_room = true},
+                        {.author = admit(*call, *scope, Need::kWrite).author});
       const ChangeReceipt receipt = client.begin_session(scope->session());
       if (receipt.rejection == Rejection::kMalformed) throw InputError("there is no such session");
       if (!receipt) throw cluster::Error(receipt.reason);

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 """The remote API, with two hosts that each have a server. Usage: remote_test.py BUILD [TEST...]"""
-import contextlib
 import json
 import os
 import shutil
@@ -218,12 +217,11 @@ class Failover(Fleet):
         self.assertRaisesRegex(Exception, "before its last piece", link.call, "Load", iter([load]))
         self.assertEqual(self.remote("revision"), "1\n")
 
-    @unittest.expectedFailure  # journal/bugs/one-client-ends-anothers-session.md
     def test_a_client_cannot_end_anothers_session(self):
         boss, detector = self.link("boss"), self.link("detector")
         scope = {**boss.scope, "session": boss.call("Begin", message("Scope", **boss.scope)).id}
-        with contextlib.suppress(gracetree.Error):
-            detector.ask(lambda: detector.call("Begin", message("Scope", **scope)))
+        for author in ("", "boss"):
+            detector.call("Begin", message("Scope", **{**scope, "author": author}))
         changes = message("Changes", scope={**scope, "table": "main"}, changes=[{"edits": ["insert 1 any"]}])
         self.assertEqual(next(boss.call("Apply", iter([changes]))).receipts[0].reason, "")
 

@@ -191,8 +191,9 @@ class RuleClient {
   RuleCounts counters();
 
   // For a program that passes on others' changes, as `gracetree serve` does. The receipt's position is a new
-  // session for RuleScope. Changes of the session `previous` are refused from there on, whoever has them. So
-  // are those of a session that is older than the 512 newest that have been ended.
+  // session for RuleScope. Changes of the session `previous` are refused from there on, if their author is
+  // this client's, up to any slash. So are those of a session that is older than the 512 newest that this
+  // author has ended.
   ChangeReceipt begin_session(std::uint64_t previous = 0);
 
   // Any client may change the tables. One whose own table is deleted gets kNoTable from then on.

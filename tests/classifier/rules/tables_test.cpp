@@ -127,6 +127,35 @@ TEST_P(Tables, ShareTheRoom) {
   EXPECT_TRUE(member_.change(edits, in_table(2, room)).took_effect());
 }
 
+TEST_P(Tables, ASessionEndsOnlyForItsOwner) {
+  member_.position = 5000;
+  const auto end = [this](const std::string& author, std::uint64_t session) {
+    ASSERT_TRUE(
+        member_.change({}, {.author = author, .session = session, .ends_session = true}).took_effect());
+  };
+  const auto has_ended = [](AnyMember& member, const std::string& author, std::uint64_t session) {
+    return rejection_of(member.change({}, {.author = author, .session = session})) ==
+           Rejection::kSessionEnded;
+  };
+  end("quiet/ann", 20);
+  for (std::uint64_t session = 10; session < 700; ++session) end("noisy", session);
+  EXPECT_FALSE(has_ended(member_, "quiet", 10));
+  EXPECT_TRUE(has_ended(member_, "noisy", 10));
+  EXPECT_TRUE(has_ended(member_, "quiet/bob", 20));
+
+  // The first owner gives up its row to the last of these.
+  for (std::uint64_t owner = 0; owner < 127; ++owner) end(std::to_string(owner), 1000 + owner);
+  AnyMember restored(small_domain(), {.threads = 1, .compact = GetParam()});
+  restored.restore(member_.snapshot());
+  for (AnyMember* member : {&member_, &restored}) {
+    EXPECT_TRUE(has_ended(*member, "quiet", 20));
+    EXPECT_FALSE(has_ended(*member, "quiet", 21));
+    EXPECT_TRUE(has_ended(*member, "noisy", 699));
+    EXPECT_TRUE(has_ended(*member, "126", 1126));
+    EXPECT_FALSE(has_ended(*member, "126", 1125));
+  }
+}
+
 TEST_P(Tables, NoEndedSessionIsEverForgotten) {
   member_.position = 2000;
   EXPECT_EQ(rejection_of(member_.change({}, {.session = 3000, .ends_session = true})), Rejection::kMalformed);

@@ -322,6 +322,7 @@ class RuleClient::Impl {
     Conditions conditions = limits.now();
     conditions.operation = operation;
     conditions.table_name = name;
+    conditions.author = scope.author;
     conditions.session = scope.session;
     return interpret(client.submit({.update = encode_change(conditions)}));
   }
@@ -577,7 +578,10 @@ std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
 RuleCounts RuleClient::counters() { return add_up_counters(impl_->client, impl_->current_table()); }
 
 ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
-  const std::string update = previous != 0 ? encode_change({.session = previous, .ends_session = true}) : "";
+  const std::string update =
+      previous != 0
+          ? encode_change({.author = impl_->scope.author, .session = previous, .ends_session = true})
+          : "";
   return interpret(impl_->client.submit({.update = update, .emergency = previous != 0}));
 }
 

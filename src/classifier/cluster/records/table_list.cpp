@@ -10,34 +10,61 @@ namespace gracetree::classifier {
 namespace {
 
 constexpr int kFormat = 64;  // where an image has its own
+constexpr int kLengthBytes = 3;
+
+void encode(Encoder& out, const SessionList& list) {
+  out.number(list.ended_through);
+  out.number(list.by_owner.size());
+  for (const auto& [owner, sessions] : list.by_owner) {
+    out.text(owner);
+    out.number(sessions.size());
+    for (const std::uint64_t session : sessions) out.number(session);
+  }
+}
+
+SessionList decode_sessions(Decoder& in) {
+  SessionList list{in.number<std::uint64_t>()};
+  for (std::uint32_t owners = in.number(); owners > 0; --owners) {
+    const std::string owner(in.text());
+    std::set<std::uint64_t>& sessions = list.by_owner[owner];
+    for (std::uint32_t left = in.number(); left > 0; --left) sessions.insert(in.number<std::uint64_t>());
+    require_format(list.by_owner.size() <= SessionList::kMostOwners &&
+                       owner.size() <= SessionList::kMostOwnerBytes &&
+                       sessions.size() <= SessionList::kMostOfOwner,
+                   "the ended sessions pass a limit");
+  }
+  return list;
+}
 
 }  // namespace
 
 void TableList::write(std::ostream& out) const {
-  if (last_id == kMainTable && ended_sessions.empty()) return;
+  if (last_id == kMainTable && ended_sessions.by_owner.empty()) return;
   std::string body;
   Encoder encoder(body);
   encoder.number(last_id);
   encoder.number(peak);
-  encoder.number(ended_sessions.size());
-  for (const std::uint64_t session : ended_sessions) encoder.number(session);
+  encode(encoder, ended_sessions);
   for (const auto& [id, name] : names) {
     encoder.number(id);
     encoder.text(name);
   }
-  out.put(kFormat).put(static_cast<char>(body.size() & 0xFF)).put(static_cast<char>(body.size() >> 8))
-      << body;
+  out.put(kFormat);
+  for (int byte = 0; byte < kLengthBytes; ++byte) out.put(static_cast<char>(body.size() >> 8 * byte));
+  out << body;
 }
 
 TableList TableList::read(std::istream& in) {
   if (in.peek() != kFormat) return {};
-  const int low = in.ignore().get() & 0xFF;
-  std::string body(static_cast<std::size_t>(low | (in.get() & 0xFF) << 8), '\0');
+  in.ignore();
+  std::size_t length = 0;
+  for (int byte = 0; byte < kLengthBytes; ++byte)
+    length |= static_cast<std::size_t>(in.get() & 0xFF) << 8 * byte;
+  std::string body(length, '\0');
   require_format(in.read(body.data(), std::ssize(body)).good(), "the list of tables ends early");
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
-  for (std::uint32_t left = decoder.number(); left > 0; --left)
-    list.ended_sessions.push_back(decoder.number<std::uint64_t>());
+  list.ended_sessions = decode_sessions(decoder);
   while (!decoder.done()) {
     const TableId id = decoder.number();
     const std::string& name = list.names[id] = decoder.text();

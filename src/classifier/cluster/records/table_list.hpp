@@ -4,19 +4,27 @@
 
 #include <iosfwd>
 #include <map>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "gracetree/classifier/rule.hpp"
 
 namespace gracetree::classifier {
+
+// See EndedSessions.
+struct SessionList {
+  static constexpr std::size_t kMostOwners = 128, kMostOwnerBytes = 63, kMostOfOwner = 512;
+
+  std::uint64_t ended_through = 0;
+  std::map<std::string, std::set<std::uint64_t>> by_owner = {};
+};
 
 struct TableList {
   // As in TableDirectory.
   TableId last_id = kMainTable;
   std::uint32_t peak = 0;
   std::map<TableId, std::string> names = {};
-  std::vector<std::uint64_t> ended_sessions = {};
+  SessionList ended_sessions = {};
 
   void write(std::ostream& out) const;
   // Throws FormatError.

@@ -152,21 +152,22 @@ class DomainReplica final : public cluster::Replica {
 
   static Conditions address_of_switch(const cluster::Record& record) {
     std::vector<RuleEdit> none;
-    return {.table = record.staged->part,
-            .session = decode_change(record.update, none).value_or(Conditions{}).session};
+    const Conditions header = decode_change(record.update, none).value_or(Conditions{});
+    return {.table = record.staged->part, .author = header.author, .session = header.session};
   }
 
-  Verdict end_session(std::uint64_t session, Position position) {
-    if (Position{session} >= position) return rejected(Rejection::kMalformed, 0);
-    tables_.ended_sessions().add(session);
+  Verdict end_session(const Conditions& conditions, Position position) {
+    if (Position{conditions.session} >= position) return rejected(Rejection::kMalformed, 0);
+    tables_.ended_sessions().add(conditions.author, conditions.session);
     return {};
   }
 
   Verdict route(const cluster::Record& record, const Decoded& decoded) {
     const Conditions& conditions = decoded.conditions;
     if (conditions.session != 0) {
-      if (conditions.ends_session) return end_session(conditions.session, record.position);
-      if (tables_.ended_sessions().has(conditions.session)) return rejected(Rejection::kSessionEnded, 0);
+      if (conditions.ends_session) return end_session(conditions, record.position);
+      if (tables_.ended_sessions().has(conditions.author, conditions.session))
+        return rejected(Rejection::kSessionEnded, 0);
     }
     if (conditions.changes_tables()) [[unlikely]] {
       end_tables_batches();

@@ -1,54 +1,39 @@
 // The sessions whose changes are refused; see RuleClient::begin_session(). A session is a position in the
-// log.
+// log. It ends only for the owner who ends it, which is a change's author up to any slash.
 //
-// Only the highest are kept. All below the lowest of those count as ended too, so none is ever forgotten.
+// Only each owner's highest are kept, and only the owners with the highest. All that are lower count as ended
+// too, so none is ever forgotten.
 #pragma once
 
-#include "classifier/table/directory.hpp"
+#include "classifier/cluster/records/table_list.hpp"
+#include "gracetree/domain.hpp"
 
 namespace gracetree::classifier {
 
-// For the applier's thread. Each change is one store, and may be repeated.
+// For the applier's thread. A change that a kill cuts short may be repeated.
 class EndedSessions {
  public:
   explicit EndedSessions(Domain domain) : domain_(std::move(domain)) {}
 
-  bool has(std::uint64_t session) {
-    std::uint64_t& known = going_on_[mix(session) % going_on_.size()];
-    if (known == session) return false;
-    const Kept* const kept = find();
-    const bool ended =
-        kept != nullptr && (session <= std::ranges::min(*kept) || std::ranges::count(*kept, session) != 0);
-    if (!ended) known = session;
-    return ended;
-  }
-  void add(std::uint64_t session) {
-    if (!has(session)) *std::ranges::min_element(make()) = session;
-    going_on_ = {};
-  }
+  bool has(std::string_view author, std::uint64_t session);
+  void add(std::string_view author, std::uint64_t session);
 
-  std::vector<std::uint64_t> all() const {
-    std::vector<std::uint64_t> sessions;
-    if (const Kept* kept = find()) std::ranges::remove_copy(*kept, std::back_inserter(sessions), 0U);
-    return sessions;
-  }
-  void become(std::span<const std::uint64_t> sessions) {
-    if (Kept* kept = find()) kept->fill(0);
-    for (const std::uint64_t session : sessions) add(session);
-  }
+  SessionList all() const;
+  void become(const SessionList& list);
 
  private:
-  using Kept = std::array<std::uint64_t, 512>;
-  static constexpr std::string_view kRoot = "classifier.sessions";
+  struct Row;
+  struct Kept;
+  struct GoingOn {
+    std::uint64_t session = 0;
+    std::string owner;
+  };
 
-  Kept* find() const { return domain_.get<Kept>(domain_.root(kRoot).load()); }
-  Kept& make() const {
-    give_zeroed_block(domain_, domain_.root(kRoot), sizeof(Kept));
-    return *find();
-  }
+  Kept* find() const;
+  Kept& make() const;
 
   const Domain domain_;
-  std::array<std::uint64_t, 64> going_on_{};  // some that have not ended
+  std::array<GoingOn, 64> going_on_{};  // some that have not ended
 };
 
 }  // namespace gracetree::classifier
