@@ -71,4 +71,9 @@ struct NoteCounts {
 // Whether text is UTF-8 with no control character, and so is safe to print.
 bool is_printable(std::string_view text);
 
+// ClassBench's sets and traces give ports to any protocol, so a match that its columns can hold is refused
+// for that only in words.
+enum class Written : std::uint8_t { kAnyhow, kInWords };
+Packed pack(WideMatch match, const Notes& notes, Written written);
+
 }  // namespace gracetree::classifier

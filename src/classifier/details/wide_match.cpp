@@ -3,10 +3,12 @@
 #include <netinet/in.h>
 #include <openssl/evp.h>
 
+#include <functional>
 #include <memory>
 
 #include "classifier/details/details.hpp"
 #include "classifier/index/wide_shape.hpp"
+#include "classifier/packets/frame.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -95,6 +97,37 @@ void make_canonical(WideMatch& match) {
               (match.tcp_flags_mask == 0 && std::ranges::none_of(kFields, asks_of_header)),
           "`fragment later` matches nothing beside ports, flags or an ICMP type, which only a first fragment "
           "has");
+}
+
+// For a canonical match.
+void require_real_packet(const WideMatch& match) {
+  const auto some_protocol = [&](auto is_such) {
+    for (const Range range : match[Field::kProtocol]) {
+      for (unsigned protocol = range.low; protocol <= range.high; ++protocol) {
+        if (is_such(static_cast<std::uint8_t>(protocol))) return true;
+      }
+    }
+    return match[Field::kProtocol].empty();
+  };
+  const auto takes_0 = [&](Field field) { return match[field].empty() || match[field][0].low == 0; };
+  require((takes_0(Field::kSourcePort) && takes_0(Field::kDestinationPort)) || some_protocol(has_ports),
+          "the ports match nothing, since that `proto` has none; for ICMP, give icmp-type and icmp-code");
+  // A later fragment shows only the first of the headers that were cut up.
+  require(
+      match.family != Family::kIpv6 || match.fragment == Fragment::kLater ||
+          some_protocol(std::not_fn(is_extension_header)),
+      "in IPv6 that `proto` is an extension header, and matches nothing; name the protocol that follows it");
+}
+
+// Whether an IPv6 match is printed in ClassBench's columns.
+bool fits_ipv6_columns(const WideMatch& match) {
+  const auto fits = [&](Field field) {
+    const Values& values = match[field];
+    return values.empty() || (is_bounded(field) && values.size() == 1 &&
+                              (field != Field::kProtocol || values[0].low == values[0].high));
+  };
+  return match.family == Family::kIpv6 && match.fragment == Fragment::kAny &&
+         std::ranges::all_of(kFields, fits);
 }
 
 std::optional<Match> as_plain(const WideMatch& wide) {
@@ -214,9 +247,13 @@ Values all_but(std::span<const Range> values, Field field) {
   return others;
 }
 
-Packed pack(WideMatch match, const Notes& notes) {
+Packed pack(WideMatch match, const Notes& notes) { return pack(std::move(match), notes, Written::kAnyhow); }
+
+Packed pack(WideMatch match, const Notes& notes, Written written) {
   make_canonical(match);
-  if (const std::optional<Match> plain = as_plain(match)) return {*plain, Details(notes)};
+  const std::optional<Match> plain = as_plain(match);
+  if (written == Written::kInWords || !(plain || fits_ipv6_columns(match))) require_real_packet(match);
+  if (plain) return {*plain, Details(notes)};
   PackedDetails head{.source = match.source.address,
                      .destination = match.destination.address,
                      .source_length = match.source.length,

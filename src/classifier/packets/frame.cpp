@@ -135,11 +135,6 @@ IpStart find_ip(Frame& frame, Link link) {
   return {};
 }
 
-bool has_ports(std::uint8_t protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_SCTP ||
-         protocol == IPPROTO_DCCP || protocol == IPPROTO_UDPLITE;
-}
-
 // Reads the header that lies from `start`. What follows `end`, the datagram's, is padding.
 void read_transport(Frame& frame, std::size_t start, std::size_t end, WidePacket& packet) {
   constexpr std::size_t kPortsBytes = 4;
@@ -192,11 +187,6 @@ bool read_ipv4(Frame& frame, std::size_t start, WidePacket& packet) {
       set_length(frame, start, length >= header_bytes ? std::optional(length) : std::nullopt, packet);
   read_transport(frame, start + header_bytes, end, packet);
   return true;
-}
-
-bool is_extension_header(std::uint8_t next) {
-  return next == IPPROTO_HOPOPTS || next == IPPROTO_ROUTING || next == IPPROTO_FRAGMENT ||
-         next == IPPROTO_AH || next == IPPROTO_DSTOPTS;
 }
 
 bool read_ipv6(Frame& frame, std::size_t start, WidePacket& packet) {

@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "classifier/details/details.hpp"
 #include "classifier/text/grammar.hpp"
 #include "classifier/text/times.hpp"
 
@@ -247,7 +248,8 @@ void read_rule_words(Fields& fields, WideMatch* ipv6_columns, RuleText& text) {
     text.details = Details(words.notes);
     return;
   }
-  Packed packed = pack(std::move(ipv6_columns != nullptr ? *ipv6_columns : words.match), words.notes);
+  Packed packed = ipv6_columns != nullptr ? pack(std::move(*ipv6_columns), words.notes)
+                                          : pack(std::move(words.match), words.notes, Written::kInWords);
   text.match = packed.match;
   text.details = std::move(packed.details);
 }
