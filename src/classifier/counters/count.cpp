@@ -98,8 +98,8 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   });
   // A rule that was deleted and inserted again meanwhile may have been seen in two homes.
   std::ranges::sort(counts, {}, &RuleCount::key);
-  const auto repeats = std::ranges::unique(counts, {}, &RuleCount::key);
-  counts.erase(repeats.begin(), repeats.end());
+  const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
+  counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
   return counts;
 }
 
