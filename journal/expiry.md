@@ -9,7 +9,7 @@ That condition alone makes renewals win, and makes it safe to lose a record, rep
 |---|---|
 | Each host, through its own client | Every host keeps an index of deadlines, and must guess the root's clock. A thousand hosts need a ranking so as not to propose a thousand times |
 | A record with only a time | Every host keeps the index, and a deletion of a million rules is one change |
-| The root's replica, in a run with no session | Chosen. Hosts keep nothing. It waits while that replica writes a checkpoint |
+| The root's replica, in a run with no session | Chosen. Hosts keep nothing. See [how it goes on during checkpoints and switches](frozen-checkpoints.md) |
 
 The index is a heap of hints, which a new root builds by reading each table that has deadlines. A rule is looked up when its hint comes due, so a renewal only adds a hint.
 When hints outnumber deadlines by two to one, they are purged. A proposed rule comes due again after 0.5 s, which is all the handling of lost records.

@@ -89,6 +89,18 @@ struct Proposal {
   std::uint16_t steps = 0;
 };
 
+/// Proposes in a replica's place while that is slow to make a switch. It runs on a thread of its own, beside
+/// Replica::snapshot_part and Replica::prepare_switch.
+class Lookout {
+ public:
+  virtual ~Lookout() = default;
+
+  /// Shows a record that waits behind the switch, and so has no verdict yet. They come in log order.
+  virtual void foresee(const Record& record) = 0;
+  /// As Replica::propose.
+  virtual std::optional<Proposal> propose(LogTime now) = 0;
+};
+
 /// The application's copy of the data, kept in the member's domain so that it outlives the agent.
 ///
 /// One thread makes every call but stage(), proposal_due() and tallies(). If a call throws, the agent reports
@@ -121,6 +133,10 @@ class Replica {
   virtual void release(Position through) = 0;
   /// Writes the state after the last applied record. Called on coordinators only.
   virtual void snapshot(std::ostream& out) = 0;
+  /// Lets a checkpoint be written while records are applied. Returns a function that writes what snapshot()
+  /// would write now, or none to have snapshot() called. Another thread calls the function at most once, and
+  /// drops it before the next freeze(), switch or restore.
+  virtual std::function<void(std::ostream&)> freeze() { return {}; }
   /// Replaces the whole state, even a half-restored one, with a snapshot. No processor is reading.
   virtual void restore(std::istream& in) = 0;
 
@@ -169,6 +185,9 @@ class Replica {
   /// Called on the root from that time on, between batches. The record may be lost, or logged after others
   /// that this replica has not seen. So it must carry its conditions, and be proposed again while it is due.
   virtual std::optional<Proposal> propose(LogTime /*now*/) { return std::nullopt; }
+  /// Called on coordinators when the switch is the next record. The result is dropped before decide() gets
+  /// that record. With none, proposals wait for the switch.
+  virtual std::unique_ptr<Lookout> post_lookout(const StagedFile& /*file*/) { return nullptr; }
 
   /// This host's figures for Client::add_up, in order of key. It runs beside the other calls.
   [[nodiscard]] virtual std::vector<Tally> tallies(std::uint32_t /*subject*/) const { return {}; }

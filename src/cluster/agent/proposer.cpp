@@ -4,7 +4,6 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr std::chrono::milliseconds kLongestWait{500};  // The wall clock may jump.
-constexpr std::chrono::milliseconds kGap{2};            // Leaves the hosts most of their time for writers.
 
 }  // namespace
 
@@ -17,12 +16,15 @@ void Proposer::poll() {
   if (due > time) return poll_after(std::min(due - time, kLongestWait));
   ++waits_;
   applier_.propose(time, [this](const std::optional<Proposal>& proposal) {
-    poll_after(proposal ? kGap : 10 * kGap);
-    if (!proposal) return;
-    machine_.propose(
-        {.update = proposal->update, .retired_bytes = proposal->retired_bytes, .steps = proposal->steps});
-    context_.poll_soon();
+    poll_after(proposal ? kGapBetweenProposals : 10 * kGapBetweenProposals);
+    if (proposal) log(*proposal);
   });
+}
+
+void Proposer::log(const Proposal& proposal) {
+  machine_.propose(
+      {.update = proposal.update, .retired_bytes = proposal.retired_bytes, .steps = proposal.steps});
+  context_.poll_soon();
 }
 
 void Proposer::poll_after(std::chrono::milliseconds wait) {

@@ -154,6 +154,46 @@ TEST_P(CompactReplicaOnRandomLogs, GivesAHostsVerdictsAndSnapshots) {
   EXPECT_EQ(live_blocks(coordinator->domain), 2U) << "a root and a leaf";
 }
 
+// Each round edits first ahead of the reader, and then beside it.
+TEST_P(CompactReplicaOnRandomLogs, WritesWhatItFrozeWhileItIsEdited) {
+  const auto [numbers, matches] = GetParam();
+  RandomLog log(numbers + 1, numbers, matches);
+  Member host;
+  AnyMember coordinator(small_domain(), kCompact);
+  const auto change = [&](bool grows) {
+    const std::vector<RuleEdit> edits = log.change(grows);
+    coordinator.change(edits);
+    if (!host.change(edits).took_effect()) log.learn(host.table);
+  };
+  for (unsigned round = 0; round < 12; ++round) {
+    const bool grows = round % 4 < 2;
+    const std::string expected = host.snapshot();
+    const auto frozen = coordinator.replica->freeze();
+    for (unsigned left = 60; left > 0; --left) change(grows);
+    std::ostringstream written;
+    {
+      const std::jthread writer([&] { frozen(written); });
+      for (unsigned left = 60; left > 0; --left) change(grows);
+    }
+    ASSERT_TRUE(written.str() == expected) << round;
+  }
+}
+
+TEST(CompactReplica, WritesWhatItFrozeOfTablesThatAreGoneSince) {
+  AnyMember member(small_domain(), kCompact);
+  member.create("gone");
+  for (const TableId table : {kMainTable, TableId{1}})
+    ASSERT_TRUE(member.load(image_of(plain_lines(1000)), in_table(table)).took_effect());
+  const std::string expected = member.snapshot();
+  const auto frozen = member.replica->freeze();
+  ASSERT_TRUE(member.change_tables(TableOperation::kDelete, "gone").took_effect());
+  for (int twice = 0; twice < 2; ++twice)
+    ASSERT_TRUE(member.load(image_of(plain_lines(5000), 256)).took_effect());
+  std::ostringstream written;
+  frozen(written);
+  EXPECT_TRUE(written.str() == expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(NumbersAndMatches, CompactReplicaOnRandomLogs,
                          testing::Values(std::pair(3U, 20'000U), std::pair(300U, 2000U),
                                          std::pair(5000U, 40U), std::pair(kMaxRuleNumber, 1000U)));

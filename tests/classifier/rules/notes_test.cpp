@@ -174,6 +174,34 @@ TEST_P(Expiry, ARollbackGoesByTheTimeOfItsStageAndExpiresTheRestAfterItsSwitch) 
   EXPECT_EQ(pass(1ms), 0);
 }
 
+// The tables, the file and the waiting records each have a rule that expires before the switch is made.
+TEST(ExpiryDuringASwitch, IsProposedByTheLookoutAndLosesToARenewal) {
+  AnyMember root(small_domain(), {.threads = 1, .compact = true});
+  root.create("ddos");
+  for (const char* edit : {"insert 1 any expires-in 1s", "insert 2 dport 2 expires-in 1s", "insert 3 dport 3",
+                           "insert 4 any expires-in 1s"})
+    root.edit(edit, 1);
+  ASSERT_FALSE(root.replica->propose(root.time));
+  root.stage(image_of(std::array{parse_rule_line("1 any expires-in 1s"), parse_rule_line("2 any")}));
+  std::unique_ptr<cluster::Lookout> lookout = root.replica->post_lookout(root.staged);
+  std::vector<std::string> waiting;
+  for (const char* edit : {"replace 2 dport 22", "replace 3 expires-in 1s", "replace 4 expires-in 1h",
+                           "insert 5 dst ::1 expires-in 1s"}) {
+    waiting.push_back(encode_change(in_table(1), std::array{parse_edit(edit)}));
+    lookout->foresee({.update = waiting.back(), .time = root.time});
+  }
+  EXPECT_FALSE(lookout->propose(root.time + 999ms));
+  std::vector<std::string> proposed;
+  while (const auto proposal = lookout->propose(root.time + 1s)) proposed.push_back(proposal->update);
+  lookout.reset();
+
+  ASSERT_TRUE(root.switch_over().took_effect());
+  for (const std::string& update : waiting) ASSERT_TRUE(root.decide({.update = update}).took_effect());
+  root.time += 1s;
+  for (const std::string& update : proposed) root.decide({.update = update});
+  for (const TableInfo& table : list_tables(root.domain)) EXPECT_EQ(table.rules, 1) << table.name;
+}
+
 class Counting : public testing::Test {
  protected:
   explicit Counting(const Domain& domain = small_domain()) : member_(domain) {}

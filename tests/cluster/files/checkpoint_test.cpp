@@ -60,6 +60,34 @@ TEST_F(Checkpoints, AHostRestoresThoughEveryCopyIsDamagedInAnotherPlace) {
   EXPECT_TRUE(rig.all_hold(contents_));
 }
 
+TEST_F(Checkpoints, ACoordinatorAppliesRecordsWhileItWritesOne) {
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  LoadingReplica& coordinator = rig.replica(0);
+  coordinator.holds_checkpoint = true;
+  EXPECT_TRUE(rig.load(contents_));
+  EXPECT_TRUE(eventually([&] { return coordinator.checkpoints_begun > 0; }));
+  rig.submit("later");
+  EXPECT_TRUE(rig.all_hold(contents_ + "later\n"));
+  coordinator.holds_checkpoint = false;
+  ASSERT_TRUE(eventually([&] { return !newest(rig, 0).empty(); }));
+  restart_with_empty_hosts(rig, [] {});
+  EXPECT_TRUE(rig.all_hold(contents_ + "later\n"));
+}
+
+TEST_F(Checkpoints, TheRootProposesWhileItStoresTheStateFromBeforeALoad) {
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  rig.replica(0).holds_image = true;
+  EXPECT_TRUE(rig.load("loaded\n"));
+  for (int megabytes = 0; megabytes < 6; ++megabytes)
+    rig.submit(std::string(1 << 20, '#'));  // past the window
+  rig.submit("ping");
+  EXPECT_TRUE(eventually([&] { return rig.replica(rig.host(0)).text() == "loaded\nping\npong\n"; }));
+  rig.replica(0).holds_image = false;
+  EXPECT_TRUE(rig.all_hold("loaded\nping\npong\n"));
+}
+
 TEST_F(Checkpoints, TheOnlyCoordinatorReplacesACheckpointThatWasDamagedWhileItRan) {
   LoadingRig rig(1, 1);
   fill(rig);

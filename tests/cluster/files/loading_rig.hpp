@@ -29,7 +29,32 @@ class LoadingReplica : public ListReplica {
 
   void discard(LoadId /*load*/) override { held_ = LoadId{}; }
 
-  void snapshot_part(Part part, std::ostream& out) override { out << lines_of(part, true); }
+  void snapshot_part(Part part, std::ostream& out) override {
+    while (holds_image) std::this_thread::sleep_for(1ms);
+    out << lines_of(part, true);
+  }
+
+  std::function<void(std::ostream&)> freeze() override {
+    return [this, frozen = text()](std::ostream& out) {
+      ++checkpoints_begun;
+      while (holds_checkpoint) std::this_thread::sleep_for(1ms);
+      out << frozen;
+    };
+  }
+
+  /// Its lookout answers each waiting record "ping" with a record "pong".
+  std::unique_ptr<Lookout> post_lookout(const StagedFile& /*file*/) override {
+    struct Answering final : Lookout {
+      void foresee(const Record& record) override { owed += record.update == "ping" ? 1 : 0; }
+      std::optional<Proposal> propose(LogTime /*now*/) override {
+        if (owed == 0) return std::nullopt;
+        --owed;
+        return Proposal{"pong"};
+      }
+      int owed = 0;
+    };
+    return std::make_unique<Answering>();
+  }
 
   Verdict decide(const Record& record) override {
     while (blocks) std::this_thread::sleep_for(1ms);
@@ -55,6 +80,9 @@ class LoadingReplica : public ListReplica {
   std::atomic<int> stagings{0};
   std::atomic<Position> highest_gate{};
   std::atomic<bool> holds_staging{false};
+  std::atomic<int> checkpoints_begun{0};
+  std::atomic<bool> holds_checkpoint{false};
+  std::atomic<bool> holds_image{false};
   std::atomic<bool> short_of_room{false};
   std::atomic<bool> throws{false};
   std::atomic<bool> blocks{false};

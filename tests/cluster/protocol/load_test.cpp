@@ -84,6 +84,14 @@ TEST_F(ProtocolLoad, WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage) 
   EXPECT_EQ(world.oracle.switches(), 0U);
 }
 
+TEST_F(ProtocolLoad, WaitsForTheRootsOwnBuildButNotForEver) {
+  world.root()->loads().build_time = 1h;
+  loads(3).begin();
+  EXPECT_FALSE(ends_within(3, 5s));
+  EXPECT_TRUE(ends_within(3, 10s));
+  EXPECT_THAT(loads(3).endings, ElementsAre("switched"));
+}
+
 TEST_F(ProtocolLoad, IsAbortedIfNoSecondCoordinatorEverBuilds) {
   world.machine(1).loads().build_time = world.machine(2).loads().build_time = 1000s;
   loads(3).begin();

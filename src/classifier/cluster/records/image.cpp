@@ -74,70 +74,56 @@ bool states_an_absence(const PackedDetails& details) {
 }
 
 // Rules with one number share a block, so the order of blocks can be checked from their headers.
-class BlockCutter {
+bool starts_block(const RuleKey& key, std::uint32_t number_before, std::uint64_t rules_in_block) {
+  const Match& match = key.match;
+  const std::uint64_t ports = std::uint64_t{match.source_ports.low} << 16 | match.destination_ports.low;
+  const std::uint64_t hash = mix(mix(std::uint64_t{match.source} << 32 | match.destination) + ports);
+  return key.number != number_before && (hash % kMeanBlockRules == 0 || rules_in_block >= kLongBlockRules);
+}
+
+// Encodes a run of rules, of which the first starts a block.
+class BlockWriter {
  public:
-  BlockCutter(std::uint64_t rules, const std::function<ImageRule(std::uint64_t)>& rule_at)
-      : rules_(rules), rule_at_(rule_at) {}
+  BlockWriter(std::uint32_t number_before, std::function<void(std::string_view)> write)
+      : write_(std::move(write)), number_before_(number_before), last_{number_before} {}
 
-  static bool starts_block(const RuleKey& key, std::uint32_t number_before, std::uint64_t rules_in_block) {
-    const Match& match = key.match;
-    const std::uint64_t ports = std::uint64_t{match.source_ports.low} << 16 | match.destination_ports.low;
-    const std::uint64_t hash = mix(mix(std::uint64_t{match.source} << 32 | match.destination) + ports);
-    return key.number != number_before && (hash % kMeanBlockRules == 0 || rules_in_block >= kLongBlockRules);
+  void add(const ImageRule& rule) {
+    if (starts_block(rule.line.key, last_.number, count_)) end_block();
+    Encoder out(block_);
+    encode_rule(out, rule, last_);
+    ++count_;
   }
 
-  // The first rule from `index` on that starts a block.
-  std::uint64_t block_from(std::uint64_t index) const {
-    if (index >= rules_) return rules_;
-    std::uint32_t number = rule_at_(index - 1).line.key.number;
-    for (const std::uint64_t first = index; index < rules_; ++index) {
-      const RuleKey key = rule_at_(index).line.key;
-      if (starts_block(key, std::exchange(number, key.number), index - first)) break;
-    }
-    return index;
-  }
-
-  std::string encode(std::uint64_t first, std::uint64_t end) const {
-    std::string piece;
-    std::string block;
-    Encoder header(piece);
-    Encoder out(block);
-    std::uint32_t number_before = first == 0 ? 0 : rule_at_(first - 1).line.key.number;
-    Context last{number_before};
-    std::uint64_t count = 0;
-    const auto end_block = [&] {
-      header.number(std::exchange(count, 0));
-      header.number(last.number - std::exchange(number_before, last.number));
-      header.number(block.size());
-      piece += block;
-      block.clear();
-      last = {last.number};
-    };
-    for (std::uint64_t index = first; index < end; ++index, ++count) {
-      const ImageRule rule = rule_at_(index);
-      if (count != 0 && starts_block(rule.line.key, last.number, count)) end_block();
-      encode_rule(out, rule, last);
-    }
-    end_block();
-    return piece;
+  void end_block() {
+    if (count_ == 0) return;
+    std::string header;
+    Encoder out(header);
+    out.number(std::exchange(count_, 0));
+    out.number(last_.number - std::exchange(number_before_, last_.number));
+    out.number(block_.size());
+    write_(header);
+    write_(block_);
+    block_.clear();
+    last_ = {last_.number};
   }
 
  private:
-  std::uint64_t rules_;
-  const std::function<ImageRule(std::uint64_t)>& rule_at_;
+  const std::function<void(std::string_view)> write_;
+  std::uint32_t number_before_;
+  Context last_;
+  std::uint64_t count_ = 0;
+  std::string block_;
 };
 
-}  // namespace
+void write_bytes(std::ostream& out, std::string_view bytes) {
+  if (!out.write(bytes.data(), static_cast<std::streamsize>(bytes.size())))
+    throw Error("cannot write the rules");
+}
 
-void write_image(std::ostream& out, const Totals& totals,
-                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
-                 std::uint64_t last_switch, const std::optional<BlockSizes>& sizes) {
-  const auto write = [&](const std::string& bytes) {
-    if (!out.write(bytes.data(), static_cast<std::streamsize>(bytes.size())))
-      throw Error("cannot write the rules");
-  };
-  std::string header;
-  Encoder encoder(header);
+void write_header(std::ostream& out, const ImageHeader& header) {
+  const auto& [totals, last_switch, sizes] = header;
+  std::string bytes;
+  Encoder encoder(bytes);
   encoder.byte(kFormat);
   encoder.number(totals.revision);
   encoder.number(last_switch);
@@ -151,13 +137,48 @@ void write_image(std::ostream& out, const Totals& totals,
       for (const std::uint32_t field : {size.bytes, size.rules, size.peak}) encoder.number(field);
     }
   }
-  write(header);
+  write_bytes(out, bytes);
+}
 
-  const BlockCutter cutter(totals.rules, rule_at);
-  InOrder<std::string> encoders(threads, write);
+}  // namespace
+
+void write_image(std::ostream& out, const ImageHeader& header, const RuleSource& rules) {
+  write_header(out, header);
+  BlockWriter blocks(0, [&](std::string_view bytes) { write_bytes(out, bytes); });
+  std::uint64_t count = 0;
+  rules([&](const ImageRule& rule) {
+    blocks.add(rule);
+    ++count;
+  });
+  if (count != header.totals.rules) throw Error("the table has other rules than its totals say");
+  blocks.end_block();
+}
+
+void write_image(std::ostream& out, const Totals& totals,
+                 const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
+                 std::uint64_t last_switch, const std::optional<BlockSizes>& sizes) {
+  // The first rule from `index` on that starts a block.
+  const auto block_from = [&](std::uint64_t index) {
+    if (index >= totals.rules) return totals.rules;
+    std::uint32_t number = rule_at(index - 1).line.key.number;
+    for (const std::uint64_t first = index; index < totals.rules; ++index) {
+      const RuleKey key = rule_at(index).line.key;
+      if (starts_block(key, std::exchange(number, key.number), index - first)) break;
+    }
+    return index;
+  };
+  write_header(out, {totals, last_switch, sizes});
+  InOrder<std::string> encoders(threads, [&](const std::string& piece) { write_bytes(out, piece); });
   for (std::uint64_t first = 0; first < totals.rules;) {
-    const std::uint64_t end = cutter.block_from(first + kPieceRules);
-    encoders.add([&cutter, first, end] { return cutter.encode(first, end); });
+    const std::uint64_t end = block_from(first + kPieceRules);
+    encoders.add([&rule_at, first, end] {
+      std::string piece;
+      BlockWriter blocks(first == 0 ? 0 : rule_at(first - 1).line.key.number,
+                         [&](std::string_view bytes) { piece += bytes; });
+      for (std::uint64_t index = first; index < end; ++index) blocks.add(rule_at(index));
+      blocks.end_block();
+      return piece;
+    });
     first = end;
   }
   encoders.finish();
@@ -177,6 +198,7 @@ void ImageNotes::take(std::vector<ImageRule>& rules) {
       return true;
     }
     counts.add(details);
+    if (deadlines && expires(details)) deadlines->push_back({details->deadline(), rule.line.key});
     if (has_counter(details) && counted.size() < kMaxCounters) counted.push_back(rule.line.key);
     return false;
   });

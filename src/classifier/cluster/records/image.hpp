@@ -9,6 +9,7 @@
 #include <iosfwd>
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "classifier/cluster/records/wire.hpp"
@@ -25,13 +26,29 @@ struct ImageRule {
   bool operator==(const ImageRule&) const = default;
 };
 
-// Writes `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to `threads`
-// threads at once. The mark is not stored.
-// A snapshot's `last_switch` is the revision that its last load or rollback gave. Only a snapshot needs
-// `sizes`.
+// Gives a table's rules to a visitor, in order of key.
+using RuleVisitor = std::function<void(const ImageRule&)>;
+using RuleSource = std::function<void(const RuleVisitor&)>;
+
+struct ImageHeader {
+  Totals totals;                  // The mark is not stored.
+  std::uint64_t last_switch = 0;  // the revision that a snapshot's last load or rollback gave
+  std::optional<BlockSizes> sizes = {};
+};
+
+// These write `totals.rules` rules, which are valid and in order of key. `rule_at` is called on up to
+// `threads` threads at once.
+void write_image(std::ostream& out, const ImageHeader& header, const RuleSource& rules);
 void write_image(std::ostream& out, const Totals& totals,
                  const std::function<ImageRule(std::uint64_t)>& rule_at, unsigned threads,
                  std::uint64_t last_switch = 0, const std::optional<BlockSizes>& sizes = {});
+
+struct DueKey {
+  Deadline due;
+  RuleKey key;
+
+  auto operator<=>(const DueKey&) const = default;
+};
 
 // What the pieces of an image have noted. It is complete once all have been decoded.
 struct ImageNotes {
@@ -43,6 +60,7 @@ struct ImageNotes {
   NoteCounts counts;
   std::vector<RuleKey> counted;  // no more than kMaxCounters
   std::uint64_t expired_bytes = 0;
+  std::optional<std::vector<DueKey>> deadlines;  // only after ImageReader::gather_deadlines()
 };
 
 // A run of an image's blocks.
@@ -74,6 +92,9 @@ class ImageReader {
   std::uint64_t last_switch() const { return last_switch_; }
   const std::optional<BlockSizes>& sizes() const { return sizes_; }
   const ImageNotes& notes() const { return *notes_; }
+  // The first comes before any piece, and the second after all are decoded.
+  void gather_deadlines() { notes_->deadlines.emplace(); }
+  std::optional<std::vector<DueKey>> take_deadlines() { return std::exchange(notes_->deadlines, {}); }
   // Of a table that is built from the image.
   std::uint64_t footprint() const {
     return (sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_)).footprint();

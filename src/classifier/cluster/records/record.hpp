@@ -48,8 +48,8 @@ inline bool needs_room(std::span<const RuleEdit> edits) {
 
 // A change with an edit that is not valid gives a record that is malformed.
 std::string encode_change(const Conditions& conditions, std::span<const RuleEdit> edits = {});
-// Deletes those of these rules whose deadlines have come by the record's logged time. The record decodes as
-// erasures, whose wide matches have no terms.
+// Deletes those of these rules whose deadlines have come by the record's logged time. An absent key stands
+// for the only rule with its number. The record decodes as erasures, whose wide matches have no terms.
 std::string encode_expiry(TableId table, std::span<const RuleKey> keys);
 // Appends the record's edits. If the record is malformed, it gives nothing and appends nothing.
 std::optional<Conditions> decode_change(std::string_view record, std::vector<RuleEdit>& edits);

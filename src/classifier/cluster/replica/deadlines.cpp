@@ -8,14 +8,22 @@ constexpr std::size_t kSpareEntries = 4096;
 
 }  // namespace
 
+std::optional<cluster::Proposal> propose_expiry(TableId table, std::span<const RuleKey> keys) {
+  if (keys.empty()) return std::nullopt;
+  return cluster::Proposal{encode_expiry(table, keys),
+                           static_cast<std::uint32_t>(keys.size() * kMinRuleBytes),
+                           static_cast<std::uint16_t>(keys.size() - 1)};
+}
+
 Deadlines::Deadlines(RuleStore& store, std::uint32_t deadlines) : store_(store) {
   if (deadlines == 0) return;
-  store.read_in_order([&, rules = store.totals().rules](const RuleStore::RuleAt& rule_at) {
-    for (std::uint64_t index = 0; index < rules && heap_.size() < deadlines; ++index) {
-      const RuleLine line = rule_at(index).line;
-      if (expires(line.details.get())) heap_.push_back({line.details->deadline(), line.key});
-    }
+  store.read_in_order([this](const ImageRule& rule) {
+    if (expires(rule.line.details.get())) heap_.push_back({rule.line.details->deadline(), rule.line.key});
   });
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+Deadlines::Deadlines(const RuleStore& store, std::vector<DueKey> all) : store_(store), heap_(std::move(all)) {
   std::ranges::make_heap(heap_, std::greater());
 }
 
@@ -24,7 +32,7 @@ Deadline Deadlines::deadline_of(const RuleKey& key) const {
   return rule && rule->details ? rule->details->deadline() : kNever;
 }
 
-void Deadlines::push(const Entry& entry) {
+void Deadlines::push(const DueKey& entry) {
   heap_.push_back(entry);
   std::ranges::push_heap(heap_, std::greater());
 }
@@ -35,11 +43,11 @@ void Deadlines::note(std::span<const Step> steps, std::uint32_t deadlines) {
   }
   if (heap_.size() <= 2 * std::size_t{deadlines} + kSpareEntries) return;
   // Leaves one entry for each rule. An entry that waits for a retry keeps its time.
-  std::ranges::sort(heap_, {}, [](const Entry& entry) { return std::tie(entry.key, entry.due); });
-  const auto same = [](const Entry& a, const Entry& b) { return a.key == b.key; };
+  std::ranges::sort(heap_, {}, [](const DueKey& entry) { return std::tie(entry.key, entry.due); });
+  const auto same = [](const DueKey& a, const DueKey& b) { return a.key == b.key; };
   heap_.erase(std::unique(heap_.begin(), heap_.end(), same), heap_.end());
-  for (Entry& entry : heap_) entry.due = std::max(entry.due, deadline_of(entry.key));
-  std::erase_if(heap_, [](const Entry& entry) { return entry.due == kNever; });
+  for (DueKey& entry : heap_) entry.due = std::max(entry.due, deadline_of(entry.key));
+  std::erase_if(heap_, [](const DueKey& entry) { return entry.due == kNever; });
   heap_.shrink_to_fit();
   std::ranges::make_heap(heap_, std::greater());
 }

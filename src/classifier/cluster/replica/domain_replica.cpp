@@ -1,4 +1,5 @@
 // The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
+#include "classifier/cluster/replica/expiry_lookout.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
 
@@ -7,9 +8,6 @@ namespace {
 
 using cluster::Position;
 using cluster::Verdict;
-
-// So many delay other changes by about a millisecond.
-constexpr std::size_t kRulesInExpiry = 1024;
 
 static_assert(kMaxNamedTables < cluster::kMaxParts);
 
@@ -63,6 +61,7 @@ class DomainReplica final : public cluster::Replica {
   void release(Position through) override { tables_.main().release(through); }
 
   void snapshot(std::ostream& out) override { tables_.snapshot(out); }
+  std::function<void(std::ostream&)> freeze() override { return tables_.freeze(); }
   void snapshot_part(cluster::Part part, std::ostream& out) override {
     if (TableReplica* table = tables_.find(part)) return table->snapshot(out);
     write_image(out, {}, {}, 1);
@@ -119,10 +118,16 @@ class DomainReplica final : public cluster::Replica {
     Deadline next = kNever;
     for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
     proposal_due_ = next;
-    if (keys.empty()) return std::nullopt;
-    return cluster::Proposal{encode_expiry(last_asked_, keys),
-                             static_cast<std::uint32_t>(keys.size() * kMinRuleBytes),
-                             static_cast<std::uint16_t>(keys.size() - 1)};
+    return propose_expiry(last_asked_, keys);
+  }
+
+  std::unique_ptr<cluster::Lookout> post_lookout(const cluster::StagedFile& file) override {
+    auto lookout =
+        std::make_unique<ExpiryLookout>(file.part, [table = tables_.share(file.part), load = file.load] {
+          return table ? table->staged_deadlines(load) : nullptr;
+        });
+    for (const auto& [id, table] : tables_.all()) lookout->add(id, table->known_deadlines());
+    return lookout;
   }
 
   std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {

@@ -146,20 +146,34 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
 // The stored deadline is the condition, so a renewal that was logged first wins.
 Verdict TableReplica::decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures) {
   if (has_taken_effect(record)) return remember(record, ChangeKind::kExpiry, take_stock());
-  const auto key_of = [](const RuleEdit& edit) { return RuleKey{edit.number, edit.match.value_or(Match{})}; };
-  std::ranges::sort(erasures, {}, key_of);
-  std::vector<RuleEdit> due;
+  std::map<RuleKey, Details> expired;
   for (const RuleEdit& erasure : erasures) {
-    const RuleKey key = key_of(erasure);
-    if (!due.empty() && key_of(due.back()) == key) continue;
-    if (const auto rule = store_->find(key);
+    if (const auto rule = find_expiring({erasure.number, erasure.match.value_or(Match{})});
         rule && rule->details && rule->details->deadline() <= record.time)
-      due.emplace_back(erasure).details = without_notes(key.match, rule->details);
+      expired[rule->rule.key] = without_notes(rule->rule.key.match, rule->details);
   }
+  std::vector<RuleEdit> due;
+  due.reserve(expired.size());
+  for (const auto& [key, details] : expired)
+    due.push_back(
+        {.operation = Operation::kErase, .number = key.number, .match = key.match, .details = details});
   if (due.empty()) return {0, totals().revision};
   if (for_lookups_) commons_.history.draft(encode_change({}, due));
   const Verdict verdict = judge_and_make(record, {}, due);
   return verdict.took_effect() ? remember(record, ChangeKind::kExpiry, verdict.value) : verdict;
+}
+
+// An ExpiryLookout may not know the match of a rule that was replaced by its number.
+std::optional<NewRule> TableReplica::find_expiring(const RuleKey& key) const {
+  std::optional<NewRule> found = store_->find(key);
+  if (found) return found;
+  bool several = false;
+  store_->for_each_numbered(key.number, [&](NewRule rule) {
+    several = found && found->rule.key != rule.rule.key;
+    found = std::move(rule);
+    return several;
+  });
+  return several ? std::nullopt : found;
 }
 
 Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,

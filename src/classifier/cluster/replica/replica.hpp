@@ -55,13 +55,19 @@ class TableReplica {
 
   // No rule expires before this.
   Deadline next_deadline();
+  // Some may be stale, and there are none if this replica keeps no index of them.
+  std::span<const DueKey> known_deadlines() const {
+    return deadlines_ ? deadlines_->entries() : std::span<const DueKey>();
+  }
   // Outside a batch.
   std::vector<RuleKey> take_expired(LogTime now, std::size_t most);
 
   // In replica_switch.cpp.
 
   cluster::Verdict decide_switch(const cluster::Record& record);
+  ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
   void snapshot(std::ostream& out);
+  RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
   // room that leaves the build.
   void restore(ImageReader& image, std::optional<cluster::Position> gate);
@@ -71,6 +77,8 @@ class TableReplica {
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents, std::stop_token stop);
   // About what the staged table takes of a host's memory, or 0 if none has been built.
   std::uint64_t staged_bytes() const;
+  // Any thread may ask. Null until a coordinator has built that load.
+  std::shared_ptr<const std::vector<DueKey>> staged_deadlines(cluster::LoadId load) const;
   void prepare_switch(const cluster::StagedFile& file);
   void discard() { set_stage(nullptr); }
 
@@ -89,6 +97,7 @@ class TableReplica {
     bool malformed = false;
     NoteCounts notes = {};
     std::vector<RuleKey> counted = {};
+    std::shared_ptr<const std::vector<DueKey>> deadlines = {};  // under stage_mutex_
   };
 
   bool has_taken_effect(const cluster::Record& record) const;
@@ -104,6 +113,8 @@ class TableReplica {
   bool may_have(std::uint32_t counters) const;
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
+  // The rule that an expiry's key names.
+  std::optional<NewRule> find_expiring(const RuleKey& key) const;
   void tell_observer(cluster::Position position, std::uint64_t revision) const;
   // Adds the record to the history; for an expiry, the erasures that were drafted.
   cluster::Verdict remember(const cluster::Record& record, ChangeKind kind, std::uint64_t revision);

@@ -18,18 +18,18 @@ std::optional<Conditions> TableReplica::conditions_of(std::string_view header) c
 }
 
 void TableReplica::snapshot(std::ostream& out) {
-  store_->read_in_order([&](const RuleStore::RuleAt& rule_at) {
-    write_image(out, store_->totals(), rule_at, commons_.options.threads, shared_.last_switch, sizes_.get());
-  });
+  write_image(out, image_header(), [this](const RuleVisitor& visit) { store_->read_in_order(visit); });
 }
 
 void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
   abandon_stage();
+  if (commons_.options.compact) image.gather_deadlines();
   shared_.bytes_beside = bytes_of_others();
   // The room has nothing for a named table that was never changed, nor for a second copy of every table.
   const std::uint64_t revision = image.totals().revision;
   if (revision == totals().revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
     while (!image.next().blocks.empty()) continue;
+    image.take_deadlines();  // No piece was decoded.
   } else {
     if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
     const std::shared_ptr<StagedRules> next = store_->stage();
@@ -51,6 +51,7 @@ void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
   shared_.last_switch = image.last_switch();
   shared_.recorded_revision = image.totals().revision;
   take_stock();
+  if (auto all = image.take_deadlines()) deadlines_.emplace(*store_, std::move(*all));
 }
 
 void TableReplica::give_way() {
@@ -77,6 +78,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
   set_stage(stage);
   try {
     ImageReader image(contents, file.time);
+    if (commons_.options.compact) image.gather_deadlines();
     shared_.bytes_beside = bytes_of_others();
     stage->totals = image.totals();
     stage->footprint = image.footprint();
@@ -96,6 +98,10 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
     shared_.largest_staged_block = stage->rules->sizes().largest();
+    if (auto all = image.take_deadlines()) {
+      const std::lock_guard lock(stage_mutex_);
+      stage->deadlines = std::make_shared<const std::vector<DueKey>>(std::move(*all));
+    }
   } catch (const FormatError&) {
     stage->malformed = true;
   }
@@ -105,6 +111,11 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
 std::uint64_t TableReplica::staged_bytes() const {
   const auto stage = current_stage();
   return stage && stage->totals && shared_.largest_staged_block != 0 ? bytes_when_built(*stage->totals) : 0;
+}
+
+std::shared_ptr<const std::vector<DueKey>> TableReplica::staged_deadlines(cluster::LoadId load) const {
+  const std::lock_guard lock(stage_mutex_);
+  return stage_ && stage_->load == load ? stage_->deadlines : nullptr;
 }
 
 void TableReplica::prepare_switch(const cluster::StagedFile& file) {
@@ -148,6 +159,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
   }
   set_stage(nullptr);
   const std::uint64_t revision = shared_.last_switch = take_stock();
+  if (stage->deadlines) deadlines_.emplace(*store_, *stage->deadlines);
   remember(record, record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad, revision);
   if (!record.staged->is_rollback) return {0, revision};
   return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};

@@ -74,13 +74,13 @@ class StagedRules {
 // For the applier's thread, but for totals() and stage().
 class RuleStore {
  public:
-  using RuleAt = std::function<ImageRule(std::uint64_t index)>;
-
   virtual ~RuleStore() = default;
 
   virtual Totals totals() const = 0;
-  // Gives `use` the rules in order of key. Several threads may read them at once.
-  virtual void read_in_order(const std::function<void(const RuleAt&)>& use) = 0;
+  virtual void read_in_order(const RuleVisitor& visit) = 0;
+  // The rules as they are now, for one reading on any thread while the table changes. Empty if the store
+  // cannot do that.
+  virtual RuleSource freeze() { return {}; }
   // The StagedRules before these must have been dropped or abandoned by the time that they are built.
   virtual std::shared_ptr<StagedRules> stage() = 0;
   // Before a snapshot with this footprint is built. True if the table had to be emptied for it.

@@ -127,7 +127,7 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
   tables_.erase(slot.id.exchange(kMainTable));
 }
 
-void TableSet::snapshot(std::ostream& out) {
+TableList TableSet::list() {
   TableList list{.ended_sessions = ended_sessions_.all()};
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
     list.last_id = directory->last_id;
@@ -136,8 +136,25 @@ void TableSet::snapshot(std::ostream& out) {
       if (const auto [id, name] = slot.occupant(); id != kMainTable) list.names[id] = name.view();
     }
   }
-  list.write(out);
+  return list;
+}
+
+void TableSet::snapshot(std::ostream& out) {
+  list().write(out);
   for (const auto& [id, table] : all()) table->snapshot(out);
+}
+
+std::function<void(std::ostream&)> TableSet::freeze() {
+  std::vector<std::pair<ImageHeader, RuleSource>> images;
+  for (const auto& [id, table] : all()) {
+    RuleSource rules = table->freeze();
+    if (!rules) return {};
+    images.emplace_back(table->image_header(), std::move(rules));
+  }
+  return [list = list(), images = std::move(images)](std::ostream& out) {
+    list.write(out);
+    for (const auto& [header, rules] : images) write_image(out, header, rules);
+  };
 }
 
 void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {

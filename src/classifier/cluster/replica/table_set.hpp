@@ -29,6 +29,7 @@ class TableSet {
   // These are for use outside a batch.
   cluster::Verdict decide(const cluster::Record& record, const Conditions& conditions);
   void snapshot(std::ostream& out);
+  std::function<void(std::ostream&)> freeze();
   // `gate` is as for TableReplica::restore.
   void restore(std::istream& in, std::optional<cluster::Position> gate = std::nullopt);
 
@@ -36,6 +37,7 @@ class TableSet {
   TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options);
   // The constructor may not open the named tables: it runs before the Agent has checked that no other runs.
   void open();
+  TableList list();
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
   Rejection judge(const Conditions& conditions) const;

@@ -56,10 +56,12 @@ Applier::~Applier() {
 void Applier::apply(protocol::Delivery batch) {
   // An earlier batch may be waiting for the room that these frees make.
   complete_ = std::max(complete_.load(), batch.freed_through());
+  lookout_.note_waiting(batch);
   enqueue([this, batch = std::move(batch), drops = drops_.load()] {
     persist("apply the log", [&] {
       if (drops == drops_) apply_now(batch);
     });
+    lookout_.note_done();
   });
 }
 

@@ -4,11 +4,14 @@
 // - No record is ever skipped. A replica that throws is called again until it succeeds, while the agent goes
 //   on relaying and reporting. So one host's trouble stops no other agent.
 // - A coordinator stores the replica's state before it gives the replica a switch.
+// - A checkpoint of a replica that can be frozen is written beside this thread. A switch or a restore waits
+//   for it.
 // - A replica that is rebuilt from the host's cache counts as half restored, and frees nothing, until the
 //   cluster has confirmed the cache's history.
 #pragma once
 
 #include "cluster/agent/apply/local_grace.hpp"
+#include "cluster/agent/apply/lookout_post.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/agent/checkpoints/checkpoints.hpp"
 #include "cluster/agent/checkpoints/host_cache.hpp"
@@ -57,6 +60,8 @@ class Applier {
   void note_following() { has_left_ = false; }
   /// As Replica::propose.
   void propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished);
+  /// `log` is given what the replica's Lookout proposes.
+  void on_proposal(std::function<void(const Proposal&)> log) { lookout_.on_proposal = std::move(log); }
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
   /// Takes another coordinator's rollback image for its own, if that is still of the last load.
@@ -110,6 +115,9 @@ class Applier {
   // In applier_files.cpp.
   void switch_to(const protocol::Stage& stage, Record& record);
   void keep_image(protocol::Position position, Part part);
+  /// Runs on checkpoint_writer_, and gives what it cost.
+  protocol::Duration write_frozen(const CheckpointHeader& header, const Checkpoints::Snapshot& frozen);
+  void await_checkpoint() { checkpoint_writer_ = {}; }
   void set_last_load(const LastLoad& load);
   void forget_deleted_parts();
   void publish_last_loads();
@@ -167,6 +175,8 @@ class Applier {
   Checkpoints checkpoints_;
   Stager stager_;
   LocalGrace grace_;
+  LookoutPost lookout_{context_};
+  std::jthread checkpoint_writer_;
   std::thread job_thread_;
 };
 

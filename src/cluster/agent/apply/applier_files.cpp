@@ -14,6 +14,8 @@ constexpr std::chrono::seconds kSwitchFileWait{5};
 
 constexpr std::chrono::milliseconds kReaderWait{100};
 
+constexpr const char* kWriteCheckpoint = "write a checkpoint";
+
 /// Measures by its thread's CPU time. Time spent waiting counts for less, since on a busy core that thread
 /// mostly waits for its turn.
 class CostMeter {
@@ -80,9 +82,11 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   };
   give_up_if_left();
   stager_.want(stage);
+  std::jthread lookout = lookout_.run(context_.is_coordinator() ? replica_.post_lookout(file) : nullptr);
   const bool was_gone = is_gone();
   if (!was_gone) {
     stager_.advance();
+    await_checkpoint();
     if (!file.is_rollback && !record.interrupted) keep_image(position, stage.part);
   }
   auto moved_at = std::chrono::steady_clock::now();
@@ -99,6 +103,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   };
   if (was_gone || !stager_.require(stage, give_up)) {
     if (stop_.raised()) throw Error("the agent is stopping");
+    lookout = {};
     stager_.want(std::nullopt);
     return restore_at_least(position, readers_within_log());
   }
@@ -107,6 +112,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   record.staged = &file;
   try {
     replica_.prepare_switch(file);
+    lookout = {};
     give_records([&](const Record& switching) {
       const Verdict verdict = replica_.decide(switching);
       if (verdict.took_effect() && !file.is_rollback) {
@@ -162,15 +168,44 @@ void Applier::replace_image(const LastLoad& load) {
 
 void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished) {
   enqueue([this, finished = std::move(finished)] {
+    await_checkpoint();
     const CostMeter meter;
-    attempt("write a checkpoint", [this] {
+    const auto finish = [this, finished](protocol::Duration cost) {
+      asio::post(context_.io, [finished, cost] { finished(cost); });
+    };
+    attempt(kWriteCheckpoint, [&] {
       if (resume_.restoring != 0 || resume_.started > resume_.point().position.value)
         throw Error("an earlier agent left a batch or a restore unfinished");
       forget_deleted_parts();
-      checkpoints_.write(resume_.point(), last_loads(), replica_);
+      CheckpointHeader header = checkpoints_.header_at(resume_.point(), last_loads());
+      Checkpoints::Snapshot frozen = replica_.freeze();
+      if (!frozen) return checkpoints_.write(header, [this](std::ostream& out) { replica_.snapshot(out); });
+      checkpoint_writer_ = start_thread<std::jthread>(
+          "gt-checkpoint", [this, header = std::move(header), frozen = std::move(frozen),
+                            images = last_images_, finish, cost = meter.cost()]() mutable {
+            finish(cost + write_frozen(header, std::exchange(frozen, nullptr)));
+            images.clear();
+          });
     });
-    asio::post(context_.io, [finished, cost = meter.cost()] { finished(cost); });
+    if (!checkpoint_writer_.joinable()) finish(meter.cost());
   });
+}
+
+protocol::Duration Applier::write_frozen(const CheckpointHeader& header,
+                                         const Checkpoints::Snapshot& frozen) {
+  const CostMeter meter;
+  std::exception_ptr failure;
+  try {
+    checkpoints_.write(header, frozen);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  enqueue([this, failure] {
+    attempt(kWriteCheckpoint, [&] {
+      if (failure) std::rethrow_exception(failure);
+    });
+  });
+  return meter.cost();
 }
 
 void Applier::fetch_checkpoint(protocol::Position at_least, Finished finished) {
@@ -297,6 +332,7 @@ Applier::Readers Applier::readers_within_log() const {
 
 // Readers may have been given the checkpoint of an attempt that did not end, and must not go back from it.
 void Applier::restore_at_least(protocol::Position position, Readers readers) {
+  await_checkpoint();
   if (readers == Readers::kNone) return restore(checkpoints_.find(position));
   end_batch();
   call_ = nullptr;
@@ -326,6 +362,7 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
   const protocol::Position position = checkpoint.point.position;
   end_batch();
   call_ = nullptr;
+  await_checkpoint();
   stager_.drop();
   checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
     resume_.restoring = 1;

@@ -48,17 +48,20 @@ void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag
   files.shelf.add(checkpoint, last_loads);
 }
 
-void Checkpoints::write(const protocol::LogPoint& point, const LastLoads& last_loads, Replica& replica) {
-  const auto began = Clock::now();
+CheckpointHeader Checkpoints::header_at(const protocol::LogPoint& point, LastLoads last_loads) const {
   const CheckpointOwner& owner = files_.shelf.owner();
+  return {owner.cluster, owner.application, point, std::move(last_loads), {context_.verdicts.save()}};
+}
+
+void Checkpoints::write(const CheckpointHeader& header, const Snapshot& snapshot) {
+  const auto began = Clock::now();
   const Pin file = files_.store.put([&](std::ostream& out) {
-    CheckpointHeader{owner.cluster, owner.application, point, last_loads, {context_.verdicts.save()}}.write(
-        out);
-    replica.snapshot(out);
+    header.write(out);
+    snapshot(out);
   });
-  files_.shelf.add({point, *file}, last_loads);
+  files_.shelf.add({header.point, *file}, header.last_loads);
   if (file->bytes < kNotableBytes) return;
-  context_.log.info("wrote the checkpoint at position {}, {} bytes, in {:.2f} s", point.position.value,
+  context_.log.info("wrote the checkpoint at position {}, {} bytes, in {:.2f} s", header.point.position.value,
                     file->bytes, std::chrono::duration<double>(Clock::now() - began).count());
 }
 

@@ -10,12 +10,14 @@ class Checkpoints {
  public:
   /// Is given the snapshot, whose stream throws if no sound copy of some chunk can be had.
   using Restore = std::function<void(const CheckpointHeader& header, std::istream& snapshot)>;
+  using Snapshot = std::function<void(std::ostream&)>;
 
   Checkpoints(Context& context, MemberFiles& files, const StopFlag& stop)
       : context_(context), files_(files), stop_(stop) {}
 
-  /// Stores a checkpoint and puts it on the shelf.
-  void write(const protocol::LogPoint& point, const LastLoads& last_loads, Replica& replica);
+  [[nodiscard]] CheckpointHeader header_at(const protocol::LogPoint& point, LastLoads last_loads) const;
+  /// Stores a checkpoint and puts it on the shelf. Any thread may call it.
+  void write(const CheckpointHeader& header, const Snapshot& snapshot);
   /// Stores the bare snapshot of one part.
   Pin write_image(Replica& replica, Part part);
 

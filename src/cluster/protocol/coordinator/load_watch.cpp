@@ -51,6 +51,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Turn& turn) {
   if (!built && build_deadline_ && now >= *build_deadline_)
     return Abort{stage->load, "too few coordinators could build the file in time; their logs say why"};
   if (!wanted || !ready || !safe || !built) return std::nullopt;
+  if (root_is_building() && give_up_at_ && now < *give_up_at_) return std::nullopt;
   if (readiness.ready < members) {
     for (const Member& member : root_.ledger.members()) {
       const Identity& host = member.identity;
@@ -63,6 +64,13 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Turn& turn) {
   const char* const obstacle = hold_.poll(root_, readiness, turn);
   if (obstacle == nullptr || due() != nullptr) return std::nullopt;
   return Abort{stage->load, obstacle};
+}
+
+bool LoadWatch::root_is_building() const {
+  return std::ranges::any_of(root_.children.all(), [this](const Child& child) {
+    const Readiness& own = child.report.readiness;
+    return child.address == root_.store.head().owner && own.number == number_ && own.built == 0;
+  });
 }
 
 bool LoadWatch::is_staged() const {

@@ -7,6 +7,7 @@
 //   silent member is not waited for, nor for long is one that takes far longer than half of them.
 // - Such a member cannot tell of a shortage, so the memory that it had when it joined must hold what the
 //   coordinators say the file takes.
+// - It waits as long for the root's own build, before which the root can propose nothing about the file.
 // - A load that its origin no longer says it wants is aborted, so a killed loader blocks no other.
 // - A Switch follows only records that the loader itself has confirmed. So a load never supersedes what was
 //   sent after its loader was killed, however slowly that dies. SwitchHold makes the pause for this.
@@ -31,6 +32,7 @@ class LoadWatch {
 
  private:
   [[nodiscard]] bool flushed(const FileId& file) const;
+  [[nodiscard]] bool root_is_building() const;
   /// Whether the load of the last poll has yet to end.
   [[nodiscard]] bool is_staged() const;
 

@@ -41,8 +41,14 @@ bool ReplicaFeed::is_under_cap(const Waiting& next) const {
   return !next.switches && unpassed_bytes_ + next.retired <= config_.retired_limit;
 }
 
+// A coordinator's driver looks past a switch that takes long, for records that the root must act on in time.
+std::uint64_t ReplicaFeed::most_unapplied() const {
+  const bool looks_ahead = !has_readers_ && applied_.position < switch_at_;
+  return std::max(2 * config_.window_bytes, looks_ahead ? config_.checkpoint_bytes : 0);
+}
+
 bool ReplicaFeed::can_deliver(const Waiting& next) const {
-  return !restoring() && taken_.offset - applied_.offset < 2 * config_.window_bytes && is_under_cap(next);
+  return !restoring() && taken_.offset - applied_.offset < most_unapplied() && is_under_cap(next);
 }
 
 void ReplicaFeed::reclaim() {
@@ -72,6 +78,7 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch, std::uint64_t reti
   disposable_ = false;
   held_since_.reset();
   taken_ = batch->point;
+  if (batch->switches_to) switch_at_ = taken_.position;
   unapplied_.push_back(taken_);
   driver_.apply(Delivery(std::move(batch), freed_));
 }

@@ -67,6 +67,7 @@ class ReplicaFeed {
     bool switches = false;
   };
 
+  [[nodiscard]] std::uint64_t most_unapplied() const;
   [[nodiscard]] bool can_deliver(const Waiting& next) const;
   [[nodiscard]] bool is_under_cap(const Waiting& next) const;
   void reclaim();
@@ -83,6 +84,7 @@ class ReplicaFeed {
   std::deque<LogPoint> unapplied_;  ///< Batches that the driver has.
   LogPoint applied_;
   Position passed_;
+  Position switch_at_;    ///< Of the last switch that the driver was given.
   Position freed_;        ///< By the newest batch, which may still be in the backlog.
   Position reclaimable_;  ///< The same.
   Position reclaimed_;    ///< What the driver has been told.

@@ -92,6 +92,7 @@ bool Store::make_room_for_snapshot(std::uint64_t /*footprint*/) {
 }
 
 void Store::erase_live_root() {
+  thaw();
   Slot& live = header_.roots[header_.switches % 2];
   directory_ = {};
   if (live.load()) require(processor().erase(live, live.load()));
@@ -155,7 +156,8 @@ std::optional<std::uint64_t> Store::replace(const Conditions& conditions, const 
 }
 
 void Store::make_steps(Root& root) {
-  LeafEditor editor(root, directory_, processor());
+  const std::shared_ptr<FrozenLeaves> frozen = frozen_.lock();
+  LeafEditor editor(root, directory_, processor(), frozen.get());
   std::array<const StoredStep*, Directory::kMostFetched> steps;
   std::array<std::uint32_t, Directory::kMostFetched> numbers;
   std::size_t count = 0;
@@ -208,27 +210,24 @@ BlockSizes Store::count_sizes() const {
   return sizes.rebuilt();
 }
 
-void Store::read_in_order(const std::function<void(const RuleAt&)>& use) {
-  constexpr std::uint64_t kStride = 64;
-  struct Run {
-    std::uint64_t first;
-    const Leaf* leaf;
-    Leaf::Order order;
-  };
+void Store::read_in_order(const RuleVisitor& visit) {
   settle();
-  std::vector<Run> runs;
-  std::vector<std::uint32_t> run_at;  // of each rule whose index is a multiple of kStride
-  std::uint64_t rules = 0;
   for (const Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) {
-    rules += runs.emplace_back(Run{rules, leaf, leaf->in_order()}).order.count;
-    if (run_at.size() * kStride < rules) run_at.push_back(static_cast<std::uint32_t>(runs.size() - 1));
+    for (const unsigned entry : leaf->in_order()) visit(leaf->line(entry, domain_));
   }
-  use([&](std::uint64_t index) {
-    const Run* run = &runs[run_at[index / kStride]];
-    while (index - run->first >= run->order.count) ++run;
-    auto [rule, bytes, details] = run->leaf->copy(run->order.entries[index - run->first], domain_);
-    return ImageRule{{rule.key, rule.action, rule.version, std::move(details)}, bytes};
-  });
+}
+
+RuleSource Store::freeze() {
+  settle();
+  thaw();
+  const auto frozen = std::make_shared<FrozenLeaves>(domain_, directory_.in_order());
+  frozen_ = frozen;
+  return [frozen](const RuleVisitor& visit) { frozen->read(visit); };
+}
+
+void Store::thaw() {
+  if (const auto frozen = frozen_.lock()) frozen->save_all();
+  frozen_.reset();
 }
 
 }  // namespace gracetree::classifier::compact

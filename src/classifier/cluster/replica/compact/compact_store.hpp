@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "classifier/cluster/replica/compact/directory.hpp"
+#include "classifier/cluster/replica/compact/frozen_leaves.hpp"
 
 namespace gracetree::classifier::compact {
 
@@ -19,7 +20,8 @@ class Store final : public RuleStore {
   Store& operator=(const Store&) = delete;
 
   Totals totals() const override { return header_.totals(domain_); }
-  void read_in_order(const std::function<void(const RuleAt&)>& use) override;
+  void read_in_order(const RuleVisitor& visit) override;
+  RuleSource freeze() override;
   std::shared_ptr<StagedRules> stage() override;
   bool make_room_for_snapshot(std::uint64_t footprint) override;
   void release(cluster::Position /*through*/) override {}
@@ -49,6 +51,8 @@ class Store final : public RuleStore {
   void make_steps(Root& root);
   void drop_many_steps(Root& root);
   void erase_live_root();
+  // Leaves the frozen rules, if any are still wanted, with no need of the live table.
+  void thaw();
   // Puts an empty table in the slot, and retires what was there.
   Root& plant_root(Slot& slot, Processor& processor);
   // Runs `work`. A staged table is only a head start, so it gives way if the live one is short of memory.
@@ -63,6 +67,7 @@ class Store final : public RuleStore {
   const unsigned threads_;
   const bool is_observed_;  // and so every edit is judged
   Directory directory_;     // empty until settle() has found a table
+  std::weak_ptr<FrozenLeaves> frozen_;
   std::uint64_t listing_beats_ = 0;
   bool snapshot_was_short_ = false;
 

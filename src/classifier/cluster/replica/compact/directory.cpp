@@ -70,6 +70,14 @@ Leaf& Directory::leaf_for(const RuleKey& key) const {
   return *groups_[group][entry].leaf;
 }
 
+std::vector<const Leaf*> Directory::in_order() const {
+  std::vector<const Leaf*> leaves;
+  for (const std::vector<Entry>& group : groups_) {
+    for (const Entry& entry : group) leaves.push_back(entry.leaf);
+  }
+  return leaves;
+}
+
 Leaf* Directory::before(const Leaf& leaf) const {
   const auto [group, entry] = position_of(leaf.low);
   if (entry != 0) return groups_[group][entry - 1].leaf;

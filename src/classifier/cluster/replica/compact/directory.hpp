@@ -15,6 +15,7 @@ class Directory {
   // misses.
   static constexpr std::size_t kMostFetched = Writer::kEditsPrefetched;
   void prefetch(std::span<const std::uint32_t> numbers);
+  std::vector<const Leaf*> in_order() const;
   // Null for the first.
   Leaf* before(const Leaf& leaf) const;
 

@@ -34,8 +34,11 @@ std::optional<unsigned> Leaf::find(const RuleKey& key) const {
 }
 
 NewRule Leaf::copy(unsigned entry, const Domain& domain) const {
-  return {rule(entry), bodies[entry].bytes,
-          copy_details(bodies[entry].match, domain.get<const PackedDetails>(details[entry].load()))};
+  return {rule(entry), bodies[entry].bytes, details_of(entry, domain)};
+}
+
+Details Leaf::details_of(unsigned entry, const Domain& domain) const {
+  return copy_details(bodies[entry].match, domain.get<const PackedDetails>(details[entry].load()));
 }
 
 Leaf::Order Leaf::in_order() const {

@@ -35,6 +35,11 @@ struct Leaf {
   RuleKey key(unsigned entry) const { return {numbers[entry], bodies[entry].match}; }
   Rule rule(unsigned entry) const { return {key(entry), bodies[entry].action, bodies[entry].version}; }
   NewRule copy(unsigned entry, const Domain& domain) const;
+  ImageRule line(unsigned entry, const Domain& domain) const {
+    const Body& body = bodies[entry];
+    return {{key(entry), body.action, body.version, details_of(entry, domain)}, body.bytes};
+  }
+  Details details_of(unsigned entry, const Domain& domain) const;
 
   // The entries in use, in order of key.
   struct Order {

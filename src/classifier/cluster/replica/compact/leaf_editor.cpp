@@ -67,6 +67,7 @@ void LeafEditor::put(const Rule& rule, std::uint32_t bytes, const PackedDetails*
     }
     entry = std::countr_zero(free);
   }
+  before_changing(leaf, std::uint64_t{1} << *entry);
   leaf.bodies[*entry] = {rule.key.match, rule.action, rule.version, bytes};
   // Keeps the match before the number, for a successor that finds this thread dead.
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -78,6 +79,7 @@ void LeafEditor::erase(const RuleKey& key) {
   Leaf& leaf = directory_.leaf_for(key);
   const std::optional<unsigned> entry = leaf.find(key);
   if (!entry) return;
+  before_changing(leaf, std::uint64_t{1} << *entry);
   set_details(leaf.details[*entry], nullptr, 0);
   leaf.numbers[*entry] = 0;
 
@@ -105,6 +107,7 @@ void LeafEditor::set_details(Slot& slot, const PackedDetails* details, std::uint
 }
 
 void LeafEditor::split(Leaf& leaf, const RuleKey& coming) {
+  before_changing(leaf);
   const Leaf::Order order = leaf.in_order();
   // Rules that are appended in order leave full leaves behind them.
   const bool appends = !leaf.next.load() && leaf.key(order.entries.back()) < coming;
@@ -127,6 +130,8 @@ void LeafEditor::split(Leaf& leaf, const RuleKey& coming) {
 }
 
 void LeafEditor::merge(Leaf& left, Leaf& right) {
+  before_changing(left);
+  before_changing(right);
   Draft draft = new_leaf(left.low, right.next_number, right.next.load());
   Leaf& both = *draft.as<Leaf>();
   copy_entries(right, right.in_order(), both, copy_entries(left, left.in_order(), both));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "classifier/cluster/replica/compact/directory.hpp"
+#include "classifier/cluster/replica/compact/frozen_leaves.hpp"
 
 namespace gracetree::classifier::compact {
 
@@ -14,13 +15,17 @@ Draft allocate(Processor& processor, std::size_t bytes, const Root& root);
 
 class LeafEditor {
  public:
-  LeafEditor(Root& root, Directory& directory, Processor& processor)
-      : root_(root), directory_(directory), processor_(processor) {}
+  // `frozen` may be null.
+  LeafEditor(Root& root, Directory& directory, Processor& processor, FrozenLeaves* frozen)
+      : root_(root), directory_(directory), processor_(processor), frozen_(frozen) {}
 
   void put(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   void erase(const RuleKey& key);
 
  private:
+  void before_changing(const Leaf& leaf, std::uint64_t entries = FrozenLeaves::kAllEntries) {
+    if (frozen_ != nullptr) frozen_->save(leaf, entries);
+  }
   void set_details(Slot& slot, const PackedDetails* details, std::uint32_t rule_bytes);
   void split(Leaf& leaf, const RuleKey& coming);
   void merge(Leaf& left, Leaf& right);
@@ -30,6 +35,7 @@ class LeafEditor {
   Root& root_;
   Directory& directory_;
   Processor& processor_;
+  FrozenLeaves* const frozen_;
 };
 
 }  // namespace gracetree::classifier::compact

@@ -61,6 +61,7 @@ class Store::Staged final : public StagedRules {
   BlockSizes sizes() const override { return tally_.sizes(); }
 
   void publish(const Terms& terms) override {
+    store_.thaw();
     const Totals before = store_.totals();
     root_->stored_totals[0].store({terms.revision.value_or(before.revision + 1), lines_, tally_.bytes(),
                                    terms.mark.value_or(before.mark)});

@@ -108,14 +108,14 @@ LookupStore::~LookupStore() { thread_writers.erase(id_); }
 ThreadWriter& LookupStore::thread_writer() { return thread_writers.try_emplace(id_, table_).first->second; }
 
 // No section is needed, and a long one would hold up frees: only the holder of the mutex retires rules.
-void LookupStore::read_in_order(const std::function<void(const RuleAt&)>& use) {
+void LookupStore::read_in_order(const RuleVisitor& visit) {
   const std::lock_guard editing(edit_mutex_);
   const std::vector<const Rule*> rules = table_.in_order(options_.threads);
-  use([&](std::uint64_t index) {
+  for (std::size_t index = 0; index < rules.size(); ++index) {
     constexpr std::uint64_t kAhead = 16;
     __builtin_prefetch(rules[std::min(index + kAhead, rules.size() - 1)]);
-    return ImageRule{line_of(*rules[index]), table_.bytes_of(*rules[index])};
-  });
+    visit({line_of(*rules[index]), table_.bytes_of(*rules[index])});
+  }
 }
 
 std::shared_ptr<StagedRules> LookupStore::stage() {
