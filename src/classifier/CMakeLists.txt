@@ -1,8 +1,9 @@
+find_package(Boost REQUIRED)
 find_package(fmt REQUIRED)
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(gracetree_classifier STATIC ${sources})
 gracetree_configure(gracetree_classifier)
-target_link_libraries(gracetree_classifier PUBLIC gracetree gracetree_cluster PRIVATE fmt::fmt OpenSSL::Crypto
+target_link_libraries(gracetree_classifier PUBLIC gracetree gracetree_cluster PRIVATE Boost::headers fmt::fmt OpenSSL::Crypto
                       PkgConfig::PCAP)

@@ -66,4 +66,11 @@ void in_parallel(unsigned parts, const CoreList& cores, Work work) {
   for (auto& other : others) other.get();
 }
 
+// Runs `work(first, end)` for runs of the indexes below `count`, of which each is worth a thread.
+template <typename Work>
+void in_parallel_runs(unsigned threads, std::size_t count, std::size_t worth_a_thread, Work work) {
+  const unsigned parts = threads_for(threads, count / worth_a_thread);
+  in_parallel(parts, {}, [&](unsigned part) { work(count * part / parts, count * (part + 1) / parts); });
+}
+
 }  // namespace gracetree::classifier

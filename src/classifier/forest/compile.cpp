@@ -214,13 +214,14 @@ class Compilation {
 }  // namespace
 
 std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules,
-                                                 Processor& processor) try {
+                                                 Processor& processor, unsigned threads) try {
   const Index index = root.index_in(table.domain().base());
   const std::optional<Division> division = Division::of(index, rules);
   if (!division || !may_fit(table.domain(), *division, rules)) return nullptr;
   ForestDraft draft(index, *division);
+  draft.reserve(rules);
   draft.copy_part(index, 0, 1);
-  draft.plan([] { return true; });
+  draft.plan([] { return true; }, threads);
   const std::uint64_t bytes = draft.capacity(0);
   auto claim = std::make_unique<ForestClaim>(table, rules, bytes);
   if (!claim->is_granted() || !heap_can_spare(table.domain(), bytes)) return nullptr;

@@ -11,7 +11,7 @@ namespace gracetree::classifier {
 // For a table that nobody reads yet. Without a forest it is only slower, so no failure is reported. The
 // caller keeps the claim until the root is published or freed.
 std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& root, std::uint64_t rules,
-                                                 Processor& processor);
+                                                 Processor& processor, unsigned threads);
 
 struct Compiled {
   Status status;

@@ -1,6 +1,9 @@
 #include "classifier/forest/draft.hpp"
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
 #include "classifier/forest/tree_editor.hpp"
+#include "classifier/threads.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -13,14 +16,39 @@ Scoring scoring_for(std::span<const RuleKey> keys) {
   constexpr int kSpareBits = 3;
   std::vector<std::uint32_t> numbers(keys.size());
   std::ranges::transform(keys, numbers.begin(), &RuleKey::number);
-  std::ranges::sort(numbers);
+  boost::sort::spreadsort::integer_sort(numbers.begin(), numbers.end());
   if (std::ranges::adjacent_find(numbers) == numbers.end()) return {};
   const std::uint32_t high =
       numbers[numbers.size() - 1 - std::min<std::size_t>(numbers.size() / 2, kLeafLanes)];
   return {static_cast<unsigned>(std::max(std::countl_zero(high) - kSpareBits, 0))};
 }
 
+// The position is compared last, so the same rules give the same trees in any index.
+template <std::size_t kWords>
+Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned threads) {
+  constexpr std::size_t kEntriesWorthAThread = 1 << 14;
+  Scratch<std::uint64_t> order(entries.size());
+  for (std::size_t index = 0; index < order.size(); ++index)
+    order[index] = std::uint64_t{entries[index].score} << 32 | index;
+  boost::sort::spreadsort::integer_sort(order.begin(), order.end());
+  Scratch<Entry<kWords>> result(entries.size());
+  in_parallel_runs(threads, order.size(), kEntriesWorthAThread, [&](std::size_t first, std::size_t end) {
+    for (; first < end; ++first) result[first] = entries[static_cast<std::uint32_t>(order[first])];
+  });
+  for (auto first = result.begin(), end = first; first != result.end(); first = end) {
+    end = std::find_if(first, result.end(), [&](const auto& entry) { return entry.score != first->score; });
+    std::sort(first, end);
+  }
+  return result;
+}
+
 }  // namespace
+
+void ForestDraft::reserve(std::uint64_t rules) {
+  if (is_divided()) return;
+  keys_.reserve(rules);
+  std::get<Family<kIpv4Words>>(families_).copied.reserve(rules);
+}
 
 // Each size of block takes a span of the heap, so small forests have few sizes.
 std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const {
@@ -46,17 +74,17 @@ void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
   for_each_place(index, copy, part, parts);
 }
 
-void ForestDraft::plan(const KeepGoing& keep_going) {
+void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {
+  threads_ = threads;
   scoring_ = scoring_for(keys_);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     for (Entry<kWords>& entry : family.copied) entry.score = scoring_.of(keys_[entry.score]);
     if (!keep_going()) return;
-    // The position is compared last, so the same rules give the same trees in any index.
-    std::ranges::sort(family.by_score = family.copied);
-    family.plans = plan_trees<kWords>(family.by_score, keep_going);
+    family.by_score = sorted(family.copied, threads);
+    family.plans = plan_trees<kWords>(family.by_score, keep_going, threads);
     for (const TreePlan<kWords>& tree : family.plans) tree.lay_out(family.by_score, nullptr, bytes_);
   });
-  keys_ = std::vector<RuleKey>();
+  keys_ = Scratch<RuleKey>();
 }
 
 Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
@@ -66,7 +94,7 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     std::vector<Edge> roots;
     for (const TreePlan<kWords>& tree : family.plans)
-      roots.push_back(tree.lay_out(family.by_score, block, used));
+      roots.push_back(tree.lay_out(family.by_score, block, used, threads_));
     for (std::size_t tree = 0; tree < roots.size(); ++tree)
       forest.roots[Forest::family_of(kWords)][tree].store(roots[tree]);
   });

@@ -5,6 +5,7 @@
 
 #include "classifier/forest/forest.hpp"
 #include "classifier/forest/plan.hpp"
+#include "classifier/forest/scratch.hpp"
 
 namespace gracetree::classifier {
 
@@ -16,10 +17,12 @@ class ForestDraft {
   std::uint64_t index_id() const { return index_id_; }
   bool is_divided() const { return !division_.hashed().empty(); }
 
+  void reserve(std::uint64_t rules);
   // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
   void copy_part(const Index& index, unsigned part, unsigned parts);
   // If the work is ended, the draft is of no use.
-  void plan(const KeepGoing& keep_going);
+  // write() uses as many threads.
+  void plan(const KeepGoing& keep_going, unsigned threads = 1);
   // The size of the forest's block, with room for edits.
   std::uint64_t capacity(std::uint64_t changes_while_planning) const;
   // The forest is marked as lost, and has no log.
@@ -31,8 +34,8 @@ class ForestDraft {
  private:
   template <std::size_t kWords>
   struct Family {
-    std::vector<Entry<kWords>> copied;  // by position
-    std::vector<Entry<kWords>> by_score;
+    Scratch<Entry<kWords>> copied;  // by position
+    Scratch<Entry<kWords>> by_score;
     std::vector<TreePlan<kWords>> plans;
     std::multimap<SlotPosition, Entry<kWords>> added;
   };
@@ -50,7 +53,8 @@ class ForestDraft {
   const Division division_;
   std::vector<PrefixSieve::Cell> cells_;
   Scoring scoring_;
-  std::vector<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here
+  unsigned threads_ = 1;
+  Scratch<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here
   std::tuple<Family<kIpv4Words>, Family<kIpv6Words>> families_;
   std::uint64_t rules_ = 0, bytes_ = sizeof(Forest) + cells_.size();
 };

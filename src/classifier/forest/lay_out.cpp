@@ -1,9 +1,24 @@
 #include <algorithm>
+#include <numeric>
 
 #include "classifier/forest/plan.hpp"
+#include "classifier/threads.hpp"
 
 namespace gracetree::classifier {
 namespace {
+
+constexpr std::size_t kVerticesInBough = 1 << 12;
+constexpr std::size_t kMostBoughs = 64;
+constexpr std::size_t kChildrenAhead = 8;
+
+// Boughs differ in size, so each thread takes the next when it is free.
+template <typename Work>
+void for_each_bough(std::size_t boughs, unsigned threads, Work work) {
+  std::atomic<std::size_t> next = 0;
+  in_parallel(threads_for(threads, boughs / 2), {}, [&](unsigned) {
+    for (std::size_t bough = next++; bough < boughs; bough = next++) work(bough);
+  });
+}
 
 template <std::size_t kWords>
 class Layout {
@@ -15,19 +30,52 @@ class Layout {
   Edge add_vertex(std::uint32_t number) {
     const auto& vertex = plan_.vertices[number];
     const Ids list = std::span(plan_.lists).subspan(vertex.first, vertex.count);
-    if (vertex.node.mask != Key<kWords>{}) return add_node(vertex.node, list);
+    if (vertex.node.mask != Key<kWords>{}) {
+      const auto [edge, out] = begin_node(vertex.node);
+      return {edge.target, add_children(vertex, out)};
+    }
     if (list.empty()) return {};
-    return {list.size() <= kLeafLanes ? share_leaf(list) : add_run(list), entries_[list.front()].score};
+    return {list.size() <= kLeafLanes ? share_leaf(list) : add_run(list),
+            writes() ? entries_[list.front()].score : kNoScore};
+  }
+
+  // Gives the edge, without its bound, and where the children's edges go.
+  std::pair<Edge, SharedEdge*> begin_node(const Node<kWords>& node) {
+    const Edge edge{take(sizeof node + node.child_count() * sizeof(SharedEdge))};
+    return {edge, writes() ? (new (&memory_.node(edge.target)) Node<kWords>(node))->children() : nullptr};
+  }
+
+  // Adds one of so many equal runs of the vertex's children, and gives their bound.
+  Score add_children(const typename TreePlan<kWords>::Vertex& vertex, SharedEdge* out, std::size_t run = 0,
+                     std::size_t runs = 1) {
+    Score bound = kNoScore;
+    for (std::size_t index = vertex.count * run / runs; index < vertex.count * (run + 1) / runs; ++index) {
+      fetch_ahead(std::span(plan_.lists).subspan(vertex.first + index, vertex.count - index));
+      const std::uint32_t number = plan_.lists[vertex.first + index];
+      const Edge child = number != 0 ? add_vertex(number) : Edge{};
+      bound = std::min(bound, child.bound);
+      if (writes()) (new (out + index) SharedEdge)->store(child);
+    }
+    return bound;
   }
 
  private:
   using Ids = std::span<const std::uint32_t>;
 
   struct OpenLeaf {
-    bool lacks(std::uint32_t id) const { return std::count(ids.begin(), ids.begin() + count, id) == 0; }
+    // With no branch, over every lane.
+    bool lacks(std::uint32_t id) const {
+      std::uint32_t same = 0;
+      for (const std::uint32_t held : ids) same |= held == id ? 1 : 0;
+      return same == 0;
+    }
 
     std::uint32_t target = 0, count = 0;
-    std::array<std::uint32_t, kLeafLanes> ids{};
+    std::array<std::uint32_t, kLeafLanes> ids = [] {
+      std::array<std::uint32_t, kLeafLanes> none{};
+      none.fill(UINT32_MAX);
+      return none;
+    }();
   };
 
   bool writes() const { return memory_.base != nullptr; }
@@ -35,15 +83,18 @@ class Layout {
     return static_cast<std::uint32_t>(std::exchange(used_, used_ + (bytes + 63) / 64 * 64));
   }
 
-  Edge add_node(const Node<kWords>& node, Ids children) {
-    Edge edge{take(sizeof node + children.size() * sizeof(SharedEdge))};
-    SharedEdge* out = writes() ? (new (&memory_.node(edge.target)) Node<kWords>(node))->children() : nullptr;
-    for (const std::uint32_t number : children) {
-      const Edge child = number != 0 ? add_vertex(number) : Edge{};
-      edge.bound = std::min(edge.bound, child.bound);
-      if (writes()) (new (out++) SharedEdge)->store(child);
+  // The children were planned in another order, so each step from a child to its entries would miss the
+  // cache.
+  void fetch_ahead(Ids children) const {
+    if (children.size() <= 3 * kChildrenAhead) return;
+    __builtin_prefetch(&plan_.vertices[children[3 * kChildrenAhead]]);
+    __builtin_prefetch(plan_.lists.data() + plan_.vertices[children[2 * kChildrenAhead]].first);
+    const auto& near = plan_.vertices[children[kChildrenAhead]];
+    if (!writes() || near.node.mask != Key<kWords>{}) return;
+    for (const std::uint32_t id : std::span(plan_.lists).subspan(near.first, near.count)) {
+      __builtin_prefetch(&entries_[id].score);
+      __builtin_prefetch(&entries_[id].position);
     }
-    return edge;
   }
 
   std::uint32_t add_leaf() {
@@ -99,9 +150,32 @@ class Layout {
 }  // namespace
 
 template <std::size_t kWords>
-Edge TreePlan<kWords>::lay_out(std::span<const Entry<kWords>> entries, std::byte* block,
-                               std::uint64_t& used) const {
-  return Layout<kWords>(*this, entries, block, used).add_vertex(root);
+Edge TreePlan<kWords>::lay_out(std::span<const Entry<kWords>> entries, std::byte* block, std::uint64_t& used,
+                               unsigned threads) const {
+  Layout<kWords> layout(*this, entries, block, used);
+  if (bough_bytes.empty()) return layout.add_vertex(root);
+  const auto begun = layout.begin_node(vertices[root].node);
+  std::vector<std::uint64_t> starts;
+  for (const std::uint64_t bytes : bough_bytes) starts.push_back(std::exchange(used, used + bytes));
+  if (block == nullptr) return {};
+  std::vector<Score> bounds(starts.size());
+  for_each_bough(starts.size(), threads, [&](std::size_t bough) {
+    std::uint64_t next = starts[bough];
+    bounds[bough] = Layout<kWords>(*this, entries, block, next)
+                        .add_children(vertices[root], begun.second, bough, starts.size());
+  });
+  return {begun.first.target, std::ranges::min(bounds)};
+}
+
+template <std::size_t kWords>
+void TreePlan<kWords>::find_boughs(unsigned threads) {
+  bough_bytes.resize(std::min(vertices.size() / kVerticesInBough, kMostBoughs));
+  for_each_bough(bough_bytes.size(), threads, [this](std::size_t bough) {
+    std::uint64_t bytes = 0;
+    Layout<kWords>(*this, {}, nullptr, bytes)
+        .add_children(vertices[root], nullptr, bough, bough_bytes.size());
+    bough_bytes[bough] = bytes;
+  });
 }
 
 template struct TreePlan<kIpv4Words>;

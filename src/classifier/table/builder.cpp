@@ -26,6 +26,7 @@ constexpr std::size_t kRunsForWorker = 4;
 // One worker takes the rules in the order given, which gives a small table the same tuples each time.
 constexpr std::uint64_t kRulesWorthAThread = 1 << 16;
 constexpr std::uint64_t kBytesWorthAThread = 32 << 20;
+constexpr unsigned kMostPlanners = 8;  // A plan's steps last for milliseconds, and each starts its threads.
 
 void require(Status status) {
   if (status == Status::ok) return;
@@ -88,7 +89,8 @@ class TableBuilder::Impl {
     sort_tuples(index_);
     lock.unlock();
     with_root(table_, [this](Processor& processor, Draft& root) {
-      forest_claim_ = compile_unpublished(table_, *root.as<TableRoot>(), totals_.rules, processor);
+      forest_claim_ = compile_unpublished(table_, *root.as<TableRoot>(), totals_.rules, processor,
+                                          threads_for(options_.threads, kMostPlanners));
     });
     return totals_;
   }
