@@ -13,7 +13,7 @@ Heap::Heap(Segment& segment)
     : segment_(segment),
       base_(segment.base()),
       spans_(segment.spans.data()),
-      states_(segment.block_states.data()),
+      states_(segment.side_table()),
       size_(segment.heap.size()),
       offset_(static_cast<std::uint64_t>(segment.heap.data() - segment.base())),
       class_words_(segment.class_spans.size() / kSizeClasses),

@@ -98,17 +98,17 @@ class Heap {
   Status allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
                          Racy<BlockVersion>& record) noexcept;
 
-  BlockState state(BlockId block) const noexcept { return BlockState{states_[block.bits()].load()}; }
+  BlockState state(BlockId block) const noexcept { return BlockState{states_[block].load()}; }
   // Moves the block on from the claim's state. False if it has moved on already.
   bool advance(BlockVersion claim, Use use, ActorId holder = {}) noexcept {
-    return swap_if(states_[claim.block.bits()], claim.state.bits(), claim.state.then(use, holder).bits());
+    return swap_if(states_[claim.block], claim.state.bits(), claim.state.then(use, holder).bits());
   }
   // The same without a swap, if nobody else can move the block anywhere else meanwhile.
   // Release: pairs with the swap in try_allocate().
   void move(BlockVersion held, Use use) noexcept {
-    states_[held.block.bits()].store(held.state.then(use).bits(), kRelease);
+    states_[held.block].store(held.state.then(use).bits(), kRelease);
   }
-  void prefetch_state(BlockId block) const noexcept { prefetch_to_write(&states_[block.bits()]); }
+  void prefetch_state(BlockId block) const noexcept { prefetch_to_write(&states_[block]); }
   // Frees the block and hints it.
   bool release(BlockVersion claim) noexcept;
   // Tells allocators that the block may be free.
@@ -168,7 +168,8 @@ class Heap {
   // The same, but first takes the spans that are in the way, if all are empty. `record` is as in allocate().
   enum class Cession : std::uint8_t { made, contended, refused };
   Cession cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept;
-  // Commits the memory of the spans that will be taken next. False if the file system is full.
+  // Commits the memory of the spans that will be taken next, and their first slices of the side table. False
+  // if the file system is full.
   bool reserve(std::size_t bytes) const;
   // Commits all that is taken to be committed already, as in a copy it may not be. False as above.
   bool commit_spans() const;
@@ -212,6 +213,7 @@ class Heap {
   Status supply(Request& request) noexcept;
   bool take_spare(Request& request) noexcept;
   Status grow(Request& request) noexcept;
+  bool give_up_reserve(Request& request) noexcept;
   bool move_frontier(Frontier before, Frontier after) noexcept;
   bool reclaim(Request& request, Reach reach) noexcept;
   bool cut_up(std::uint32_t span, SpanWord word, Request& request) noexcept;
@@ -232,7 +234,7 @@ class Heap {
   Segment& segment_;
   std::byte* base_;
   Span* spans_;
-  Word* states_;
+  SideTable states_;
   std::uint64_t size_;
   std::uint64_t offset_;
   std::size_t class_words_;

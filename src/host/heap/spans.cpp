@@ -8,6 +8,12 @@ namespace {
 
 constexpr std::uint32_t kNearbySpans = 256;  // looked at for an empty one before the heap grows
 
+// Joins the range to the last one, if they meet.
+void add_range(std::vector<std::span<std::byte>>& ranges, std::span<std::byte> range) {
+  if (ranges.empty() || std::to_address(ranges.back().end()) != range.data()) return ranges.push_back(range);
+  ranges.back() = {ranges.back().data(), ranges.back().size() + range.size()};
+}
+
 }  // namespace
 
 // Finds the request more room, trying the cheap ways first.
@@ -22,7 +28,26 @@ Status Heap::supply(Request& request) noexcept {
     const Duration spent = now() - start;
     if (spent > 5ms) request.allocator.next_search = start + 10 * spent;
   }
-  return request.unbacked ? Status::memory_full : status;
+  if (!request.unbacked && status != Status::memory_full) return status;
+  return give_up_reserve(request) ? Status::ok : Status::memory_full;
+}
+
+// Small blocks need more of the side table than reserve() commits, and the reserve itself may have the room
+// for that. So this gives back the memory of the highest reserved span. Only a span below the frontier can be
+// held for that, so the frontier first passes them all.
+bool Heap::give_up_reserve(Request& request) noexcept {
+  Word& reserved = segment_.holdings.header->reserved_spans;
+  for (std::uint64_t end = 0; (end = reserved.load()) != 0;) {
+    const Frontier before = frontier();
+    const std::uint32_t top = std::min(static_cast<std::uint32_t>(end), spans_beside(before.region_units));
+    if (top > before.spans && !move_frontier(before, {top, before.region_units})) continue;
+    for (std::uint32_t span = before.spans; span < top; ++span) hint_span(span);
+    const bool unused = top != 0 && !format(top - 1).cut_up() && empty(top - 1, format(top - 1));
+    if (swap_if(reserved, end, unused ? top - 1 : 0) && unused &&
+        hollow(top - 1, request.allocator.actor, request.record))
+      return true;
+  }
+  return false;
 }
 
 // The lowest first, which is the order in which reserve() commits them.
@@ -128,8 +153,12 @@ bool Heap::reformat(std::uint32_t span, SpanWord word, Format format) noexcept {
 // state all the same, so that hollow() needs no new memory to give its memory back.
 bool Heap::commit(std::uint32_t span, Format format) const noexcept {
   const std::uint32_t blocks = format.formatted() ? std::max(kClasses[format.size_class()].blocks, 1U) : 0;
-  return (!format.cut_up() || segment_.commit(memory(span).data(), kSpanBytes)) &&
-         (blocks == 0 || segment_.commit(&states_[BlockId{span, 0}.bits()], blocks * sizeof(Word)));
+  if (format.cut_up() && !segment_.commit(memory(span).data(), kSpanBytes)) return false;
+  for (std::uint32_t first = 0; first < blocks; first += SideTable::kSliceBlocks) {
+    const std::uint32_t count = std::min(blocks - first, SideTable::kSliceBlocks);
+    if (!segment_.commit(&states_[{span, first}], count * sizeof(Word))) return false;
+  }
+  return true;
 }
 
 bool Heap::commit_spans() const {
@@ -224,15 +253,28 @@ bool Heap::reserve(std::size_t bytes) const {
   const auto takeable = [&](std::uint32_t span) {
     return span >= used.spans || (spare_bits(span).load() & bit(span)) != 0;
   };
+  std::vector<std::span<std::byte>> slices;
   std::vector<std::span<std::byte>> runs;
   std::size_t left = bytes / kSpanBytes + (bytes % kSpanBytes != 0 ? 1 : 0);
+  std::uint32_t top = 0;
   for (std::uint32_t span = 0; span < end && left > 0; ++span) {
-    const std::uint32_t first = span;
-    for (; span < end && left > 0 && takeable(span); ++span) --left;
-    if (span > first) runs.push_back(memory(first, span - first));
+    if (!takeable(span)) continue;
+    add_range(slices, states_.first_slice(span));
+    add_range(runs, memory(span));
+    --left;
+    top = span + 1;
   }
-  return segment_.has_room(runs) &&
-         std::ranges::all_of(runs, [&](std::span<std::byte> run) { return segment_.commit_huge(run); });
+  // A heap that grows by small reserves fills a huge page of the side table only with the last of them.
+  for (const std::span<std::byte> range : slices) {
+    const std::size_t offset = segment_.offset_of(range.data());
+    const std::size_t before = offset % kSpanBytes;
+    const bool completes = before + range.size() >= kSpanBytes &&
+                           offset - before >= segment_.offset_of(segment_.block_states.data());
+    runs.push_back(completes ? std::span(range.data() - before, before + range.size()) : range);
+  }
+  if (!segment_.has_room(runs)) return false;
+  raise(segment_.holdings.header->reserved_spans, top);
+  return std::ranges::all_of(runs, [&](std::span<std::byte> run) { return segment_.commit_huge(run); });
 }
 
 }  // namespace gracetree::host

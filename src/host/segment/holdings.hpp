@@ -53,6 +53,8 @@ struct HoldingsHeader {
 
   Purpose purpose;  // set before the file has a name
 
+  Word reserved_spans;  // advice: Heap::reserve() has committed spans up to here, and none has been given up
+
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
   std::array<StructureRecord, kMaxStructures> structures;

@@ -15,6 +15,7 @@
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
 #include "host/segment/sentinel.hpp"
+#include "host/segment/side_table.hpp"
 #include "host/tree/tracking.hpp"
 
 namespace gracetree::host {
@@ -92,6 +93,7 @@ class Segment {
     return MappingRecord::offset_in(file_id_, bytes_, address);
   }
   const Shape& shape() const noexcept { return front_->shape; }
+  SideTable side_table() const noexcept { return {block_states, header->shape}; }
 
   Header* header = nullptr;
   std::span<Presence> presences;

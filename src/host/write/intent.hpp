@@ -60,7 +60,7 @@ inline void judge(const Segment& segment, Actor& actor, IntentWord word, const I
   step("adopt.read_slot");
   if (!swapped && intent.witness < kMaxDrafts) {
     const BlockVersion witness = actor.drafts[intent.witness].load();
-    swapped = segment.block_states[witness.block.bits()].load() != witness.state.bits();
+    swapped = segment.side_table()[witness.block].load() != witness.state.bits();
   }
   using enum IntentWord::Phase;
   swap_if(actor.intent_word, word.bits(), word.in(swapped ? committed : aborted).bits());

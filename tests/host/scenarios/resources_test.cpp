@@ -130,6 +130,20 @@ TEST_F(SmallFileSystem, ARefusedRegionReserveOrExtentTakesNothing) {
   });
 }
 
+TEST_F(SmallFileSystem, AReserveThatOnlyJustFitsLeavesRoomForTheStatesOfSmallBlocks) {
+  run_with(64 * kMiB, [&] {
+    const Domain domain = open({.heap_bytes = 128 * kMiB, .max_processors = 8});
+    Processor writer(domain, "writer");
+    domain.reserve(40 * kMiB);
+    use_up_all_space();
+    constexpr std::size_t kBytes = 64;
+    std::size_t blocks = 0;
+    while (writer.keep(writer.allocate(kBytes))) ++blocks;
+    EXPECT_GE(blocks * (kBytes + 8), 38 * kMiB);
+    EXPECT_EQ(writer.allocate(kBytes).status(), Status::memory_full);
+  });
+}
+
 TEST_F(SmallFileSystem, CreatingADomainWithNoRoomSaysSoAndLeavesNothing) {
   run_with(65536, [&] {
     use_up_all_space();
