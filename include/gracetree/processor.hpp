@@ -28,6 +28,7 @@ namespace gracetree {
 namespace host {
 class Member;
 class ProcessorLock;
+class Series;
 class Tree;
 class Writer;
 }  // namespace host
@@ -291,6 +292,7 @@ class Processor {
   friend class Builder;
   friend class Interrupt;
   friend class host::ProcessorLock;
+  friend class host::Series;
   std::uint64_t life_token() const noexcept;
   host::Writer& writer() noexcept;
   void pass_safe_point() noexcept;

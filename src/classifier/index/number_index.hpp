@@ -76,11 +76,28 @@ struct NumberCosts {
 
 class NumberIndex {
  public:
+  struct Group {
+    std::uint64_t hash;
+    std::uint32_t bucket;  // the first of its probe sequence
+    std::uint32_t depth;
+
+    std::uint8_t tag() const { return static_cast<std::uint8_t>(((hash & 0xFFFF) * UINT8_MAX >> 16) + 1); }
+    std::uint32_t fork() const { return static_cast<std::uint32_t>(hash >> 16 | 1) * 8; }
+  };
+
   // `count` is a prime.
   NumberIndex(NumberBucket* buckets, std::uint32_t count, std::uint32_t seed, NumberCosts& costs,
               std::atomic<std::uint32_t>& doomed_fork)
       : buckets_(buckets), count_(count), seed_(seed), costs_(costs), doomed_fork_(doomed_fork) {}
 
+  // Numbers in a row get buckets in a row, a page of them at a time, which makes loads faster.
+  Group root_of(std::uint32_t number) const {
+    constexpr std::uint32_t kRun = 64;
+    const std::uint64_t run = mix(std::uint64_t{seed_} << 32 | number / kRun);
+    const std::uint32_t bucket = multiply_high(static_cast<std::uint32_t>(run >> 32), count_) + number % kRun;
+    return {run + number % kRun * 0x9E37'79B9'7F4A'7C15, bucket < count_ ? bucket : bucket % count_, 0};
+  }
+  NumberBucket& home(const Group& root) const { return buckets_[root.bucket]; }
   NumberBucket& home(std::uint32_t number) const { return buckets_[root_of(number).bucket]; }
   // The position that most likely has the number's rule, from the first bucket alone.
   std::optional<SlotPosition> guess(std::uint32_t number) const {
@@ -117,7 +134,10 @@ class NumberIndex {
   // The same for each entry that may be of a rule with this number.
   template <typename Visit>
   bool any_for_number(std::uint32_t number, Visit visit) const {
-    const Group root = root_of(number);
+    return any_for_number(root_of(number), visit);
+  }
+  template <typename Visit>
+  bool any_for_number(const Group& root, Visit visit) const {
     const Census census = search(root, visit);
     return census.stopped || (census.forks != 0 && any_below(root, visit));
   }
@@ -127,14 +147,6 @@ class NumberIndex {
   // Only versions of one key get this deep. Their group takes any number.
   static constexpr unsigned kMostDepth = 40;
 
-  struct Group {
-    std::uint64_t hash;
-    std::uint32_t bucket;  // the first of its probe sequence
-    std::uint32_t depth;
-
-    std::uint8_t tag() const { return static_cast<std::uint8_t>(((hash & 0xFFFF) * UINT8_MAX >> 16) + 1); }
-    std::uint32_t fork() const { return static_cast<std::uint32_t>(hash >> 16 | 1) * 8; }
-  };
   struct Census {
     unsigned rules = 0;  // with those of other groups that have the same tag
     unsigned forks = 0;
@@ -144,13 +156,6 @@ class NumberIndex {
   // No slot's position is 7 modulo 8.
   static bool is_fork(std::uint32_t entry) { return entry % 8 == 0; }
 
-  // Numbers in a row get buckets in a row, a page of them at a time, which makes loads faster.
-  Group root_of(std::uint32_t number) const {
-    constexpr std::uint32_t kRun = 64;
-    const std::uint64_t run = mix(std::uint64_t{seed_} << 32 | number / kRun);
-    const std::uint32_t bucket = multiply_high(static_cast<std::uint32_t>(run >> 32), count_) + number % kRun;
-    return {run + number % kRun * 0x9E37'79B9'7F4A'7C15, bucket < count_ ? bucket : bucket % count_, 0};
-  }
   // A child has the tag after its parent's. If two groups on a key's way had one tag, remove() could find the
   // entry through the wrong group, and lower the counts of buckets that the entry never passed.
   Group child_of(const Group& parent, unsigned side) const {

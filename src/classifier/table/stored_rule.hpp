@@ -104,6 +104,20 @@ struct StoredRule {
     return *new (block) StoredRule(rule, life.detailed_if(details != nullptr));
   }
 
+  // Begins the next version, in a cleared block of this one's size. The caller alters its rule, and then
+  // calls renew().
+  StoredRule& copy_to(std::byte* block) const {
+    std::memcpy(block, this, sizeof *this);
+    if (const PackedDetails* const own = details()) std::memcpy(block + sizeof *this, own, own->size());
+    return *std::launder(reinterpret_cast<StoredRule*>(block));
+  }
+  void renew(Lifetime visible, bool same_match) {
+    visible = visible.detailed_if(lifetime().detailed());
+    if (!same_match) return void(new (this) StoredRule(Rule(rule), visible));
+    set_maker(0);
+    life.store(visible, std::memory_order_relaxed);
+  }
+
   // Null if there are none, which this tells from the block's first line.
   const PackedDetails* details() const {
     return lifetime().detailed() ? reinterpret_cast<const PackedDetails*>(this + 1) : nullptr;

@@ -113,32 +113,30 @@ bool Editor::begin_run() {
   return static_cast<bool>(index_);
 }
 
-// Between changes, the index holds only visible versions.
-const Rule* Editor::find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place) {
-  if (journal_.kind.load(kRelaxed) != Journal::Kind::kNone) return nullptr;
-  staging_ = header_.wants_staging(epoch_);
-  if (for_new_match || staging_ || turn_.has(Desk::kRebuilding)) {
-    if (rebuilder_.before_change(after_.rules, 1, true, terms.disposal.gate) != Status::ok) return nullptr;
-    index_ = header_.index_in(index_.heap);
-  }
+bool Editor::prepare_index(std::uint64_t gate) {
+  if (rebuilder_.before_change(after_.rules, 1, true, gate) != Status::ok) return false;
+  index_ = header_.index_in(index_.heap);
   epoch_ = header_.load_phase().epoch();
-  const Edit edit{.operation = Operation::kReplace, .key = {number}, .target = Target::kNumber};
-  const Outcome found = find_target(
-      index_, edit, [](const StoredRule&) { return true; }, place);
-  return found == Outcome::kDone ? index_.rule(place.held) : nullptr;
+  return true;
 }
 
-Status Editor::replace(const Place& place, const Rule& next, bool same_match, const Terms& terms) {
+[[gnu::flatten]] Status Editor::replace(const Place& place, Draft& draft, const Stamp& stamp) {
   before_.revision = after_.revision++;
   before_.bytes = after_.bytes;
-  after_.mark = terms.mark.value_or(after_.mark);
-  how_.disposal = terms.disposal;
-  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
-  const PackedDetails* const details = index_.stored(place.held).details();
-  if (same_match && !staging_) return replace_in_place(place, next, bytes, details);
-  Status status = link(next, bytes, details);
-  if (status == Status::ok) status = mark_dead(place);
+  after_.mark = stamp.mark;
+  how_.disposal = {.note = {stamp.note}, .gate = stamp.gate};
+  StoredRule& next = *draft.as<StoredRule>();
+  const bool same_match =
+      std::memcmp(&next.rule.key.match, &index_.rule(place.held)->key.match, sizeof(Match)) == 0;
+  if (!same_match || staging_) return replace_staged(place, draft, same_match);
+  next.renew(Lifetime::in_place(epoch_), true);
+  return put_in_place(place, draft);
+}
 
+[[gnu::noinline]] Status Editor::replace_staged(const Place& place, Draft& draft, bool same_match) {
+  draft.as<StoredRule>()->renew(Lifetime::from(epoch_ + 1), same_match);
+  Status status = begin() ? link(draft) : Status::conflict;
+  if (status == Status::ok) status = mark_dead(place);
   return conclude(status == Status::ok) ? status : Status::conflict;
 }
 
@@ -197,9 +195,13 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
 
 Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
                                 const PackedDetails* details) {
-  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  Draft draft = processor_.allocate(bytes, structure());
   if (!draft) return draft.status();
   StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_), details);
+  return put_in_place(place, draft);
+}
+
+Status Editor::put_in_place(const Place& place, Draft& draft) {
   draft.set_tag(place.held.tag());
   const Ref next = draft.ref();
   index_.stored(place.held).doom();
@@ -210,14 +212,20 @@ Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint3
 
 Status Editor::link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details) {
   if (!begin()) return Status::conflict;
-  Draft draft = processor_.allocate(bytes, header_.root_in(index_.heap)->structure);
+  Draft draft = processor_.allocate(bytes, structure());
   if (!draft) return draft.status();
   StoredRule::write(draft.data(), bytes, rule, Lifetime::from(epoch_ + 1), details);
-  const Vacancy vacancy = reserve_slot(index_, rule.key);
+  return link(draft);
+}
+
+Status Editor::link(Draft& draft) {
+  const Vacancy vacancy = reserve_slot(index_, draft.as<StoredRule>()->rule.key);
   draft.set_tag(static_cast<std::uint16_t>(vacancy.fingerprint));
   const Ref block = draft.ref();
   if (!touch(vacancy.position, block)) return Status::conflict;
-  const Status status = processor_.replace(index_.slot(vacancy.position), {}, draft);
+  Slot& slot = index_.slot(vacancy.position);
+  const Status status =
+      in_series(how_) ? series_.replace(slot, {}, draft, how_.disposal) : processor_.replace(slot, {}, draft);
   if (status != Status::ok) return status;
   rebuilder_.mirror(vacancy.position, {}, block);
   Follower(table_, processor_).linked(vacancy.position);
@@ -286,8 +294,9 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   journal_.kind.store(Journal::Kind::kSwap, kRelease);
   const bool firm = turn_.has(Desk::kFirm);
   if (!firm) journal_.kind.store(Journal::Kind::kSwap);  // sequentially consistent, for the reason in touch()
-  const Status status =
-      firm || turn_.kept() ? processor_.replace(slot, before, draft, how_) : Status::conflict;
+  const Status status = in_series(how_)        ? series_.replace(slot, before, draft, how_.disposal)
+                        : firm || turn_.kept() ? processor_.replace(slot, before, draft, how_)
+                                               : Status::conflict;
   if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return status;
@@ -354,7 +363,9 @@ Status Editor::vacate(const Journal::Touch& touch) {
     // Its free ends no version. Saying so lets a block of any size pass the cap; see Heap::charge().
     how.moved = table_.domain().block_bytes(touch.block) > TableAccess::retired_limit(table_);
   }
-  const Status status = processor_.erase(index_.slot(touch.position), touch.block, how);
+  Slot& slot = index_.slot(touch.position);
+  const Status status = in_series(how) ? series_.erase(slot, touch.block, how.disposal)
+                                       : processor_.erase(slot, touch.block, how);
   if (status != Status::ok) return status;
   rebuilder_.release(index_, {touch.position, touch.block});
   rebuilder_.mirror(touch.position, touch.block, {});

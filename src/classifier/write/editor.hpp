@@ -7,6 +7,8 @@
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/lanes.hpp"
+#include "classifier/write/stamp.hpp"
+#include "host/write/series.hpp"
 
 namespace gracetree::classifier {
 
@@ -78,12 +80,22 @@ class Editor {
   // Puts a copy of the version in its place, in a draft of its size. The caller has found it in this turn.
   Status relocate(const Place& place, Draft& draft, const Disposal& disposal);
 
-  // For a run of changes in one firm turn, each of which replaces the only rule with a number by one of the
-  // same size, with the same details. The run calls nothing else, and ends at the first refusal.
+  // For a run of changes of one edit each, in one firm turn. It ends at the first refusal.
   bool begin_run();
-  // Null if no rule has the number, or several do, or there is no room for a new match.
-  const Rule* find_only(std::uint32_t number, bool for_new_match, const Terms& terms, Place& place);
-  Status replace(const Place& place, const Rule& next, bool same_match, const Terms& terms);
+  bool is_settled() const { return journal_.kind.load(std::memory_order_relaxed) == Journal::Kind::kNone; }
+  // Comes before each replace(). False if the run is over, or there is no room for a new match.
+  bool continue_run(bool for_new_match, std::uint64_t gate) {
+    if (!is_settled()) return false;
+    epoch_ = header_.load_phase().epoch();
+    staging_ = header_.wants_staging(epoch_);
+    return !(for_new_match || staging_ || turn_.has(Desk::kRebuilding)) || prepare_index(gate);
+  }
+  // Replaces the only rule with a number by a StoredRule::copy_to() of it. Only the match of a rule without
+  // details may differ, and no rule may have the new key.
+  Status replace(const Place& place, Draft& draft, const Stamp& stamp);
+  const Index& index() const { return index_; }
+  Structure structure() const { return header_.root_in(index_.heap)->structure; }
+  host::Series& series() { return series_; }
   std::uint64_t revision() const { return after_.revision; }
 
  private:
@@ -93,7 +105,12 @@ class Editor {
   Result make(const Edit& edit, bool may_swap, Ref expected);
   Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
                           const PackedDetails* details);
+  Status put_in_place(const Place& place, Draft& draft);
   Status link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
+  Status link(Draft& draft);
+  Status replace_staged(const Place& place, Draft& draft, bool same_match);
+  bool prepare_index(std::uint64_t gate);
+  bool in_series(const Change& how) const { return turn_.has(Desk::kFirm) && host::Series::takes(how); }
   Status mark_dead(const Place& place);
   Status end_version(const Place& place);
   Result mark_postponed(Result result);
@@ -126,12 +143,13 @@ class Editor {
   Journal& journal_;
   Processor& processor_;
   Rebuilder rebuilder_;
+  host::Series series_{processor_};
   bool in_run_ = false;
 
   // Of the change in hand.
   Index index_;
   Epoch epoch_ = 0;       // the table's before it
-  bool staging_ = false;  // whether find_only() found that lookups want no replacement in place
+  bool staging_ = false;  // whether continue_run() found that lookups want no replacement in place
   Totals before_, after_;
   Change how_;
   std::vector<Journal::Touch> overflow_;

@@ -108,7 +108,8 @@ class Heap {
   void move(BlockVersion held, Use use) noexcept {
     states_[held.block].store(held.state.then(use).bits(), kRelease);
   }
-  void prefetch_state(BlockId block) const noexcept { prefetch_to_write(&states_[block]); }
+  const Word* word_of(BlockId block) const noexcept { return &states_[block]; }
+  void prefetch_state(BlockId block) const noexcept { prefetch_to_write(word_of(block)); }
   // Frees the block and hints it.
   bool release(BlockVersion claim) noexcept;
   // Tells allocators that the block may be free.

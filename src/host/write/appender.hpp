@@ -49,6 +49,9 @@ class Appender {
   static constexpr std::size_t kEntriesAhead =
       12;  // fetched before they are written, or each swap waits for one
 
+  // Bytes that the cap has not been asked for, and that may yet be taken back.
+  static constexpr std::uint64_t kMostExemptAhead = 16 << 10;
+
   Lane* find_room(Kind kind, std::size_t count, std::uint64_t gate) noexcept;
   Tenure choose_tenure() noexcept;
 
@@ -67,8 +70,9 @@ inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, b
   const std::uint64_t needed = lane.queued_bytes + bytes;
   if (needed <= lane.queue->promised_bytes.load(kRelaxed)) return true;
   if (!exempt) return tracker_.queues.admit(*lane.queue, needed, needed + more * bytes, next_admission_);
-  lane.queue->promised_bytes.store(needed, kRelaxed);
-  tracker_.queues.count_as_granted(bytes);  // its fence stands in for that of Queues::admit(), as [A]
+  const std::uint64_t ahead = std::min(more * bytes, kMostExemptAhead);
+  lane.queue->promised_bytes.store(needed + ahead, kRelaxed);
+  tracker_.queues.count_as_granted(bytes + ahead);  // its fence stands in for that of Queues::admit(), as [A]
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "host/write/intent.hpp"
+#include "host/write/series.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 // further, and readers take the slot's line back before the swap.
 constexpr std::size_t kSlotsAhead = 24;
 constexpr std::size_t kBlocksAhead = 8;
+// A series admits bytes for so many more swaps at a time.
+constexpr std::size_t kSwapsAdmitted = 64;
 
 FreeParams terms_of(const Disposal& disposal, std::uint64_t bytes = FreeTarget::kWholeBlock) {
   return {{disposal.kind, bytes}, disposal.gate, {disposal.note[0], disposal.note[1]}};
@@ -30,12 +33,14 @@ Writer::Writer(Tracker& tracker, Place place, Sections& sections)
       life_(place.life) {}
 
 void Writer::release_queues() noexcept {
+  end_series();
   appender_.release_queues();
   collector_.forget();
   cache_.flush();
 }
 
 Duration Writer::finish_frees(Duration limit) noexcept {
+  end_series();
   if (!collector_.oldest() || !Sections::may_wait(tracker_)) return limit;
   const Instant begin = now();
   tracker_.grace.wait(newest_, Urgency::normal, limit);
@@ -52,6 +57,7 @@ Status Writer::check(const Draft& draft) const noexcept {
 template <class Try>
 Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   if (!tracker_.segment.usable()) return Status::invalid;
+  end_series();
   note_done();
   actor_.terms.store(call.terms);
   for (std::optional<Instant> since;;) {
@@ -124,9 +130,55 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
   return {done, outcome};
 }
 
+// Only a lack of queues refuses a gated free, and a section cannot wait for one.
+Status Writer::swap_in_series(Slot& slot, Ref expected, Draft* draft, const Disposal& disposal) noexcept {
+  if (!tracker_.segment.usable()) return Status::invalid;
+  note_done();
+  series_.terms = {
+      {Kind::heap, FreeTarget::kWholeBlock}, disposal.gate, {disposal.note[0], disposal.note[1]}};
+  series_.more = kSwapsAdmitted;
+  series_gate_ = series_gate_ != 0 ? std::min(series_gate_, disposal.gate) : disposal.gate;
+  actor_.terms.store(series_.terms);
+  return swap_in(slot, &expected, draft, {}, series_, Rivals::none);
+}
+
+void Writer::announce_series() noexcept {
+  const std::uint64_t gate = std::exchange(series_gate_, 0);
+  if (!tracker_.segment.usable()) return;
+  settle(series_);
+  const std::uint64_t retired = std::exchange(series_.retired, 0);
+  if (retired != 0 && tracker_.queues.gate_open(gate))
+    after_retiring(*series_.announced, retired);  // as above
+}
+
+Series::~Series() { writer_.end_series(); }
+
+[[gnu::flatten]] Status Series::replace(Slot& slot, Ref expected, Draft& draft,
+                                        const Disposal& disposal) noexcept {
+  if (const Status status = writer_.check(draft); status != Status::ok) return status;
+  return writer_.swap_in_series(slot, expected, &draft, disposal);
+}
+
+[[gnu::flatten]] Status Series::erase(Slot& slot, Ref expected, const Disposal& disposal) noexcept {
+  return writer_.swap_in_series(slot, expected, nullptr, disposal);
+}
+
+// Only neighbouring prefetches overlap their page walks.
+void Series::prefetch(std::span<const Ref> blocks, std::span<std::uint32_t> bytes) const noexcept {
+  const Heap& heap = writer_.tracker_.heap;
+  std::array<const Word*, kMostPrefetched> states;
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < blocks.size(); ++i) {
+    const std::optional<BlockId> id = heap.locate(blocks[i]);
+    bytes[i] = id ? static_cast<std::uint32_t>(heap.bytes(*id)) : 0;
+    if (id) states[count++] = heap.word_of(*id);
+  }
+  for (const Word* state : std::span(states).first(count)) prefetch_to_write(state);
+}
+
 // Runs in a section, so the old block cannot be freed and come back. The disposal is in `call`.
-Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change,
-                       Call& call) noexcept {
+Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call,
+                       Rivals rivals) noexcept {
   for (;;) {
     const Ref old = slot.load();
     if (expected != nullptr && *expected != old) return Status::conflict;
@@ -141,7 +193,7 @@ Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Chan
     if (const Status status = count == 0 ? Status::ok : reserve(retiring, call); status != Status::ok)
       return status;
     step("replace.admitted");
-    const bool swapped = swap(slot, old, draft, change, retiring, call);
+    const bool swapped = swap(slot, old, draft, change, retiring, call, rivals);
     actor_.intent_word.store(0, kRelease);
     if (swapped) return Status::ok;
   }
@@ -149,7 +201,7 @@ Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Chan
 
 // Leaves the intent for the caller to clear. False if the slot no longer holds `old`.
 bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
-                  std::span<const BlockVersion> retiring, Call& call) noexcept {
+                  std::span<const BlockVersion> retiring, Call& call, Rivals rivals) noexcept {
   const std::uint64_t operation = next_operation(retiring.size());
   Intent intent{.slot_offset = offset_of(slot),
                 .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
@@ -167,8 +219,8 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
   step("replace.swapped");
   if (draft != nullptr) {
     // A rival may have unlinked a structure's block and set it apart by now, which a plain store would undo.
-    const std::uint32_t span = actor_.drafts[draft->index_].load().block.span();
-    if (tracker_.heap.format(span).in(Pool::common)) {
+    if (rivals == Rivals::none ||
+        tracker_.heap.format(actor_.drafts[draft->index_].load().block.span()).in(Pool::common)) {
       make_live(*draft);
     } else {
       keep(*draft);
@@ -244,6 +296,7 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
 
 // A shared queue stays with the writer until the retirement. One of the last few does not.
 void Writer::prepare_to_retire(std::size_t bytes) noexcept {
+  end_series();
   Appender::Lane* const lane = tracker_.segment.usable() ? appender_.reserve(Kind::heap, 1) : nullptr;
   if (lane == nullptr) return;
   if (lane->tenure == Appender::Tenure::passing) return appender_.release(*lane);

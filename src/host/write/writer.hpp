@@ -48,7 +48,9 @@ class Writer {
   void drop_drafts() noexcept;
 
  private:
-  // One public call that retires.
+  friend class Series;
+
+  // One public call that retires, or a Series.
   struct Call {
     FreeParams terms;
     std::size_t more = 0;            // swaps that are to follow the present one
@@ -57,13 +59,22 @@ class Writer {
     Queue* announced = nullptr;      // the last that got entries
     std::uint64_t retired = 0;       // to the queues that have been announced
   };
+  enum class Rivals : std::uint8_t { none, any };
 
   template <class Try>
   Status held_at_cap(Call& call, Try attempt) noexcept;
   bool wait_at_cap(std::optional<Instant>& since) noexcept;
-  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call) noexcept;
+  Status swap_in_series(Slot& slot, Ref expected, Draft* draft, const Disposal& disposal) noexcept;
+  // Comes before any other use of the queues.
+  void end_series() noexcept {
+    if (series_gate_ != 0) [[unlikely]]
+      announce_series();
+  }
+  void announce_series() noexcept;
+  Status swap_in(Slot& slot, const Ref* expected, Draft* draft, const Change& change, Call& call,
+                 Rivals rivals = Rivals::any) noexcept;
   bool swap(Slot& slot, Ref old, Draft* draft, const Change& change, std::span<const BlockVersion> retiring,
-            Call& call) noexcept;
+            Call& call, Rivals rivals) noexcept;
   Status reserve(std::span<const BlockVersion> blocks, Call& call) noexcept;
   void enqueue(std::span<const BlockVersion> blocks, std::uint64_t operation, Call& call) noexcept;
   void settle(Call& call) noexcept;
@@ -79,6 +90,8 @@ class Writer {
   Status check(const Draft& draft) const noexcept;
   template <class Claimer>
   Draft make_draft(bool valid, Structure structure, Claimer claim) noexcept;
+  void hand_out(Draft& draft, unsigned index, Ref block) noexcept;
+  void allocate(std::span<const std::uint32_t> bytes, Structure structure, std::span<Draft> drafts) noexcept;
   void forget(Draft& draft) noexcept {
     drafts_held_ &= ~bit(draft.index_);
     draft.writer_ = nullptr;
@@ -96,6 +109,8 @@ class Writer {
   Collector collector_;
   Waiter waiter_{true};
   std::array<BlockVersion, kMaxAlsoRetired + 1> retiring_{};  // by the current swap
+  Call series_{};
+  std::uint64_t series_gate_ = 0;  // the lowest of its frees', or 0 if it has none to announce
   Life life_;
   bool building_ = false;
 };

@@ -1,6 +1,7 @@
 // A writer's drafts: allocating them, in structures too, and letting go of them.
 #include "host/free/sweep.hpp"
 #include "host/tree/foreign_reports.hpp"
+#include "host/write/series.hpp"
 #include "host/write/writer.hpp"
 
 namespace gracetree::host {
@@ -28,12 +29,42 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
   }
   acquire_foreign_reports(tracker_.tree, tracker_.segment.tracking);
   note_all_done();
+  hand_out(draft, index, tracker_.heap.ref(block));
+  return draft;
+}
+
+void Writer::hand_out(Draft& draft, unsigned index, Ref block) noexcept {
   drafts_held_ |= bit(index);
   draft.writer_ = this;
   draft.index_ = index;
-  draft.ref_ = tracker_.heap.ref(block);
-  draft.data_ = tracker_.heap.data(draft.ref_);
-  return draft;
+  draft.ref_ = block;
+  draft.data_ = tracker_.heap.data(block);
+}
+
+// As in make_draft(), the structure is looked at after the claims.
+void Writer::allocate(std::span<const std::uint32_t> bytes, Structure structure,
+                      std::span<Draft> drafts) noexcept {
+  if (!tracker_.segment.usable()) return;
+  for (std::size_t i = 0; i < bytes.size() && ~drafts_held_ != 0; ++i) {
+    if (bytes[i] == 0 || bytes[i] > kMaxBlockBytes) continue;
+    const auto index = static_cast<unsigned>(std::countr_one(drafts_held_));
+    const unsigned size_class = class_of(bytes[i]);
+    BlockId block;
+    if (cache_.allocate({size_class, Structures::pool_of(structure)}, actor_.drafts[index], block) !=
+        Status::ok)
+      break;
+    hand_out(drafts[i], index, tracker_.heap.ref(block, size_class));
+  }
+  if (structure != Structure::none && !tracker_.structures.alive(structure)) [[unlikely]] {
+    for (Draft& draft : drafts.first(bytes.size())) draft = {};
+  }
+  acquire_foreign_reports(tracker_.tree, tracker_.segment.tracking);
+  note_all_done();
+}
+
+[[gnu::flatten]] void Series::allocate(std::span<const std::uint32_t> bytes, Structure structure,
+                                       std::span<Draft> drafts) noexcept {
+  writer_.allocate(bytes, structure, drafts);
 }
 
 Draft Writer::allocate(std::size_t bytes, Structure structure) noexcept {

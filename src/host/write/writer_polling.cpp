@@ -47,6 +47,7 @@ void Writer::after_retiring(Queue& queue, std::uint64_t count) noexcept {
 }
 
 std::size_t Writer::collect() noexcept {
+  end_series();
   sections_.catch_up();
   if (collector_.waiting() == 0 || !tracker_.segment.usable()) return 0;
   const Instant time = now();
@@ -69,6 +70,7 @@ void Writer::collect_at(Instant time, std::uint64_t enough) noexcept {
 }
 
 void Writer::open_gate(std::uint64_t gate) noexcept {
+  end_series();
   if (!tracker_.segment.usable() || !tracker_.queues.open_gate(gate)) return;
   collect_at(now(), collector_.waiting());
   bool left = false;

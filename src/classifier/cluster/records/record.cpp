@@ -96,11 +96,12 @@ void decode_table_and_author(Decoder& in, Conditions& conditions) {
 }  // namespace
 
 bool is_valid(const RuleEdit& edit) {
+  static constexpr Match kAnyMatch;
   const std::uint32_t bytes = edit.bytes.value_or(kMinRuleBytes);
   return std::ranges::find(kOperations, edit.operation) != kOperations.end() && edit.number >= 1 &&
          edit.number <= kMaxRuleNumber &&
          (edit.match ? edit.match->valid() : edit.operation != Operation::kInsert) && edit.version != 0U &&
-         edit.details.go_with(edit.match.value_or(Match{})) && bytes >= kMinRuleBytes &&
+         edit.details.go_with(edit.match ? *edit.match : kAnyMatch) && bytes >= kMinRuleBytes &&
          bytes <= kMaxRuleBytes;
 }
 
@@ -140,7 +141,8 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
   return decode_change(record, conditions, edits) ? std::optional(conditions) : std::nullopt;
 }
 
-bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits) {
+[[gnu::flatten]] bool decode_change(std::string_view record, Conditions& conditions,
+                                    std::vector<RuleEdit>& edits) {
   const std::size_t before = edits.size();
   try {
     Decoder in(record);

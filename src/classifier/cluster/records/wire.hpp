@@ -17,9 +17,11 @@ class FormatError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+[[noreturn, gnu::noinline]] inline void throw_format_error(const char* why) { throw FormatError(why); }
+
 inline void require_format(bool condition, const char* otherwise) {
   if (!condition) [[unlikely]]
-    throw FormatError(otherwise);
+    throw_format_error(otherwise);
 }
 
 // Records before format 5, and images before format 4, have no ICMP codes, wide matches or notes.
@@ -49,28 +51,26 @@ class Encoder {
 // Each call throws FormatError if the bytes end early or make no sense.
 class Decoder {
  public:
-  explicit Decoder(std::string_view bytes) : rest_(bytes) {}
+  explicit Decoder(std::string_view bytes) : next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   void speak(Vocabulary vocabulary) { vocabulary_ = vocabulary; }
 
-  std::uint8_t byte() {
-    require_format(!rest_.empty(), "the bytes end early");
-    const auto value = static_cast<std::uint8_t>(rest_.front());
-    rest_.remove_prefix(1);
-    return value;
-  }
+  std::uint8_t byte() { return take(next_); }
 
+  // The copy of the pointer stays in a register.
   template <typename Number = std::uint32_t>
-  Number number() {
-    const auto value = protocol::read_leb128([this] { return byte(); });
-    if (!value || !std::in_range<Number>(*value)) throw FormatError("a number is too large");
+  [[gnu::always_inline]] Number number() {
+    const char* next = next_;
+    const auto value = protocol::read_leb128([&] { return take(next); });
+    require_format(value && std::in_range<Number>(*value), "a number is too large");
+    next_ = next;
     return static_cast<Number>(*value);
   }
 
   std::string_view text() {
-    const std::size_t length = number();
-    require_format(length <= rest_.size(), "the bytes end early");
-    return std::exchange(rest_, rest_.substr(length)).substr(0, length);
+    const std::uint32_t length = number();
+    require_format(length <= end_ - next_, "the bytes end early");
+    return {std::exchange(next_, next_ + length), length};
   }
 
   // Valid and canonical. Sets `details` only if the match is wide.
@@ -78,12 +78,17 @@ class Decoder {
   // Adds notes to the details of this match.
   void notes(const Match& match, Details& details);
 
-  bool done() const { return rest_.empty(); }
+  bool done() const { return next_ == end_; }
 
  private:
+  std::uint8_t take(const char*& next) const {
+    require_format(next != end_, "the bytes end early");
+    return static_cast<std::uint8_t>(*next++);
+  }
   Match wide_match(unsigned shape, Details& details);
 
-  std::string_view rest_;
+  const char* next_;
+  const char* end_;
   Vocabulary vocabulary_ = Vocabulary::kFiveTuples;
 };
 

@@ -24,8 +24,9 @@ class DomainReplica final : public cluster::Replica {
     end_batch();
     edits_.clear();
     next_record_ = fetched_ = 0;
-    for (const cluster::Record& record : records) {
-      Decoded& decoded = decoded_.emplace_back();
+    decoded_.assign(records.size(), {});  // Clearing each by itself takes a slow string instruction.
+    for (Decoded* next = decoded_.data(); const cluster::Record& record : records) {
+      Decoded& decoded = *next++;
       decoded.position = record.position;
       decoded.first = edits_.size();
       decoded.is_change = !record.legacy && record.staged == nullptr &&
@@ -194,6 +195,10 @@ class DomainReplica final : public cluster::Replica {
       fetched_ += count;
     }
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.end - decoded.first);
+    if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision) {
+      if (const std::uint64_t revision = table.replace(record, conditions, edits.front()))
+        return {0, revision};
+    }
     return conditions.operation == TableOperation::kExpire ? table.decide_expiry(record, edits)
                                                            : table.decide_change(record, conditions, edits);
   }
@@ -202,6 +207,7 @@ class DomainReplica final : public cluster::Replica {
     const TableId id = first.conditions.table;
     std::size_t end = next_record_;
     while (end < decoded_.size() && decoded_[end].conditions.table == id) ++end;
+    if (run_.table != nullptr) run_.table->prefetch({});
     run_ = {tables_.find(id), end, decoded_[end - 1].end};
     fetched_ = first.first;
     if (run_.table == nullptr || run_.table->in_batch()) return;

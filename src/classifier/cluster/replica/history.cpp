@@ -80,23 +80,56 @@ void History::draft(std::string_view record) {
   const std::uint64_t start = header_->end.load(kRelaxed);
   const std::uint64_t end = start + sizeof(Head) + record.size();
   if (end - start > capacity()) return header_->draft_end.store(start, kRelaxed);
-  header_->reach.store(std::max(header_->reach.load(kRelaxed), end), kRelease);
-  std::atomic_thread_fence(kRelease);  // Keeps the bytes after the reach, and pairs with the fence in get().
+  reach(end);
   put(start + sizeof(Head), record.data(), record.size());
   header_->draft_end.store(end, kRelease);
-  for_each_piece(end + kFetchedAhead, 1, [](std::byte* place, auto...) { prefetch_to_write(place); });
 }
 
-void History::publish(Head head) {
+void History::reach(std::uint64_t end) {
+  header_->reach.store(std::max(header_->reach.load(kRelaxed), end), kRelease);
+  std::atomic_thread_fence(kRelease);  // Keeps the bytes after the reach, and pairs with the fence in get().
+}
+
+void History::publish(const Head& head) {
   if (header_ == nullptr && !attach()) return;
   const std::uint64_t start = header_->end.load(kRelaxed);
   const std::uint64_t end = header_->draft_end.load(kRelaxed);
   if (end <= start) return;
-  head.bytes = static_cast<std::uint32_t>(end - start - sizeof head);
-  put(start, &head, sizeof head);
+  Head whole = head;
+  whole.bytes = static_cast<std::uint32_t>(end - start - sizeof head);
+  put(start, &whole, sizeof whole);
+  end_entry(start, end);
+}
+
+void History::end_entry(std::uint64_t start, std::uint64_t end) {
   header_->end.store(end, kRelease);  // pairs with the load in read()
   if (end / kStretchBytes != start / kStretchBytes)
     header_->entries[end / kStretchBytes % header_->entries.size()].store(end, kRelease);
+}
+
+// Nearly every entry lies on the page of the one before.
+void History::append(const Head& head, std::string_view record) {
+  const std::uint64_t start = page_ != nullptr ? header_->end.load(kRelaxed) : 0;
+  const std::uint64_t end = start + sizeof head + record.size();
+  if (end > page_end_) [[unlikely]] {
+    draft(record);
+    publish(head);
+    const std::uint64_t written = header_ != nullptr ? header_->end.load(kRelaxed) : 0;
+    if (written == 0) return;
+    const std::uint64_t page = (written - 1) / kPageBytes;
+    page_ = pages_[page % pages_.size()];
+    page_end_ = (page + 1) * kPageBytes;
+    return;
+  }
+  std::byte* const place = page_ + start % kPageBytes;
+  const auto bytes = static_cast<std::uint32_t>(record.size());
+  header_->draft_end.store(start, kRelaxed);  // Any draft is overwritten.
+  reach(end);
+  std::memcpy(place, &head, sizeof head);
+  std::memcpy(place + offsetof(Head, bytes), &bytes, sizeof bytes);
+  std::memcpy(place + sizeof head, record.data(), bytes);
+  end_entry(start, end);
+  prefetch_to_write(page_ + (end + kFetchedAhead) % kPageBytes);
 }
 
 void History::forget() {

@@ -29,7 +29,9 @@ class History {
   // For the applier. A draft outlasts the agent. publish() does nothing if there is none, or if the ring was
   // too small for it; watchers then find a gap in the revisions.
   void draft(std::string_view record);
-  void publish(Head head);
+  void publish(const Head& head);
+  // Both steps.
+  void append(const Head& head, std::string_view record);
   void forget();
 
   // For a watcher: the entry at the cursor, or else the oldest after it. False if there is none.
@@ -42,6 +44,8 @@ class History {
   bool attach();
   void grow_for(std::size_t bytes);
   std::uint64_t capacity() const;
+  void reach(std::uint64_t end);
+  void end_entry(std::uint64_t start, std::uint64_t end);
   template <typename Copy>
   void for_each_piece(std::uint64_t offset, std::size_t bytes, Copy copy) const;
   void put(std::uint64_t offset, const void* from, std::size_t bytes) const;
@@ -53,6 +57,9 @@ class History {
   Header* header_ = nullptr;
   std::vector<std::byte*> pages_;
   bool may_grow_ = true;
+  // The page on which append() last ended an entry, and the offset at which that page ends.
+  std::byte* page_ = nullptr;
+  std::uint64_t page_end_ = 0;
 };
 
 }  // namespace gracetree::classifier

@@ -1,6 +1,7 @@
 // The replica's place in the log. The table stores it with each change, so a successor knows what was done.
 #pragma once
 
+#include "classifier/write/stamp.hpp"
 #include "gracetree/cluster_types.hpp"
 
 namespace gracetree::classifier {
@@ -22,5 +23,10 @@ struct Mark {
 
   static constexpr std::uint64_t kInParts = std::uint64_t{1} << 63;
 };
+
+// An unconfirmed record is never repeated, so the mark can be its gate, which a restore may open.
+inline Stamp stamp_at(cluster::Position position, cluster::Position gate) {
+  return {static_cast<std::uint64_t>(position), static_cast<std::uint64_t>(gate), Mark{gate}.pack()};
+}
 
 }  // namespace gracetree::classifier

@@ -107,17 +107,23 @@ void TableReplica::raise_largest_block(std::uint32_t bytes) {
   if (bytes > shared_.largest_block.load(std::memory_order_relaxed)) shared_.largest_block = bytes;
 }
 
-Terms TableReplica::terms_at(Position position, Position gate) {
-  return {
-      .disposal = {.note = {static_cast<std::uint64_t>(position)}, .gate = static_cast<std::uint64_t>(gate)},
-      .mark = Mark{gate}.pack()};
-}
+Terms TableReplica::terms_at(Position position, Position gate) { return stamp_at(position, gate).terms(); }
 
 std::uint64_t TableReplica::take_stock() {
   account();
   sweep_counters();
   deadlines_.reset();
   return totals().revision;
+}
+
+[[gnu::flatten]] std::uint64_t TableReplica::replace(const cluster::Record& record,
+                                                     const Conditions& conditions, const RuleEdit& edit) {
+  if (has_taken_effect(record) || (conditions.spare && !sizes_.get())) return 0;
+  const std::uint64_t revision = store_->replace(conditions, edit, record);
+  if (revision == 0) return 0;
+  tell_observer(record.position, revision);
+  remember(record, ChangeKind::kEdits, revision);
+  return revision;
 }
 
 Verdict TableReplica::decide_change(const cluster::Record& record, const Conditions& conditions,
@@ -127,13 +133,6 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
   if ((conditions.spare || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
     sizes_.begin_counting();
     account();
-  }
-  if (edits.size() == 1 && !conditions.revision) {
-    const Terms terms = terms_at(record.position, record.gate());
-    if (const auto revision = store_->replace(conditions, edits.front(), record.position, terms)) {
-      tell_observer(record.position, *revision);
-      return remember(record, ChangeKind::kEdits, *revision);
-    }
   }
   for (RuleEdit& edit : edits) {
     if (edit.details) fix_deadline(edit.match.value_or(Match{}), edit.details, record.time);
@@ -216,12 +215,16 @@ void TableReplica::tell_observer(Position position, std::uint64_t revision) cons
 
 Verdict TableReplica::remember(const cluster::Record& record, ChangeKind kind, std::uint64_t revision) {
   if (!for_lookups_) return {0, revision};
-  if (kind != ChangeKind::kExpiry) commons_.history.draft(record.update);
-  commons_.history.publish({.revision = revision,
-                            .time_ms = record.time.time_since_epoch().count(),
-                            .table = id_,
-                            .origin = record.origin,
-                            .kind = kind});
+  const History::Head head{.revision = revision,
+                           .time_ms = record.time.time_since_epoch().count(),
+                           .table = id_,
+                           .origin = record.origin,
+                           .kind = kind};
+  if (kind == ChangeKind::kExpiry) {
+    commons_.history.publish(head);
+  } else {
+    commons_.history.append(head, record.update);
+  }
   shared_.recorded_revision.store(revision, std::memory_order_release);
   return {0, revision};
 }

@@ -45,6 +45,9 @@ class TableReplica {
   void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);
+  // The short way for a record that has one edit that keeps_block(), and asks for no revision. As
+  // RuleStore::replace().
+  std::uint64_t replace(const cluster::Record& record, const Conditions& conditions, const RuleEdit& edit);
   cluster::Verdict decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures);
   cluster::Verdict decide_legacy(const cluster::Record& record);
   void end_batch();
@@ -82,7 +85,6 @@ class TableReplica {
   void prepare_switch(const cluster::StagedFile& file);
   void discard() { set_stage(nullptr); }
 
-  // An unconfirmed record is never repeated, so the mark can be its gate, which a restore may open.
   static Terms terms_at(cluster::Position position, cluster::Position gate);
 
  private:

@@ -25,11 +25,10 @@ inline bool keeps_block(const RuleEdit& edit) {
   return edit.operation == Operation::kReplace && !edit.bytes && !edit.details;
 }
 
-inline Rule replaced(Rule rule, const RuleEdit& edit) {
+inline void replace_fields(Rule& rule, const RuleEdit& edit) {
   if (edit.match) rule.key.match = *edit.match;
   rule.action = edit.action.value_or(rule.action);
   rule.version = Edit{.version = edit.version.value_or(0)}.result(rule.version).version;
-  return rule;
 }
 
 // A change that has passed its conditions, in two forms with the same effect.
@@ -99,17 +98,17 @@ class RuleStore {
 
   // The rest is for use within a batch.
 
-  virtual void prefetch(std::span<const RuleEdit> edits) = 0;  // at most Writer::kEditsPrefetched
+  // For at most Writer::kEditsPrefetched. What a store holds for them, it gives up at the next call.
+  virtual void prefetch(std::span<const RuleEdit> edits) = 0;
   virtual std::optional<NewRule> find(const RuleKey& key) const = 0;
   // Calls `visit` for the rules with the number until it returns true. A rule may come twice.
   virtual void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const = 0;
   virtual BlockSizes count_sizes() const = 0;
   virtual void apply(const JudgedChange& change, const Terms& terms) = 0;
-  // The short way for a change of one edit, which gives the new revision. Nothing if it must be judged.
-  virtual std::optional<std::uint64_t> replace(const Conditions& /*conditions*/, const RuleEdit& /*edit*/,
-                                               cluster::Position /*position*/, const Terms& /*terms*/) {
-    return std::nullopt;
-  }
+  // The short way for a change of one edit that keeps_block(). Gives the new revision, or 0 if the change
+  // must be judged.
+  virtual std::uint64_t replace(const Conditions& conditions, const RuleEdit& edit,
+                                const cluster::Record& record) = 0;
 };
 
 }  // namespace gracetree::classifier

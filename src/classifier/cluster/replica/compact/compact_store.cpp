@@ -3,6 +3,7 @@
 #include <map>
 
 #include "classifier/cluster/replica/compact/leaf_editor.hpp"
+#include "classifier/cluster/replica/mark.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier::compact {
@@ -141,17 +142,18 @@ void Store::drop_many_steps(Root& root) {
 }
 
 // As in Replacer, a rule that is alone with its number needs no judging.
-std::optional<std::uint64_t> Store::replace(const Conditions& conditions, const RuleEdit& edit,
-                                            cluster::Position /*position*/, const Terms& terms) {
-  if (is_observed_ || !keeps_block(edit) || directory_.empty()) return std::nullopt;
+std::uint64_t Store::replace(const Conditions& conditions, const RuleEdit& edit,
+                             const cluster::Record& record) {
+  if (is_observed_ || directory_.empty()) return 0;
   const Leaf& leaf = directory_.leaf_for(first_key(edit.number));
   const std::uint64_t entries = leaf.entries_with(edit.number);
-  if (leaf.next_number == edit.number || !std::has_single_bit(entries)) return std::nullopt;
+  if (leaf.next_number == edit.number || !std::has_single_bit(entries)) return 0;
   const unsigned entry = std::countr_zero(entries);
-  if (leaf.details[entry].load() || !conditions.allows(leaf.bodies[entry].bytes)) return std::nullopt;
-  const Step step{leaf.rule(entry), {replaced(leaf.rule(entry), edit), leaf.bodies[entry].bytes}};
+  if (leaf.details[entry].load() || !conditions.allows(leaf.bodies[entry].bytes)) return 0;
+  Step step{leaf.rule(entry), {leaf.rule(entry), leaf.bodies[entry].bytes}};
+  replace_fields(step.after.rule, edit);
   const Totals before = totals();
-  apply({.steps = {&step, 1}, .totals = before}, terms);
+  apply({.steps = {&step, 1}, .totals = before}, stamp_at(record.position, record.gate()).terms());
   return before.revision + 1;
 }
 

@@ -36,8 +36,8 @@ class Store final : public RuleStore {
   void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const override;
   BlockSizes count_sizes() const override;
   void apply(const JudgedChange& change, const Terms& terms) override;
-  std::optional<std::uint64_t> replace(const Conditions& conditions, const RuleEdit& edit,
-                                       cluster::Position position, const Terms& terms) override;
+  std::uint64_t replace(const Conditions& conditions, const RuleEdit& edit,
+                        const cluster::Record& record) override;
 
  private:
   class Staged;

@@ -9,7 +9,6 @@
 #include "classifier/cluster/replica/lookup/staged_table.hpp"
 #include "classifier/cluster/replica/mark.hpp"
 #include "classifier/forest/compiler.hpp"
-#include "classifier/index/placement.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "classifier/threads.hpp"
 #include "host/heap/size_classes.hpp"
@@ -200,19 +199,13 @@ bool LookupStore::give_back(Position failed) {
   return status.has_value();
 }
 
+[[gnu::noinline]] Replacer& LookupStore::begin_run() {
+  return replacer_.emplace(table_, in_batch_->processor);
+}
+
 void LookupStore::prefetch(std::span<const RuleEdit> edits) {
-  std::array<std::uint32_t, Writer::kEditsPrefetched> numbers;
-  std::ranges::transform(edits, numbers.begin(), &RuleEdit::number);
-  in_batch_->writer.prefetch(std::span(numbers).first(edits.size()));
-  const Index index = table_.index();
-  if (!index) return;
-  std::array<const Bucket*, Writer::kEditsPrefetched> homes;
-  std::size_t found = 0;
-  for (const RuleEdit& edit : edits) {
-    if (const auto home = edit.match ? likely_home(index, *edit.match) : std::nullopt)
-      homes[found++] = &index.buckets[home->bucket];
-  }
-  for (const Bucket* home : std::span(homes).first(found)) prefetch_to_write(home);
+  static_assert(Writer::kEditsPrefetched == kMostPrefetched);
+  if (replacer_ || !edits.empty()) replacer().prepare(edits);
 }
 
 std::optional<NewRule> LookupStore::find(const RuleKey& key) const {
@@ -238,24 +231,28 @@ BlockSizes LookupStore::count_sizes() const {
 }
 
 void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
-  replacer_.reset();
   for (const Step& step : change.steps) announce_edit(step.before, step.after.rule);
-  const Result result = in_batch_->writer.apply(change.edits, terms);
+  std::optional<Result> result;
+  if (change.edits.size() == 1) result = replacer().make(change.edits.front(), terms);
+  if (!result) {
+    replacer_.reset();
+    result = in_batch_->writer.apply(change.edits, terms);
+  }
   end_edits();
-  if (!result) fail(result);
+  if (!*result) fail(*result);
 }
 
-std::optional<std::uint64_t> LookupStore::replace(const Conditions& conditions, const RuleEdit& edit,
-                                                  Position position, const Terms& terms) {
-  if (!keeps_block(edit)) return std::nullopt;
-  if (!replacer_) replacer_.emplace(table_, in_batch_->processor);
-  const auto status = replacer_->replace(conditions, edit, terms, [&](const Rule& before, const Rule& after) {
+[[gnu::flatten]] std::uint64_t LookupStore::replace(const Conditions& conditions, const RuleEdit& edit,
+                                                    const cluster::Record& record) {
+  const auto announce = [&](const Rule& before, const Rule& after) {
     announce_edit(before, after);
-    if (options_.before_edit) options_.before_edit(position, before, after);
-  });
-  if (!status) return std::nullopt;
+    if (options_.before_edit) options_.before_edit(record.position, before, after);
+  };
+  Status status = Status::ok;
+  if (!replacer().replace(conditions, edit, stamp_at(record.position, record.gate()), status, announce))
+    return 0;
   end_edits();
-  if (*status != Status::ok) fail(result_of(*status));
+  if (status != Status::ok) fail(result_of(status));
   return replacer_->revision();
 }
 

@@ -46,13 +46,15 @@ class LookupStore final : public RuleStore {
   void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const override;
   BlockSizes count_sizes() const override;
   void apply(const JudgedChange& change, const Terms& terms) override;
-  std::optional<std::uint64_t> replace(const Conditions& conditions, const RuleEdit& edit,
-                                       cluster::Position position, const Terms& terms) override;
+  std::uint64_t replace(const Conditions& conditions, const RuleEdit& edit,
+                        const cluster::Record& record) override;
 
  private:
   class Staged;
 
   ThreadWriter& thread_writer();
+  Replacer& replacer() { return replacer_ ? *replacer_ : begin_run(); }
+  Replacer& begin_run();
   NewRule copy_of(const Rule& rule) const { return {rule, table_.bytes_of(rule), Details::of(rule)}; }
   // Tells listings and a staged table of an edit that is about to be made.
   void announce_edit(const Rule& before, const Rule& after);

@@ -1,10 +1,12 @@
-// The short way for the main job: a run of single replacements by the table's only writer.
+// The short way for the main job: a run of single edits by the table's only writer.
 //
-// It keeps the turn for the whole run, and finds each rule once. A rule that is alone with its number needs
-// no more judging, since its replacement keeps the size. Everything else goes through Judge and Writer.
+// It keeps the turn for the whole run. A rule that is alone with its number needs no more judging, since its
+// replacement keeps the size. So replacements are prepared in stages, each of which overlaps the cache misses
+// of many: find their slots, fetch their rules, and allocate and clear their new blocks. Each then takes
+// effect by itself, in the log's order. See journal/applying-replacements.md.
 #pragma once
 
-#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/write/editor.hpp"
 
 namespace gracetree::classifier {
@@ -18,28 +20,76 @@ class Replacer {
     ready_ = turn_ && editor_->begin_run();
   }
 
-  // Calls `announce(before, after)` and makes the edit. Nothing if it must go the long way.
+  // Prepares for up to kMostPrefetched edits, in place of any earlier ones.
+  void prepare(std::span<const RuleEdit> edits);
+
+  // Calls `announce(before, after)` and makes an edit that keeps_block(). False if it must go the long way.
   template <typename Announce>
-  std::optional<Status> replace(const Conditions& conditions, const RuleEdit& edit, const Terms& terms,
-                                Announce announce) {
-    Place place;
-    const Rule* const before =
-        ready_ ? editor_->find_only(edit.number, edit.match.has_value(), terms, place) : nullptr;
-    if (before == nullptr || !conditions.allows(table_.bytes_of(*before))) return std::nullopt;
-    if (edit.match && details_of(*before) != nullptr) return std::nullopt;
-    const Rule after = replaced(*before, edit);
-    const bool same_match = !edit.match || *edit.match == before->key.match;
-    announce(*before, after);
-    return editor_->replace(place, after, same_match, terms);
-  }
+  bool replace(const Conditions& conditions, const RuleEdit& edit, const Stamp& stamp, Status& status,
+               Announce announce);
+  // Makes an edit that has been judged. Nothing if the table must be settled first.
+  std::optional<Result> make(const Edit& edit, const Terms& terms);
 
   std::uint64_t revision() const { return editor_->revision(); }
 
  private:
+  // The rest of the processor's drafts are for the index and the forest.
+  static constexpr std::size_t kDraftsTogether = kMaxDrafts / 2;
+
+  // Sets the place of the only rule with the number, and gives a draft of its size, if there is one.
+  Draft* find_prepared(std::uint32_t number, Place& place);
+  Draft* find_and_allocate(std::uint32_t number, Place& place);
+  void allocate_from(std::size_t first);
+  void forget();
+
   const Table& table_;
   Turn turn_;
   std::optional<Editor> editor_;
   bool ready_ = false;
+
+  // The prepared edits, in order. Where an edit has a size, no rule with its number lay anywhere but at its
+  // position. Replacements may have moved that rule since, but they add none.
+  std::array<std::uint32_t, kMostPrefetched> numbers_;
+  std::array<SlotPosition, kMostPrefetched> positions_;
+  std::array<std::uint32_t, kMostPrefetched> bytes_;  // or 0
+  std::size_t prepared_ = 0;
+  std::size_t next_ = 0;
+  std::size_t allocated_ = 0;  // The drafts are for the replacements from `first_drafted_` up to this one.
+  std::size_t first_drafted_ = 0;
+  std::array<Draft, kDraftsTogether> drafts_;
+  Draft single_;
 };
+
+inline Draft* Replacer::find_prepared(std::uint32_t number, Place& place) {
+  while (next_ < prepared_ && numbers_[next_] != number) ++next_;
+  if (next_ == prepared_) return nullptr;
+  const std::size_t own = next_++;
+  if (own >= allocated_) allocate_from(own);
+  const Index& index = editor_->index();
+  place = {positions_[own], index.held_at(positions_[own])};
+  Draft& draft = drafts_[own - first_drafted_];
+  return draft && is_block(place.held) && index.rule(place.held)->key.number == number ? &draft : nullptr;
+}
+
+template <typename Announce>
+bool Replacer::replace(const Conditions& conditions, const RuleEdit& edit, const Stamp& stamp, Status& status,
+                       Announce announce) {
+  if (!ready_ || !editor_->continue_run(edit.match.has_value(), stamp.gate)) return false;
+  Place place;
+  Draft* draft = find_prepared(edit.number, place);
+  const bool is_prepared = draft != nullptr;
+  if (!is_prepared && (draft = find_and_allocate(edit.number, place)) == nullptr) return false;
+  const StoredRule& before = editor_->index().stored(place.held);
+  if (!conditions.allows(is_prepared ? bytes_[next_ - 1] : table_.bytes_of(before.rule)) ||
+      (edit.match && before.details() != nullptr)) {
+    *draft = {};
+    return false;
+  }
+  StoredRule& after = before.copy_to(draft->data());
+  replace_fields(after.rule, edit);
+  announce(before.rule, after.rule);
+  status = editor_->replace(place, *draft, stamp);
+  return true;
+}
 
 }  // namespace gracetree::classifier

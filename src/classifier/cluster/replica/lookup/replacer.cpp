@@ -1,0 +1,100 @@
+#include "classifier/cluster/replica/lookup/replacer.hpp"
+
+#include "classifier/index/placement.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+void clear_rest(const Draft& draft, std::size_t bytes) {
+  std::memset(draft.data() + sizeof(StoredRule), 0, bytes - sizeof(StoredRule));
+}
+
+}  // namespace
+
+// Prefetches have loops of their own for the reason that batch.cpp gives. What an edit will store to is
+// fetched for writing, or each store would wait for the readers that have the line.
+[[gnu::flatten]] void Replacer::prepare(std::span<const RuleEdit> edits) {
+  static_assert(kMostPrefetched <= host::Series::kMostPrefetched);
+  forget();
+  if (!ready_) return;
+  const Index index = editor_->index();
+  const NumberIndex by_number = index.numbers();
+  std::array<NumberIndex::Group, kMostPrefetched> roots;
+  for (std::size_t i = 0; i < edits.size(); ++i) roots[i] = by_number.root_of(edits[i].number);
+  for (std::size_t i = 0; i < edits.size(); ++i) __builtin_prefetch(&by_number.home(roots[i]));
+
+  std::array<const Bucket*, kMostPrefetched> homes;
+  std::size_t new_matches = 0;
+  for (const RuleEdit& edit : edits) {
+    if (const auto home = edit.match ? likely_home(index, *edit.match) : std::nullopt)
+      homes[new_matches++] = &index.buckets[home->bucket];
+  }
+  for (const Bucket* home : std::span(homes).first(new_matches)) prefetch_to_write(home);
+
+  // Now and then two numbers look alike to the index. Then both rules are fetched, and neither is prepared.
+  std::array<SlotPosition, kMostPrefetched> seconds;
+  std::size_t second_count = 0;
+  std::uint64_t without_draft = 0;
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    numbers_[i] = edits[i].number;
+    positions_[i] = {};
+    unsigned candidates = 0;
+    by_number.any_for_number(roots[i], [&](SlotPosition position) {
+      (candidates == 0 ? positions_[i] : seconds[second_count++]) = position;
+      return ++candidates == 2;
+    });
+    if (candidates != 1 || !keeps_block(edits[i])) without_draft |= host::bit(i);
+  }
+  std::array<Ref, kMostPrefetched> blocks;
+  const auto fetch = [&](std::span<const SlotPosition> positions) {
+    for (std::size_t i = 0; i < positions.size(); ++i) blocks[i] = index.slot(positions[i]).load();
+    for (const Ref block : std::span(blocks).first(positions.size()))
+      prefetch_to_write(index.heap + block.offset());
+  };
+  prepared_ = edits.size();
+  for (std::size_t i = 0; i < second_count; ++i) prefetch_to_write(&index.slot(seconds[i]));
+  for (std::size_t i = 0; i < prepared_; ++i) prefetch_to_write(&index.slot(positions_[i]));
+  fetch(std::span(seconds).first(second_count));
+  fetch(std::span(positions_).first(prepared_));
+  editor_->series().prefetch(std::span(blocks).first(prepared_), bytes_);
+  host::for_each_bit(without_draft, [&](unsigned i) { bytes_[i] = 0; });
+}
+
+void Replacer::allocate_from(std::size_t first) {
+  for (Draft& draft : std::span(drafts_).first(allocated_ - first_drafted_)) {
+    if (draft) draft = {};
+  }
+  first_drafted_ = first;
+  allocated_ = std::min(first + kDraftsTogether, prepared_);
+  const auto bytes = std::span(bytes_).subspan(first, allocated_ - first);
+  editor_->series().allocate(bytes, editor_->structure(), drafts_);
+  for (std::size_t i = 0; i < bytes.size(); ++i) {
+    if (drafts_[i]) clear_rest(drafts_[i], bytes[i]);
+  }
+}
+
+// If the heap is short, the long way says so.
+Draft* Replacer::find_and_allocate(std::uint32_t number, Place& place) {
+  const Edit edit{.operation = Operation::kReplace, .key = {number}, .target = Target::kNumber};
+  const auto any = [](const StoredRule&) { return true; };  // between changes, all versions are visible
+  if (find_target(editor_->index(), edit, any, place) != Outcome::kDone) return nullptr;
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  single_ = {};
+  editor_->series().allocate({&bytes, 1}, editor_->structure(), {&single_, 1});
+  if (!single_) return nullptr;
+  clear_rest(single_, bytes);
+  return &single_;
+}
+
+std::optional<Result> Replacer::make(const Edit& edit, const Terms& terms) {
+  forget();
+  if (!ready_ || !editor_->is_settled()) return std::nullopt;
+  return editor_->change({&edit, 1}, terms);
+}
+
+void Replacer::forget() {
+  if (allocated_ != 0) std::ranges::generate(drafts_, [] { return Draft{}; });
+  prepared_ = next_ = allocated_ = first_drafted_ = 0;
+}
+
+}  // namespace gracetree::classifier
