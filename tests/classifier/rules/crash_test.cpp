@@ -112,6 +112,54 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
   last.expect_no_leak();
 }
 
+// Mostly replacements, of so few rules that one batch replaces and moves each several times. Now and then a
+// number gets a second rule, which makes its replacements ambiguous, or a rule gets another size.
+RuleEdit single_edit_at(std::uint64_t position) {
+  const std::uint64_t dice = mix(position);
+  RuleEdit edit{.number = static_cast<std::uint32_t>(dice % 23 + 1), .action = position};
+  const std::uint64_t kind = dice >> 32 & 63;
+  if (position <= 20) return {Operation::kInsert, static_cast<std::uint32_t>(position), host_match(position)};
+  if (kind < 2) return {kind == 0 ? Operation::kInsert : Operation::kErase, edit.number % 4 + 1, Match{}};
+  if (kind == 2) edit.bytes = kMinRuleBytes << position % 4;
+  if (kind >= 40) edit.match = host_match(position % 7);
+  return edit;
+}
+
+void serve_batches(const Domain& domain, Progress& progress, std::uint64_t last) {
+  Member member(domain);
+  for (bool interrupted = true; progress.position < last;) {
+    std::vector<std::string> updates(std::min<std::uint64_t>(150, last - progress.position));
+    std::vector<cluster::Record> records;
+    for (std::uint64_t position = progress.position; std::string & update : updates) {
+      update = encode_change(kAmpleRoom, std::array{single_edit_at(++position)});
+      records.push_back({Position{position}, update, std::exchange(interrupted, false)});
+    }
+    member.replica->begin_batch(records);
+    for (const cluster::Record& record : records) {
+      const std::uint64_t position = progress.position + 1;
+      progress.verdicts[position % 2] =
+          digest(progress.verdicts[(position - 1) % 2], member.replica->decide(record));
+      progress.position = position;
+    }
+    member.replica->end_batch();
+    member.replica->release(Position{progress.position.load()});
+  }
+}
+
+TEST(Crash, AKillAmongPreparedReplacementsRepeatsAndLeaksNothing) {
+  const Domain tended = kill_agents(serve_batches);
+  const Progress& progress = progress_in(tended);
+  Policy policy;
+  std::uint64_t verdicts = 0;
+  for (std::uint64_t position = 1; position <= progress.position; ++position)
+    verdicts = digest(verdicts, policy.change({single_edit_at(position)}));
+  Member last(tended);
+  last.position = progress.position;
+  EXPECT_EQ(progress.verdicts[progress.position % 2], verdicts);
+  EXPECT_TRUE(contents(last.table) == policy.rules);
+  last.expect_no_leak();
+}
+
 // Each round creates a table, gives it rules with notes, lets one expire, and deletes the table before it.
 std::string tables_record_at(std::uint64_t position) {
   const auto id = static_cast<TableId>((position + 5) / 6);

@@ -4,6 +4,7 @@
 
 #include "host/support.hpp"
 #include "host/tree/foreign_reports.hpp"
+#include "host/write/series.hpp"
 
 namespace gracetree::test {
 namespace {
@@ -52,6 +53,29 @@ class Writing : public ::testing::Test {
   Domain domain = Domain::anonymous(options());
   Processor self{domain, "self"};
 };
+
+TEST_F(Writing, EachFreeOfASeriesWaitsForItsOwnGateThoughOtherCallsComeBetween) {
+  constexpr int kSwaps = 2000;  // more than a queue holds
+  Slot& slot = slots[0];
+  ASSERT_EQ(self.replace(slot, numbered()), Status::ok);
+  {
+    const Guard section(self);
+    host::Series series(self);
+    for (std::uint64_t gate = 1; gate <= kSwaps; ++gate) {
+      Draft draft = numbered();
+      ASSERT_EQ(gate % 700 == 0 ? self.replace(slot, slot.load(), draft, {.disposal = {.gate = gate}})
+                                : series.replace(slot, slot.load(), draft, {.gate = gate}),
+                Status::ok);
+    }
+  }
+  EXPECT_EQ(self.domain().counters().retired_bytes, kSwaps * 64);
+  for (const int gate : {1, 1000, kSwaps}) {
+    ASSERT_EQ(self.synchronize(), Status::ok);
+    self.open_gate(gate);
+    ASSERT_TRUE(eventually([&] { return self.collect() == static_cast<std::size_t>(kSwaps - gate); }));
+    EXPECT_EQ(freed, first(gate));
+  }
+}
 
 TEST_F(Writing, BatchesFreeEachOldBlockOnceAndOnlyAfterItsReaders) {
   constexpr int kWidth = 63;  // so that batches straddle queues
