@@ -134,8 +134,16 @@ bool Editor::prepare_index(std::uint64_t gate) {
 }
 
 [[gnu::noinline]] Status Editor::replace_staged(const Place& place, Draft& draft, bool same_match) {
-  draft.as<StoredRule>()->renew(Lifetime::from(epoch_ + 1), same_match);
-  Status status = begin() ? link(draft) : Status::conflict;
+  StoredRule& next = *draft.as<StoredRule>();
+  const Match& old_match = index_.rule(place.held)->key.match;
+  const Follower follower(table_, processor_);  // The prefetches are as in make().
+  follower.prefetch(next.rule.key.match, Reach::kEdges);
+  follower.prefetch(old_match, Reach::kEdges);
+  next.renew(Lifetime::from(epoch_ + 1), same_match);
+  if (!begin()) return Status::conflict;
+  follower.prefetch(next.rule.key.match, Reach::kTargets);
+  follower.prefetch(old_match, Reach::kTargets);
+  Status status = link(draft);
   if (status == Status::ok) status = mark_dead(place);
   return conclude(status == Status::ok) ? status : Status::conflict;
 }
