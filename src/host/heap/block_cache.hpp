@@ -29,7 +29,8 @@ class BlockCache {
 
  private:
   static constexpr unsigned kCachedClasses = class_of(4096) + 1;
-  static constexpr std::uint64_t kMostBytes = 8 << 20;
+  // At the highest rates, one grace period frees over 16 MiB. A hinted block in a large heap takes a search.
+  static constexpr std::uint64_t kMostBytes = 32 << 20;
   static constexpr std::size_t kShelves = 4;
   // Readers may still cache a freed block. It is taken from them up to this many allocations before its
   // reuse.

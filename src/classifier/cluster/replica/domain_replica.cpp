@@ -24,7 +24,7 @@ class DomainReplica final : public cluster::Replica {
     end_batch();
     edits_.clear();
     next_record_ = fetched_ = 0;
-    decoded_.assign(records.size(), {});  // Clearing each by itself takes a slow string instruction.
+    decoded_.assign(records.size(), blank_);
     for (Decoded* next = decoded_.data(); const cluster::Record& record : records) {
       Decoded& decoded = *next++;
       decoded.position = record.position;
@@ -232,6 +232,7 @@ class DomainReplica final : public cluster::Replica {
   // The batch in hand.
   std::vector<RuleEdit> edits_;
   std::vector<Decoded> decoded_;
+  const Decoded blank_{};  // Copying this is several times as quick as what the compiler does to clear one.
   std::vector<TableReplica*> in_batch_;
   Run run_;
   std::size_t next_record_ = 0;

@@ -121,14 +121,8 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
     }
     write_steps(change.steps, root.steps(domain_));
     const Totals before = root.totals();
-    const std::uint64_t state = root.state.load(std::memory_order_relaxed) + 1;
-    root.stored_totals[Root::totals_of(state)].store({terms.revision.value_or(before.revision + 1),
-                                                      change.totals.rules, change.totals.bytes,
-                                                      terms.mark.value_or(before.mark)});
-    // Release: pairs with the loads in Root::totals() and list_rules(). The fence keeps the leaves' stores
-    // after it, and pairs with the one in list_rules().
-    root.state.store(state, std::memory_order_release);
-    std::atomic_thread_fence(std::memory_order_release);
+    root.begin_steps({terms.revision.value_or(before.revision + 1), change.totals.rules, change.totals.bytes,
+                      terms.mark.value_or(before.mark)});
     make_steps(root);
     drop_many_steps(root);
   });
@@ -145,16 +139,33 @@ void Store::drop_many_steps(Root& root) {
 std::uint64_t Store::replace(const Conditions& conditions, const RuleEdit& edit,
                              const cluster::Record& record) {
   if (is_observed_ || directory_.empty()) return 0;
-  const Leaf& leaf = directory_.leaf_for(first_key(edit.number));
+  Leaf& leaf = directory_.leaf_for(first_key(edit.number));
   const std::uint64_t entries = leaf.entries_with(edit.number);
   if (leaf.next_number == edit.number || !std::has_single_bit(entries)) return 0;
   const unsigned entry = std::countr_zero(entries);
   if (leaf.details[entry].load() || !conditions.allows(leaf.bodies[entry].bytes)) return 0;
-  Step step{leaf.rule(entry), {leaf.rule(entry), leaf.bodies[entry].bytes}};
-  replace_fields(step.after.rule, edit);
-  const Totals before = totals();
-  apply({.steps = {&step, 1}, .totals = before}, stamp_at(record.position, record.gate()).terms());
-  return before.revision + 1;
+  Root& root = *header_.live(domain_);
+  auto& step = *new (root.few_steps.data()) StoredStep;
+  step.put.key.number = edit.number;
+  step.put.key.match = leaf.bodies[entry].match;
+  step.put.action = leaf.bodies[entry].action;
+  step.put.version = leaf.bodies[entry].version;
+  step.bytes = leaf.bodies[entry].bytes;
+  step.detail_bytes = 0;
+  replace_fields(step.put, edit);
+  const bool moves = edit.match && *edit.match != leaf.bodies[entry].match;
+  if (moves) step.erased = leaf.key(entry);
+  root.step_bytes = sizeof step;
+  Totals totals = root.totals();
+  ++totals.revision;
+  totals.mark = stamp_at(record.position, record.gate()).mark;
+  root.begin_steps(totals);
+  editing([&] {
+    if (moves) return make_steps(root);
+    LeafEditor::overwrite(leaf, entry, step.put, frozen_.lock().get());
+    root.end_steps();
+  });
+  return totals.revision;
 }
 
 void Store::make_steps(Root& root) {
@@ -177,7 +188,7 @@ void Store::make_steps(Root& root) {
     make_gathered();
   });
   make_gathered();
-  root.state.store(root.state.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  root.end_steps();
 }
 
 void Store::prefetch(std::span<const RuleEdit> edits) {

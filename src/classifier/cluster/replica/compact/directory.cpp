@@ -12,12 +12,32 @@ auto at(std::vector<Item>& items, std::size_t index) {
 
 }  // namespace
 
-// Gives the last entry whose leaf starts at or before the key. The search by number has no branch to
-// mispredict.
-std::size_t Directory::search(const std::vector<Entry>& entries, const RuleKey& key) {
+// It has no branch to mispredict.
+const Directory::Entry* Directory::last_up_to(std::span<const Entry> entries, std::uint32_t number) {
   const Entry* last = entries.data();
   for (std::size_t left = entries.size(); left > 1; left -= left / 2)
-    last += last[left / 2].number <= key.number ? left / 2 : 0;
+    last += last[left / 2].number <= number ? left / 2 : 0;
+  return last;
+}
+
+const Directory::Entry* Directory::search_from(std::span<const Entry> entries, const Entry* guess,
+                                               std::uint32_t number) {
+  constexpr int kMostSteps = 4;
+  for (int step = 0; step < kMostSteps; ++step) {
+    if (guess->number > number) {
+      --guess;
+    } else if (guess != &entries.back() && guess[1].number <= number) {
+      ++guess;
+    } else {
+      return guess;
+    }
+  }
+  return last_up_to(entries, number);
+}
+
+// Gives the last entry whose leaf starts at or before the key.
+std::size_t Directory::search(const std::vector<Entry>& entries, const RuleKey& key) {
+  const Entry* last = last_up_to(entries, key.number);
   if (last->number == key.number && key < last->leaf->low) {
     const auto starts_by_key = [&](const Entry& entry) {
       return entry.number < key.number || entry.leaf->low <= key;
@@ -32,30 +52,33 @@ Directory::Position Directory::position_of(const RuleKey& key) const {
   return {group, search(groups_[group], key)};
 }
 
-// The searches advance in step.
+// Each stage overlaps the misses of all the numbers. Within a group, numbers are mostly spread evenly, so the
+// search there starts from a guess.
 void Directory::prefetch(std::span<const std::uint32_t> numbers) {
-  std::array<std::span<const Entry>, kMostFetched> all;
-  const auto ranges = std::span(all).first(numbers.size());
-  const auto narrow = [&](std::size_t longest) {
-    for (; longest > 1; longest -= longest / 2) {
-      for (std::size_t i = 0; i < numbers.size(); ++i) {
-        const std::size_t half = ranges[i].size() / 2;
-        const auto upper = static_cast<std::size_t>(ranges[i][half].number <= numbers[i]);
-        ranges[i] = {ranges[i].data() + upper * half, ranges[i].size() - half};
-      }
+  const std::size_t count = numbers.size();
+  std::array<std::size_t, kMostFetched> groups;
+  std::fill_n(groups.begin(), count, 0);
+  for (std::size_t left = firsts_.size(); left > 1; left -= left / 2) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::size_t middle = groups[i] + left / 2;
+      groups[i] = firsts_[middle].number <= numbers[i] ? middle : groups[i];
     }
-  };
-  std::ranges::fill(ranges, firsts_);
-  narrow(firsts_.size());
-  for (auto& range : ranges) range = groups_[range.data() - firsts_.data()];
-  narrow(2 * kHalfGroup);
-  for (const auto& range : ranges) {
-    for (unsigned entry = 0; entry < Leaf::kRules; entry += 16)
-      __builtin_prefetch(&range[0].leaf->numbers[entry]);
   }
-  for (std::size_t i = 0; i < numbers.size(); ++i) {
-    Leaf* const leaf = ranges[i][0].leaf;
-    hints_[hint_for(numbers[i])] = {ranges[i][0].number < numbers[i] ? leaf : nullptr, numbers[i], version_};
+  std::array<const Entry*, kMostFetched> found;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::vector<Entry>& entries = groups_[groups[i]];
+    const std::uint64_t low = firsts_[groups[i]].number;
+    const std::uint64_t high = groups[i] + 1 < firsts_.size() ? firsts_[groups[i] + 1].number : UINT32_MAX;
+    found[i] = &entries[(numbers[i] - low) * entries.size() / (high - low + 1)];
+  }
+  for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(found[i]);
+  for (std::size_t i = 0; i < count; ++i) found[i] = search_from(groups_[groups[i]], found[i], numbers[i]);
+  for (unsigned entry = 0; entry < Leaf::kRules; entry += 16) {
+    for (std::size_t i = 0; i < count; ++i) __builtin_prefetch(&found[i]->leaf->numbers[entry]);
+  }
+  for (std::size_t i = 0; i < count; ++i) {
+    Leaf* const leaf = found[i]->leaf;
+    hints_[hint_for(numbers[i])] = {found[i]->number < numbers[i] ? leaf : nullptr, numbers[i], version_};
     const unsigned entry = std::countr_zero(leaf->entries_with(numbers[i])) % Leaf::kRules;
     __builtin_prefetch(&leaf->bodies[entry].match);
     __builtin_prefetch(&leaf->bodies[entry].version + 1);

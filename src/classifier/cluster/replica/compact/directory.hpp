@@ -36,11 +36,14 @@ class Directory {
     std::uint32_t number;
     std::uint64_t version;
   };
-  static constexpr unsigned kHintBits = 9;
+  static constexpr unsigned kHintBits = 10;
   struct Position {
     std::size_t group, entry;
   };
 
+  // These two give the last entry whose number is at most this one. The first entry's is.
+  static const Entry* last_up_to(std::span<const Entry> entries, std::uint32_t number);
+  static const Entry* search_from(std::span<const Entry> entries, const Entry* guess, std::uint32_t number);
   static std::size_t search(const std::vector<Entry>& entries, const RuleKey& key);
   Position position_of(const RuleKey& key) const;
   static std::size_t hint_for(std::uint32_t number) { return number * 0x9E37'79B1U >> (32 - kHintBits); }

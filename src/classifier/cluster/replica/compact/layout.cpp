@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "classifier/details/details.hpp"
+#include "classifier/lookup/vector.hpp"
 
 namespace gracetree::classifier::compact {
 namespace {
@@ -14,16 +15,24 @@ std::uint32_t padded_size(const Details& details) {
 
 }  // namespace
 
-// The compiler makes vectors of the first loop. Each product gathers the low bits of eight bytes.
+// The last vector ends with `next_number`.
 std::uint64_t Leaf::entries_with(std::uint32_t number) const {
-  static_assert(std::endian::native == std::endian::little);
-  std::array<std::uint8_t, 64> equal{};
-  for (unsigned entry = 0; entry < kRules; ++entry) equal[entry] = numbers[entry] == number ? 1 : 0;
-  const auto words = std::bit_cast<std::array<std::uint64_t, 8>>(equal);
   std::uint64_t bits = 0;
-  for (unsigned word = 0; word < words.size(); ++word)
-    bits |= words[word] * 0x0102'0408'1020'4080 >> 56 << 8 * word;
-  return bits;
+#ifdef GRACETREE_CLASSIFIER_X86
+  static_assert(kRules == 63 && offsetof(Leaf, next_number) == sizeof numbers);
+  const __m128i wanted = _mm_set1_epi32(static_cast<int>(number));
+  const auto equal = [&](unsigned vector) {
+    return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(this) + vector), wanted);
+  };
+  for (unsigned first = 0; first < 16; first += 4) {
+    const __m128i bytes = _mm_packs_epi16(_mm_packs_epi32(equal(first), equal(first + 1)),
+                                          _mm_packs_epi32(equal(first + 2), equal(first + 3)));
+    bits |= static_cast<std::uint64_t>(_mm_movemask_epi8(bytes)) << 4 * first;
+  }
+#else
+  for (unsigned entry = 0; entry < kRules; ++entry) bits |= (numbers[entry] == number ? 1ULL : 0) << entry;
+#endif
+  return bits & ((std::uint64_t{1} << kRules) - 1);
 }
 
 std::optional<unsigned> Leaf::find(const RuleKey& key) const {
@@ -60,6 +69,15 @@ void Root::StoredTotals::store(const Totals& totals) {
   rules.store(totals.rules, std::memory_order_release);
   bytes.store(totals.bytes, std::memory_order_release);
   mark.store(totals.mark, std::memory_order_release);
+}
+
+void Root::begin_steps(const Totals& after) {
+  const std::uint64_t next = state.load(std::memory_order_relaxed) + 1;
+  stored_totals[totals_of(next)].store(after);
+  // Release: pairs with the loads in totals() and list_rules(). The fence keeps the leaves' stores after it,
+  // and pairs with the one in list_rules().
+  state.store(next, std::memory_order_release);
+  std::atomic_thread_fence(std::memory_order_release);
 }
 
 Totals Root::totals() const {

@@ -82,6 +82,9 @@ struct Root {
   Totals totals() const;
   static bool has_steps_left(std::uint64_t state) { return state % 2 != 0; }
   static unsigned totals_of(std::uint64_t state) { return (state + 1) / 2 % 2; }
+  // Makes the change count whose steps have been written, and later says that they are made.
+  void begin_steps(const Totals& after);
+  void end_steps() { state.store(state.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
   std::span<std::byte> steps(const Domain& domain) {
     return {step_bytes <= few_steps.size() ? few_steps.data() : domain.get<std::byte>(many_steps.load()),
             step_bytes};

@@ -21,6 +21,12 @@ class LeafEditor {
 
   void put(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   void erase(const RuleKey& key);
+  // As put(), for the entry that has the rule's key and size.
+  static void overwrite(Leaf& leaf, unsigned entry, const Rule& rule, FrozenLeaves* frozen) {
+    if (frozen != nullptr) frozen->save(leaf, std::uint64_t{1} << entry);
+    leaf.bodies[entry].action = rule.action;
+    leaf.bodies[entry].version = rule.version;
+  }
 
  private:
   void before_changing(const Leaf& leaf, std::uint64_t entries = FrozenLeaves::kAllEntries) {
