@@ -246,6 +246,7 @@ class Agent {
   Agent& operator=(const Agent&) = delete;
 
   /// Serves until stop(). Throws if the member cannot go on. Stopping is not leaving: the host falls silent.
+  /// An ordinary thread is given a short time slice, so that it gets a busy core sooner.
   void run();
   /// Thread-safe, as is status().
   void stop();

@@ -197,6 +197,8 @@ void CoordinatorRole::deliver(protocol::StoreReply reply) {
   asio::post(context_.io, [this, reply = std::move(reply)]() mutable {
     if (committing_ == reply.id) committing_.reset();
     --store_requests_;
+    // With a thread of its own, the next commit is started before this one's batch goes to the children.
+    if (!context_.loop.is_shared()) context_.poll_soon();
     coordinator_->store_replied(std::move(reply), now());
     context_.poll_soon();
   });

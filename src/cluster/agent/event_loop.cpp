@@ -3,6 +3,8 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "host/os/threads.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -36,6 +38,7 @@ void EventLoop::serve(std::unique_lock<std::mutex>& lock, Holder holder,
 }
 
 void EventLoop::run() {
+  host::request_short_slice();
   std::unique_lock lock(mutex_);
   running_ = true;
   worker_called_.notify_one();
@@ -67,9 +70,18 @@ void EventLoop::stop() {
   stand_in_called_.notify_one();
 }
 
+// One long job is mostly a slow moment, and each job for which the stand-in comes in vain ends in a handover.
+void EventLoop::note_job_end() {
+  const auto now = Clock::now();
+  if (now - worker_left_ <= kShortJob) return;
+  if (worker_left_ - long_job_ended_ < kLookPeriod)
+    long_jobs_expected_until_ = now + std::min<Clock::duration>(now - worker_left_, kLookPeriod);
+  long_job_ended_ = now;
+}
+
 void EventLoop::await_job(const std::function<bool()>& has_job) {
   std::unique_lock lock(mutex_);
-  if (const auto now = Clock::now(); now - worker_left_ > kShortJob) long_job_ended_ = now;
+  note_job_end();
   // With a queue of jobs, the worker still serves between two short ones, unless the stand-in does.
   for (bool served = false; !has_job() || (!served && holder_ == Holder::kNobody);) {
     if (!shared_ || !running_ || io_.stopped()) {
@@ -96,7 +108,7 @@ void EventLoop::await_job(const std::function<bool()>& has_job) {
   }
   const bool gave_up_waiting = worker_waits_.exchange(false);
   worker_left_ = Clock::now();
-  summoned_ = worker_left_ - long_job_ended_ < kLookPeriod || gave_up_waiting;
+  summoned_ = worker_left_ < long_jobs_expected_until_ || gave_up_waiting;
   if ((summoned_ || stand_in_sleeps_) && holder_ == Holder::kNobody) stand_in_called_.notify_one();
 }
 

@@ -5,7 +5,8 @@
 // long, so a slow or stuck job never silences the member. See journal/agent-hops.md.
 //
 // - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
-// - The stand-in is summoned at once for a job that begins soon after a long one. Otherwise it looks now and
+// - The stand-in is summoned at once for a job that begins soon after two long ones. Otherwise it looks now
+// and
 //   then, and not at all while no jobs come.
 #pragma once
 
@@ -30,13 +31,14 @@ class EventLoop {
   void share(bool shared) {
     if (!shared_.exchange(shared) && shared) wake_worker_now();
   }
+  [[nodiscard]] bool is_shared() const { return shared_; }
 
   /// For the one worker: runs the loop until `has_job` is true. It only waits if the loop is not shared, or
   /// not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
   void await_job(const std::function<bool()>& has_job);
   /// Thread-safe. It takes effect in the loop's next turn.
   void wake_worker();
-  /// For a loop that is not running.
+  /// For a handler, or a loop that is not running.
   void wake_worker_now();
 
  private:
@@ -44,6 +46,8 @@ class EventLoop {
   enum class Holder : std::uint8_t { kNobody, kWorker, kStandIn };
 
   void serve(std::unique_lock<std::mutex>& lock, Holder holder, const std::function<void()>& handlers);
+  /// The caller holds mutex_.
+  void note_job_end();
 
   asio::io_context io_{1};
   std::atomic<bool> shared_{false};
@@ -58,6 +62,7 @@ class EventLoop {
   bool stand_in_sleeps_ = false;  // Until the next job begins.
   Clock::time_point worker_left_;
   Clock::time_point long_job_ended_;
+  Clock::time_point long_jobs_expected_until_;
   std::exception_ptr failure_;
 };
 

@@ -21,7 +21,8 @@ void HostRole::publish() {
                     .takes_records = member() != nullptr,
                     .incarnation = Incarnation{membership_.incarnation().value},
                     .history = ledger != nullptr ? ledger->history().value : 0,
-                    .progress = progress()});
+                    .progress = progress(),
+                    .hosts = ledger != nullptr ? static_cast<std::uint32_t>(ledger->members().size()) : 0});
 }
 
 Progress HostRole::progress() const {

@@ -1,14 +1,22 @@
 #include "cluster/agent/job_queue.hpp"
 
 #include "cluster/io/thread.hpp"
+#include "host/os/threads.hpp"
 
 namespace gracetree::cluster {
 
+void JobQueue::add(Job job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+}
+
+void JobQueue::push_at_once(Job job) {
+  add(std::move(job));
+  loop_ != nullptr ? loop_->wake_worker_now() : changed_.notify_one();
+}
+
 void JobQueue::push(Job job) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-  }
+  add(std::move(job));
   loop_ != nullptr ? loop_->wake_worker() : changed_.notify_one();
 }
 
@@ -38,6 +46,7 @@ void JobQueue::close() {
 
 LoopWorker::LoopWorker(const char* name, EventLoop& loop)
     : jobs_(&loop), thread_(start_thread(name, [this] {
+        host::request_short_slice();
         while (const JobQueue::Job job = jobs_.pop()) job();
       })) {}
 

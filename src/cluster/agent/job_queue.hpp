@@ -17,12 +17,17 @@ class JobQueue {
   explicit JobQueue(EventLoop* loop) : loop_(loop) {}
 
   void push(Job job);
+  /// Only for a handler of the loop. The job does not wait for the frames that are about to be sent, unless
+  /// its thread is the one that sends them.
+  void push_at_once(Job job);
   /// Waits for the next job. Returns null once the queue is closed.
   Job pop();
   /// Drops the jobs that wait. The loop must have stopped.
   void close();
 
  private:
+  void add(Job job);
+
   EventLoop* const loop_;
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable changed_;
@@ -37,7 +42,8 @@ class LoopWorker {
   /// Waits for the job that has begun, and drops the rest.
   ~LoopWorker();
 
-  void post(JobQueue::Job job) { jobs_.push(std::move(job)); }
+  /// Only for a handler of the loop.
+  void post(JobQueue::Job job) { jobs_.push_at_once(std::move(job)); }
 
  private:
   JobQueue jobs_;

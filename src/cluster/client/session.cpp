@@ -66,6 +66,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
         requests_.give_up(Clock::now(), Outcome::kNoQuorum);
       }) {
   const auto run = [this] {
+    host::request_short_slice();
     connect();
     io_.run();
   };
@@ -98,7 +99,7 @@ void Session::request(const Request& request, Client::Done&& done) {
 void Session::collect() {
   if (!requests_.collect()) return;
   send_requests();
-  linger_.expires_after(requests_.send_gap().at_most(longest_linger_));
+  linger_.expires_after(requests_.send_gap().among(agent_ ? agent_->hosts : 0, longest_linger_));
   linger_.async_wait([this](asio::error_code cancelled) {
     if (!cancelled) collect();
   });

@@ -141,6 +141,8 @@ struct AgentState {
   /// The log's history at `progress.accepted`. Zero until the agent is known to be at the head of the log.
   std::uint64_t history = 0;
   Progress progress;
+  /// How many hosts the cluster has, or zero if the agent does not say.
+  std::uint32_t hosts = 0;
 
   friend bool operator==(const AgentState&, const AgentState&) = default;
   [[nodiscard]] bool same_but_for_progress(AgentState other) const {
@@ -149,7 +151,7 @@ struct AgentState {
   }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
-                progress.applied, progress.in_force, progress.freed, progress.healthy);
+                progress.applied, progress.in_force, progress.freed, progress.healthy, hosts);
   }
   static AgentState decode(std::string_view in) {
     return {take<Membership::State>(in),
@@ -157,7 +159,8 @@ struct AgentState {
             take<Incarnation>(in),
             take<std::uint64_t>(in),
             {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in),
-             in.empty() ? Position{} : take<Position>(in)}};
+             in.empty() ? Position{} : take<Position>(in)},
+            in.empty() ? 0 : take<std::uint32_t>(in)};
   }
 };
 

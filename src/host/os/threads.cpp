@@ -79,6 +79,15 @@ std::optional<Policy> request_long_slice(Duration slice) noexcept {
   return earlier;
 }
 
+void request_short_slice() noexcept {
+  constexpr std::uint64_t kResetOnFork = 1;
+  std::optional<Scheduling> found = own_scheduling();
+  if (!found || found->policy != SCHED_OTHER) return;
+  // The threads that this one starts get the usual slice, unless that would cost them a raised priority.
+  if (found->nice >= 0) found->flags |= kResetOnFork;
+  change_policy(*found, {.slice = std::chrono::microseconds(300)});
+}
+
 void drop_long_slice(Policy earlier) noexcept {
   const std::optional<Scheduling> found = own_scheduling();
   if (found && found->policy == SCHED_BATCH) change_policy(*found, earlier);

@@ -51,14 +51,23 @@ TEST(ProtocolPacing, AFleetGetsNoMoreBatchesFromAQuickStore) { EXPECT_LE(measure
 
 TEST(SendGap, FollowsQuickAnswersAndNotOneSlowOne) {
   protocol::SendGap gap;
-  EXPECT_EQ(gap.at_most(4ms), 0us);
+  EXPECT_EQ(gap.among(1000, 4ms), 0us);
   gap.note_answer(400us);
   gap.note_answer(1s);
-  EXPECT_LT(gap.at_most(4ms), 110us);
+  EXPECT_LT(gap.among(1000, 4ms), 110us);
   for (int answer = 0; answer < 200; ++answer) gap.note_answer(30ms);
-  EXPECT_EQ(gap.at_most(4ms), 4ms);
+  EXPECT_EQ(gap.among(1000, 4ms), 4ms);
   gap.note_answer(400us);
-  EXPECT_EQ(gap.at_most(4ms), 100us);
+  EXPECT_EQ(gap.among(1000, 4ms), 100us);
+}
+
+TEST(SendGap, StaysShortAmongAFewHosts) {
+  protocol::SendGap gap;
+  gap.note_answer(3200us);
+  EXPECT_EQ(gap.among(1, 4ms), 200us);
+  EXPECT_EQ(gap.among(4, 4ms), 500us);
+  EXPECT_EQ(gap.among(40, 4ms), 800us);
+  EXPECT_EQ(gap.among(0, 4ms), 800us);
 }
 
 }  // namespace

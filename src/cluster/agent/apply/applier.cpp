@@ -4,6 +4,7 @@
 
 #include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/files/background.hpp"
+#include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 
 namespace gracetree::cluster {
@@ -111,7 +112,7 @@ Applier::Trouble Applier::trouble() const {
 
 void Applier::run_jobs() {
   host::exempt_this_thread();
-  if (context_.is_coordinator()) give_way();
+  context_.is_coordinator() ? give_way() : host::request_short_slice();
   try {
     for (auto job = jobs_.pop(); job && !stop_.raised(); job = jobs_.pop()) {
       std::exchange(job, nullptr)();

@@ -62,7 +62,9 @@ class Outbox {
   /// Whether waiting any longer is in vain: all is accepted, or the root has the rest and keeps holding it at
   /// a cap.
   [[nodiscard]] bool drained() const { return runs_.empty() || answered_ >= kProbesAtACap; }
-  [[nodiscard]] Duration send_gap() const { return send_gap_.at_most(config_.submit_interval); }
+  [[nodiscard]] Duration send_gap(const Ledger& ledger) const {
+    return send_gap_.among(ledger.members().size(), config_.submit_interval);
+  }
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 

@@ -3,6 +3,7 @@
 //
 // A message for each record would cost more than the records, and a fixed gap would be most of the wait on a
 // quick disk. The estimate follows the quickest answers, so that a slow moment does not prolong itself.
+// The root of a few hosts has time for more messages, so there a slow answer lengthens the gap much less.
 // See journal/path-of-a-change.md.
 #pragma once
 
@@ -19,12 +20,17 @@ class SendGap {
     quick_answer_ = is_quickest ? took : std::min(took, quick_answer_ + quick_answer_ / kRise + Duration(1));
   }
 
-  [[nodiscard]] Duration at_most(Duration longest) const {
-    return std::min(quick_answer_ / kMessagesInFlight, longest);
+  /// The gap in a cluster of so many hosts. Zero stands for any number.
+  [[nodiscard]] Duration among(std::size_t hosts, Duration longest) const {
+    const Duration affordable = hosts == 0 ? longest : kGapPerHost * static_cast<std::int64_t>(hosts + 1);
+    return std::min(std::clamp(affordable, quick_answer_ / kMostInFlight, quick_answer_ / kLeastInFlight),
+                    longest);
   }
 
  private:
-  static constexpr int kMessagesInFlight = 4;
+  static constexpr int kLeastInFlight = 4;
+  static constexpr int kMostInFlight = 16;
+  static constexpr Duration kGapPerHost = std::chrono::microseconds(100);
   static constexpr int kRise = 32;
 
   Duration quick_answer_{};  ///< Zero until the first.

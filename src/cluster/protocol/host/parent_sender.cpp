@@ -115,7 +115,7 @@ void ParentSender::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledge
   poll_probe(turn, outbox, ledger);
   // Clients gather for a whole gap. A shorter one here lets a steady client's records through at once.
   const Duration gap = config_.submit_interval * 3 / 4;
-  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, outbox.send_gap() * 3 / 4, outbox.urgent())) {
+  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, outbox.send_gap(ledger) / 2, outbox.urgent())) {
     Requests own{.direct = true};
     outbox.take_unsent(own.runs, turn.now());
     send(std::move(own));

@@ -16,6 +16,10 @@ constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr std::size_t kHeaderBytes = kChecksumBytes + sizeof(Commit) + sizeof(std::uint32_t);
 /// About what the log grows by between two checkpoints of a large replica.
 constexpr std::uint64_t kMostSpareSegments = 32;
+/// The next segment is written while the active one's second quarter fills. Commits queue behind each piece,
+/// so a writer that is ahead of that rests between pieces.
+constexpr double kQuarter = 0.25;
+constexpr std::chrono::milliseconds kRestBetweenPieces{4};
 
 /// The segment's number makes void the records of a file's earlier use.
 std::uint64_t checksum_of(std::string_view record, const SegmentName& segment) {
@@ -153,6 +157,7 @@ void RecordLog::flush() {
 
 void RecordLog::require_spare_segment(std::uint64_t bytes) {
   const std::uint64_t next = active_.value().name().number + 1;
+  spare_due_ = 1;
   if (folder_.segments().back().number < next && next_folder_.valid()) folder_ = next_folder_.get();
   if (folder_.segments().back().number < next) folder_.add(bytes);
 }
@@ -165,20 +170,26 @@ void RecordLog::move_to_segment_for(std::uint64_t bytes) {
 }
 
 void RecordLog::keep_from(std::uint64_t segment) {
+  const Segment& active = active_.value();
+  const double filled = static_cast<double>(active.end()) / static_cast<double>(active.capacity());
+  spare_due_ = (filled - kQuarter) / kQuarter;
   if (next_folder_.valid()) {
     if (next_folder_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
     folder_ = next_folder_.get();
   }
-  const Segment& active = active_.value();
   const std::uint64_t oldest = folder_.segments().front().number;
   const std::uint64_t spare = folder_.segments().back().number - active.name().number;
   if (const auto first = std::min(segment, last_.segment); first > oldest) {
     const auto reused =
         damaged_through_ >= oldest ? 0 : kMostSpareSegments - std::min(spare, kMostSpareSegments);
     change_folder_in_background([=](SegmentFolder& folder) { folder.drop_before(first, reused); });
-  } else if (spare == 0 && 4 * active.end() > active.capacity() && prepared_after_ != active.name().number) {
+  } else if (spare == 0 && filled > kQuarter && prepared_after_ != active.name().number) {
     prepared_after_ = active.name().number;
-    change_folder_in_background([](SegmentFolder& folder) { folder.add(0); });
+    change_folder_in_background([this](SegmentFolder& folder) {
+      folder.add(0, [this](double written) {
+        if (written > spare_due_) std::this_thread::sleep_for(kRestBetweenPieces);
+      });
+    });
   }
 }
 

@@ -8,6 +8,7 @@
 //  3. Nothing is read from a log that takes appends unless it is on the disk in both copies.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <map>
@@ -31,6 +32,7 @@ class RecordLog {
   /// Shows `visit` each whole record, in order, and changes nothing. Records that are damaged in both copies
   /// are left out. Throws Malformed if the last record may be among those.
   RecordLog(const fs::path& path, const Visit& visit);
+  ~RecordLog() { spare_due_ = 1; }
 
   /// Mends what can be mended, and makes the log ready for appends. Returns how many sectors were damaged.
   std::size_t resume();
@@ -64,6 +66,7 @@ class RecordLog {
   std::uint64_t damaged_through_ = 0;  // No segment up to this one is reused.
   std::optional<Segment> active_;
   std::uint64_t prepared_after_ = 0;        // The last segment whose successor has been asked for.
+  std::atomic<double> spare_due_{0};        // The share of that successor which should be written by now.
   std::future<SegmentFolder> next_folder_;  // Valid while the background thread has the folder.
   std::optional<ThreadPool> background_;
 };

@@ -103,7 +103,7 @@ std::optional<SegmentName> SegmentName::parse(const std::string& text) {
                                                                               : std::nullopt;
 }
 
-void Segment::format(const fs::path& path, const SegmentName& name) {
+void Segment::format(const fs::path& path, const SegmentName& name, const Pace& pace) {
   const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
   const std::uint64_t sectors = name.blocks * kBlockSectors;
   for (const std::uint64_t half : {std::uint64_t{0}, sectors}) {
@@ -111,6 +111,7 @@ void Segment::format(const fs::path& path, const SegmentName& name) {
       file.write_at((half + first) * kSectorBytes,
                     encode_sectors(name.salt, first, std::min(kFormatSectors, sectors - first), {}, 0));
       file.write_behind();
+      if (pace) pace(static_cast<double>(half + first) / static_cast<double>(2 * sectors));
     }
   }
   file.sync();

@@ -5,6 +5,8 @@
 // old or new. So a sector that fails its checksum is damaged, and is never taken for the end of the data.
 #pragma once
 
+#include <functional>
+
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster::lone {
@@ -37,8 +39,11 @@ struct Sectors {
 
 class Segment {
  public:
+  /// Is told what share of a new file has been written, and may wait.
+  using Pace = std::function<void(double written)>;
+
   /// Writes and flushes a file of empty sectors.
-  static void format(const fs::path& path, const SegmentName& name);
+  static void format(const fs::path& path, const SegmentName& name, const Pace& pace);
 
   Segment(const fs::path& folder, const SegmentName& name, int flags);
 

@@ -79,11 +79,11 @@ void SegmentFolder::tidy() {
   if (segments_.back().number != listed_.last) list({listed_.first, segments_.back().number});
 }
 
-void SegmentFolder::add(std::uint64_t capacity) {
+void SegmentFolder::add(std::uint64_t capacity, const Segment::Pace& pace) {
   const auto usual = segments_.empty() ? kFirstBlocks : std::min(2 * segments_.back().blocks, kFullBlocks);
   const SegmentName name{listed_.last + 1, std::max(usual, capacity / kBlockPayload + 1), random_id()};
   try {
-    Segment::format(path_ / kDraft, name);
+    Segment::format(path_ / kDraft, name, pace);
   } catch (const Error&) {
     remove_file(path_ / kDraft);  // The disk may be full, and a checkpoint is what lets the log shrink.
     throw;

@@ -29,7 +29,7 @@ class SegmentFolder {
   /// Finishes what the last process to use the folder left undone, and flushes the names.
   void tidy();
   /// Adds a segment that holds at least this much.
-  void add(std::uint64_t capacity);
+  void add(std::uint64_t capacity, const Segment::Pace& pace = {});
   /// Removes the segments before that one, or gives them new numbers after the last, for reuse.
   void drop_before(std::uint64_t number, std::size_t most_reused);
 
