@@ -1,4 +1,6 @@
 // Who is refused when an agent has more requests than the cluster can take.
+#include <future>
+
 #include "cluster/rig.hpp"
 
 namespace gracetree::cluster {
@@ -99,6 +101,36 @@ TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
   replica.held = false;
   EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
   EXPECT_EQ(replica.watched, 0);
+}
+
+TEST(LargeRecords, LetOtherWritersGoBetweenThem) {
+  Rig rig(1, 1);
+  rig.start_all();
+  std::array<std::promise<Receipt>, 3> large;
+  std::promise<Receipt> small;
+  const ClientOptions patient{.timeout = 60s, .wait_for_room = true};
+  Client bulk(rig.config, rig.host(0), patient);
+  Client steady(rig.config, rig.host(0), patient);
+  ASSERT_TRUE(bulk.synchronize() && steady.synchronize());
+  // A client's linger is over before the second of these calls leaves, so its records have then arrived.
+  const auto await_arrival = [](Client& client) {
+    std::this_thread::sleep_for(10ms);
+    for (int call = 0; call < 2; ++call) client.node_status();
+  };
+
+  rig.stop(0);
+  const std::string filler(2 << 20, '#');
+  for (auto& each : large) bulk.submit({.update = filler}, [&each](Receipt r) { each.set_value(r); });
+  ASSERT_TRUE(eventually([&] { return bulk.node_status().times.queue > 100ms; }));
+  steady.submit({.update = "small"}, [&](Receipt receipt) { small.set_value(receipt); });
+  await_arrival(steady);
+  rig.start(0);
+
+  const Receipt between = small.get_future().get();
+  ASSERT_TRUE(between);
+  EXPECT_TRUE(large[0].get_future().get());
+  EXPECT_GT(large[1].get_future().get().position, between.position);
+  EXPECT_TRUE(large[2].get_future().get());
 }
 
 TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {

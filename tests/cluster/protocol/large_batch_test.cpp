@@ -4,6 +4,7 @@
 #include "cluster/protocol/flow/outbox.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/log/pieces.hpp"
+#include "cluster/protocol/root_rig.hpp"
 #include "cluster/protocol/scenarios.hpp"
 
 namespace gracetree::sim {
@@ -65,6 +66,28 @@ TEST(ProtocolLargeBatch, AHostTakesSmallRecordsBehindItsLargeOnes) {
   EXPECT_FALSE(outbox.has_room(ledger));
   outbox.receive(Grant{.committed = first.sequence}, {});
   EXPECT_EQ(refusal("small"), Refusal::kNone);
+}
+
+using ProtocolLargeRuns = RootRig;
+
+TEST_F(ProtocolLargeRuns, TheSecondLetsAnotherHostCatchUpButNotForLong) {
+  start();
+  for (const std::uint64_t id : {1U, 2U}) join(id);
+  answering = {1, 2};
+  const auto write_small_for = [this](Duration span) {
+    for (const Time end = now + span; now < end; run_for(10ms)) submit(2, {.update = "small"});
+  };
+  const auto large_taken = [this] { return ledger.find({1})->accepted.value; };
+  const std::string large(2 * kLargeRunBytes, 'x');
+  write_small_for(50ms);
+  submit(1, {.update = large});
+  write_small_for(10ms);
+  EXPECT_EQ(large_taken(), 1U);
+  submit(1, {.update = large});
+  write_small_for(kLongestYield / 2);
+  EXPECT_EQ(large_taken(), 1U);
+  write_small_for(kLongestYield);
+  EXPECT_EQ(large_taken(), 2U);
 }
 
 TEST(ProtocolLargeBatch, ReadersGetWholeBatchesOnly) {

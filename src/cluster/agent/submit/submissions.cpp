@@ -72,6 +72,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
   if (source->waiting_.empty()) {
     turns_.push_back(source);
     source->patience_.note_first(now());
+    source->yields_since_.reset();
   }
   // A wait for room has to end before the client's timeout, which began with the call.
   const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
@@ -93,7 +94,7 @@ void Submissions::poll() {
   while (host != nullptr && !turns_.empty() && host->has_room(time)) {
     auto source = std::move(turns_.front());
     turns_.pop_front();
-    if (source->outruns_answers(time)) {
+    if (source->outruns_answers(time) || must_yield(*source, *host, time)) {
       held.push_back(std::move(source));
     } else if (admit_some(source, *host, time)) {
       (source->held_by_ ? held : turns_).push_back(std::move(source));
@@ -110,6 +111,16 @@ bool Submissions::Source::outruns_answers(protocol::Time now) const {
   return patience_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
 }
 
+bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {
+  if (!source.next_is_large() || host.sends_large_run(now)) {
+    source.yields_since_.reset();
+    return source.next_is_large();
+  }
+  if (!source.yields_since_) source.yields_since_ = now;
+  const auto has_small = [](const auto& other) { return !other->next_is_large(); };
+  return now - *source.yields_since_ < protocol::kLongestYield && std::ranges::any_of(turns_, has_small);
+}
+
 // Returns whether the client has more.
 bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Host& host,
                              protocol::Time now) {
@@ -122,7 +133,8 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   std::size_t taken = 0;
   do {
     taken += admit_from_first(source, kTurnBytes - taken, host, now);
-  } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && host.has_room(now));
+  } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && !source->next_is_large() &&
+           host.has_room(now));
   source->record_bytes_ -= taken;
   source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
   return !source->waiting_.empty();

@@ -2,6 +2,8 @@
 //
 // - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
 //   A share is counted in records' bytes. Calls of synchronize are merged, and use none of it.
+// - A large record holds the log for long, so only one is on its way at a time, and the small records that
+//   have gathered behind it go before the next.
 // - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
 //   A normal synchronize is never refused for waiting: it goes on once the records before it have an answer.
 //   A resent request may be in the log already, and is never refused for waiting.
@@ -47,11 +49,17 @@ class Submissions {
 
     /// Whether it floods while its own answers are late, so that further ones would be too.
     [[nodiscard]] bool outruns_answers(protocol::Time now) const;
+    /// A large record is the last of its bundle, and the few before it share its turn.
+    [[nodiscard]] bool next_is_large() const {
+      return waiting_.front().bytes.size() - waiting_.front().taken > protocol::kLargeRunBytes;
+    }
 
     std::shared_ptr<Connection> connection_;
     std::uint64_t client_;
     protocol::Duration wait_for_room_;
     std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
+    std::optional<protocol::Time>
+        yields_since_;  // When only other clients began to keep its large record back.
     std::deque<Bundle> waiting_;
     std::size_t waiting_bytes_ = 0;
     std::size_t record_bytes_ = 0;  // The part of those that is records.
@@ -98,6 +106,8 @@ class Submissions {
     protocol::Time since;
   };
 
+  /// For a source that is not in turns_.
+  bool must_yield(Source& source, const protocol::Host& host, protocol::Time now) const;
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
   std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
                                protocol::Time now);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMaxQueuedControls = 4 * kMaxMembers;
 constexpr std::size_t kMaxControlBytesPerBatch = 1 << 20;
+/// An origin that is catching up sends more within this time of a commit.
+constexpr Duration kRefillTime = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -102,7 +104,13 @@ bool Intake::is_superseded(Incarnation incarnation) const {
   });
 }
 
+Time Intake::yields_until(Incarnation origin) const {
+  if (last_small_.first == origin) return kLongAgo;
+  return std::min(large_ended_at_.value_or(kLongAgo) + kLongestYield, last_small_.second + kRefillTime);
+}
+
 std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Time now) {
+  if (!large_ended_at_ && bytes > 0) large_ended_at_ = now;
   reopens_at_ = Time::max();
   std::optional<Time> oldest;
   using Place = std::pair<std::uint64_t, Incarnation>;
@@ -114,7 +122,10 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
       continue;
     }
     origin.expected = member->accepted.next();
-    if (has_next(origin)) line.emplace(origin.served, incarnation);
+    if (!has_next(origin)) continue;
+    line.emplace(origin.served, incarnation);
+    const auto is_small = [](const auto& each) { return each.second.run.size() <= kLargeRunBytes; };
+    if (std::ranges::all_of(origin.runs, is_small)) last_small_ = {incarnation, now};
   }
   Room room{ledger_.load_with_files(config_)};
   if (own_ && bytes > 0 && reserve(room, *own_, false)) {
@@ -126,10 +137,16 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
     line.pop();
     Origin& origin = origins_.at(incarnation);
     auto& [run, since] = origin.runs.begin()->second;
+    const bool is_large = run.size() > kLargeRunBytes;
+    if (const Time until = yields_until(incarnation); is_large && now < until) {
+      reopens_at_ = std::min(reopens_at_, until);
+      continue;
+    }
     if (const Time closes_until = since + config_.link_timeout; !reserve(room, run, now < closes_until)) {
       if (now < closes_until) reopens_at_ = std::min(reopens_at_, closes_until);
       continue;
     }
+    if (is_large) large_ended_at_.reset();
     oldest = std::min(since, oldest.value_or(since));
     // Newcomers start behind every run that was passed over.
     served_ = std::max(served_, origin.served + 1);

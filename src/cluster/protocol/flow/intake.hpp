@@ -5,6 +5,7 @@
 // - A client may outlive its host's domain, and go on through the next incarnation. So once that one may have
 //   written, its earlier namesakes' runs are dropped. They stay members only to hold frees.
 // - The origin that has had the least goes next, so those with runs waiting get equal shares.
+// - A large run holds the log for long, so after one the other origins may catch up before the next.
 // - A run that does not fit under a cap closes that cap to the runs behind it, so a large one is not starved.
 //   That lasts for one link_timeout: by then its origin has withdrawn it, or is silent and never will.
 //   A run that is larger than the cap, which was lowered since it was sent, goes when nothing else is held.
@@ -14,6 +15,7 @@
 
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/ledger.hpp"
+#include "cluster/protocol/turn.hpp"
 
 namespace gracetree::protocol {
 
@@ -64,6 +66,8 @@ class Intake {
   };
 
   std::optional<Time> take_runs(BatchBody& batch, std::uint64_t bytes, Time now);
+  /// Until when the origin's next run has to wait, if it is a large one.
+  [[nodiscard]] Time yields_until(Incarnation origin) const;
   void take_controls(BatchBody& batch);
   /// Takes the run's share of `room`, or else, if it `may_close`, closes the caps that it does not fit under.
   bool reserve(Room& room, const Run& run, bool may_close) const;
@@ -82,11 +86,13 @@ class Intake {
   std::uint64_t served_ = 0;  ///< What an origin that always had runs waiting would have had so far.
   std::uint64_t bytes_ = 0;
   std::deque<Control> controls_;
-  std::unordered_set<std::string> encoded_;  ///< The same, so that a repeat is not queued.
+  std::unordered_set<std::string> encoded_;        ///< The same, so that a repeat is not queued.
+  std::optional<Time> large_ended_at_ = kLongAgo;  ///< Empty from taking a large run until the next take().
+  std::pair<Incarnation, Time> last_small_{{}, kLongAgo};  ///< The last to wait with only small runs.
   bool urgent_ = false;
   bool overflowed_ = false;
   bool stuck_ = false;             ///< The last try found no run that fits, and nothing has changed since.
-  Time reopens_at_ = Time::max();  ///< When a cap that the last try closed may first be open again.
+  Time reopens_at_ = Time::max();  ///< When a run that the last try left may first be taken.
 };
 
 }  // namespace gracetree::protocol

@@ -5,7 +5,6 @@ namespace {
 
 /// How far empty records may take the log past its limit. A rollback and a listing each begin with one.
 constexpr std::uint64_t kRoomForEmptyRecords = 4 << 20;
-constexpr std::uint64_t kLargeRunBytes = 1 << 20;
 /// Large runs have this much room beside `pending_limit`: all that one client may leave unanswered.
 constexpr std::uint64_t kRoomForLargeRuns = 4 * kMaxRecordBytes;
 
@@ -68,11 +67,16 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger, bool emergency) co
                                                                               : Refusal::kNone;
 }
 
-bool Outbox::window_is_open() const {
+const Outbox::Large* Outbox::first_uncommitted_large() const {
   for (const Large& run : large_) {
-    if (committed_ == 0 || run.last > runs_[committed_ - 1].last()) return work_ < window() + run.work;
+    if (committed_ == 0 || run.last > runs_[committed_ - 1].last()) return &run;
   }
-  return work_ < window();
+  return nullptr;
+}
+
+bool Outbox::window_is_open() const {
+  const Large* large = first_uncommitted_large();
+  return work_ < window() + (large != nullptr ? large->work : 0);
 }
 
 bool Outbox::has_room(const Ledger& ledger) const {

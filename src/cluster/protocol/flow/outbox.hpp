@@ -30,6 +30,7 @@ class Outbox {
                                                 bool has_namesake = false) const;
   /// Whether a record would be sent at once, or be refused for a better reason than a lack of credit.
   [[nodiscard]] bool has_room(const Ledger& ledger) const;
+  [[nodiscard]] bool has_uncommitted_large_run() const { return first_uncommitted_large() != nullptr; }
   Admission submit(const Record& record, const Ledger& ledger);
   Admission synchronize(bool expedited, const Ledger& ledger);
 
@@ -84,6 +85,7 @@ class Outbox {
     std::uint64_t work = 0;
   };
 
+  [[nodiscard]] const Large* first_uncommitted_large() const;
   /// Whether the uncommitted work, less its first large run, leaves room in the window.
   [[nodiscard]] bool window_is_open() const;
   [[nodiscard]] std::uint64_t window() const { return std::max(kLeastCredit, std::min(credit_, ramp_)); }

@@ -176,6 +176,8 @@ class Host {
 
   /// False while a record would be refused only because too many are waiting.
   [[nodiscard]] virtual bool has_room(Time now) const = 0;
+  /// Whether a record of over kLargeRunBytes is on its way to the log, and submit() is open to more.
+  [[nodiscard]] virtual bool sends_large_run(Time now) const = 0;
   /// What submit() would answer to a resent record without taking it. Nothing if it is sure to be new.
   [[nodiscard]] virtual std::optional<Admission> recall(const Record& record) const = 0;
   /// Copies the record. Unless refused, it is retried until it is accepted, once and in submission order.

@@ -29,6 +29,9 @@ class HostMachine final : public Host {
   [[nodiscard]] bool has_room(Time now) const override {
     return !ledger_ || outbox_.has_room(*ledger_) || closed(now) != Refusal::kNone;
   }
+  [[nodiscard]] bool sends_large_run(Time now) const override {
+    return outbox_.has_uncommitted_large_run() && closed(now) == Refusal::kNone;
+  }
   [[nodiscard]] std::optional<Admission> recall(const Record& record) const override;
   Admission submit(const Record& record, Time now) override;
   Admission synchronize(bool expedited, Time now) override;

@@ -15,6 +15,10 @@ inline constexpr std::uint64_t kHandlerOverheadBytes = 32;
 inline constexpr std::uint64_t kMaxRetiredBytes = std::uint64_t{1} << 40;
 /// A run takes no more records once it is this large.
 inline constexpr std::size_t kRunBytes = 128 << 10;
+/// Only a single record makes a run larger than this.
+inline constexpr std::size_t kLargeRunBytes = 1 << 20;
+/// How long such a run lets other writers go first. Beside a flood there would always be more.
+inline constexpr Duration kLongestYield = std::chrono::milliseconds(200);
 
 /// Flow control counts work: bytes, and this much more for each record, which every host has to apply.
 inline constexpr std::uint64_t kWorkPerRecord = 32;
