@@ -20,3 +20,11 @@ gracetree_configure(example_forward_packets)
 target_link_libraries(example_forward_packets PRIVATE gracetree_classifier)
 
 gracetree_add_example(shared_files.cpp gracetree_cluster)
+
+# It needs ports, which the case `mitigating-by-the-manual` and bench/forwarding give it.
+pkg_check_modules(DPDK_FOR_EXAMPLE IMPORTED_TARGET libdpdk)
+if(DPDK_FOR_EXAMPLE_FOUND)
+  add_executable(example_dpdk_filter dpdk_filter.cpp)
+  gracetree_configure(example_dpdk_filter)
+  target_link_libraries(example_dpdk_filter PRIVATE gracetree_classifier PkgConfig::DPDK_FOR_EXAMPLE)
+endif()
