@@ -233,7 +233,7 @@ struct ReplicaOptions {
   std::function<void(cluster::Position)> before_switch{};
   // Called once lookups see the change, load or rollback.
   std::function<void(cluster::Position, std::uint64_t revision)> after_change{};
-  // For a coordinator: keep 49 bytes of each rule, and no table for lookups. The verdicts and snapshots are
+  // For a coordinator: keep 46 bytes of each rule, and no table for lookups. The verdicts and snapshots are
   // the same. A domain that has a replica already keeps its kind.
   bool compact = false;
 };

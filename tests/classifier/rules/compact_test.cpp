@@ -203,7 +203,7 @@ TEST(CompactReplica, TakesMemoryInProportionToItsRulesAndNotTheirBlocks) {
   AnyMember member(small_domain(), kCompact);
   for (int twice = 0; twice < 2; ++twice)
     ASSERT_TRUE(member.load(image_of(plain_lines(kRules), 256)).took_effect());
-  EXPECT_LT(live_blocks(member.domain) * sizeof(compact::Leaf), kRules * 50);
+  EXPECT_LT(live_blocks(member.domain) * sizeof(compact::Leaf), kRules * 47);
   for (std::uint32_t number = 1; number <= kRules; ++number) {
     if (number % 50 != 0) member.change({{Operation::kErase, number}});
   }

@@ -143,14 +143,14 @@ std::uint64_t Store::replace(const Conditions& conditions, const RuleEdit& edit,
   const std::uint64_t entries = leaf.entries_with(edit.number);
   if (leaf.next_number == edit.number || !std::has_single_bit(entries)) return 0;
   const unsigned entry = std::countr_zero(entries);
-  if (leaf.details[entry].load() || !conditions.allows(leaf.bodies[entry].bytes)) return 0;
+  if (leaf.details[entry].load() || !conditions.allows(leaf.bytes(entry))) return 0;
   Root& root = *header_.live(domain_);
   auto& step = *new (root.few_steps.data()) StoredStep;
   step.put.key.number = edit.number;
   step.put.key.match = leaf.bodies[entry].match;
   step.put.action = leaf.bodies[entry].action;
   step.put.version = leaf.bodies[entry].version;
-  step.bytes = leaf.bodies[entry].bytes;
+  step.bytes = leaf.bytes(entry);
   step.detail_bytes = 0;
   replace_fields(step.put, edit);
   const bool moves = edit.match && *edit.match != leaf.bodies[entry].match;
@@ -218,7 +218,7 @@ void Store::for_each_numbered(std::uint32_t number, const std::function<bool(New
 BlockSizes Store::count_sizes() const {
   BlockSizes sizes;
   for (const Leaf* leaf = first_leaf(); leaf != nullptr; leaf = after(*leaf)) {
-    for (const unsigned entry : leaf->in_order()) sizes.add(leaf->bodies[entry].bytes);
+    for (const unsigned entry : leaf->in_order()) sizes.add(leaf->bytes(entry));
   }
   return sizes.rebuilt();
 }

@@ -80,8 +80,8 @@ void Directory::prefetch(std::span<const std::uint32_t> numbers) {
     Leaf* const leaf = found[i]->leaf;
     hints_[hint_for(numbers[i])] = {found[i]->number < numbers[i] ? leaf : nullptr, numbers[i], version_};
     const unsigned entry = std::countr_zero(leaf->entries_with(numbers[i])) % Leaf::kRules;
-    __builtin_prefetch(&leaf->bodies[entry].match);
-    __builtin_prefetch(&leaf->bodies[entry].version + 1);
+    __builtin_prefetch(&leaf->bodies[entry]);
+    __builtin_prefetch(&leaf->size_classes[entry]);
     __builtin_prefetch(&leaf->details[entry]);
   }
 }

@@ -15,11 +15,11 @@ std::uint32_t padded_size(const Details& details) {
 
 }  // namespace
 
-// The last vector ends with `next_number`.
+// The last vector reads on into the fields that follow the numbers.
 std::uint64_t Leaf::entries_with(std::uint32_t number) const {
   std::uint64_t bits = 0;
 #ifdef GRACETREE_CLASSIFIER_X86
-  static_assert(kRules == 63 && offsetof(Leaf, next_number) == sizeof numbers);
+  static_assert(kRules < 64 && offsetof(Leaf, numbers) == 0);
   const __m128i wanted = _mm_set1_epi32(static_cast<int>(number));
   const auto equal = [&](unsigned vector) {
     return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(this) + vector), wanted);
@@ -43,7 +43,7 @@ std::optional<unsigned> Leaf::find(const RuleKey& key) const {
 }
 
 NewRule Leaf::copy(unsigned entry, const Domain& domain) const {
-  return {rule(entry), bodies[entry].bytes, details_of(entry, domain)};
+  return {rule(entry), bytes(entry), details_of(entry, domain)};
 }
 
 Details Leaf::details_of(unsigned entry, const Domain& domain) const {

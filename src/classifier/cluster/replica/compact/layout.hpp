@@ -13,18 +13,17 @@
 #include <bit>
 
 #include "classifier/cluster/replica/rule_store.hpp"
+#include "host/heap/size_classes.hpp"
 
 namespace gracetree::classifier::compact {
 
 struct Leaf {
-  static constexpr unsigned kRules = 63;
+  static constexpr unsigned kRules = 61;
 
   struct Body {
     Match match;
     std::uint32_t action = 0;
     std::uint32_t version = 0;
-    std::uint32_t bytes : 31 = 0;        // of the rule's block on a host
-    std::uint32_t lacks_action : 1 = 0;  // in a staged line, as a version of 0 is
   };
 
   // Bit i is set if entry i has the number. Free entries have 0.
@@ -34,10 +33,15 @@ struct Leaf {
   std::optional<unsigned> find(const RuleKey& key) const;
   RuleKey key(unsigned entry) const { return {numbers[entry], bodies[entry].match}; }
   Rule rule(unsigned entry) const { return {key(entry), bodies[entry].action, bodies[entry].version}; }
+  // Of the rule's block on a host.
+  std::uint32_t bytes(unsigned entry) const { return host::kClasses[size_classes[entry]].bytes; }
+  void set_bytes(unsigned entry, std::uint32_t bytes) {
+    size_classes[entry] = static_cast<std::uint8_t>(host::class_of(bytes));
+  }
   NewRule copy(unsigned entry, const Domain& domain) const;
   ImageRule line(unsigned entry, const Domain& domain) const {
     const Body& body = bodies[entry];
-    return {{key(entry), body.action, body.version, details_of(entry, domain)}, body.bytes};
+    return {{key(entry), body.action, body.version, details_of(entry, domain)}, bytes(entry)};
   }
   Details details_of(unsigned entry, const Domain& domain) const;
 
@@ -53,12 +57,14 @@ struct Leaf {
 
   std::array<std::uint32_t, kRules> numbers{};
   std::uint32_t next_number = UINT32_MAX;  // that of the next leaf's `low`
-  RuleKey low;
-  std::array<Body, kRules> bodies;
   Slot next;
-  std::array<Slot, kRules> details;  // null, or a block that holds the entry's PackedDetails
+  std::array<std::uint8_t, kRules> size_classes{};
+  RuleKey low;
+  alignas(32) std::array<Body, kRules> bodies;  // so that none straddles two cache lines
+  std::uint64_t lack_actions = 0;               // a bit for each staged line with no action
+  std::array<Slot, kRules> details;             // null, or a block that holds the entry's PackedDetails
 };
-static_assert(sizeof(Leaf) <= 3072, "a size of the heap's");
+static_assert(sizeof(Leaf) <= 2816, "a size of the heap's");
 
 // The least key with the number.
 constexpr RuleKey first_key(std::uint32_t number) {

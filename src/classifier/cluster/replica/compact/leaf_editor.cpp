@@ -17,6 +17,7 @@ unsigned copy_entries(const Leaf& from, std::span<const std::uint8_t> entries, L
   for (const unsigned entry : entries) {
     to.numbers[free] = from.numbers[entry];
     to.bodies[free] = from.bodies[entry];
+    to.size_classes[free] = from.size_classes[entry];
     new (&to.details[free++]) Slot(from.details[entry].load());
   }
   return free;
@@ -68,7 +69,8 @@ void LeafEditor::put(const Rule& rule, std::uint32_t bytes, const PackedDetails*
     entry = std::countr_zero(free);
   }
   before_changing(leaf, std::uint64_t{1} << *entry);
-  leaf.bodies[*entry] = {rule.key.match, rule.action, rule.version, bytes};
+  leaf.bodies[*entry] = {rule.key.match, rule.action, rule.version};
+  leaf.set_bytes(*entry, bytes);
   // Keeps the match before the number, for a successor that finds this thread dead.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leaf.numbers[*entry] = rule.key.number;
@@ -149,7 +151,7 @@ void LeafEditor::merge(Leaf& left, Leaf& right) {
 
 Draft LeafEditor::new_leaf(const RuleKey& low, std::uint32_t next_number, Ref next) {
   Draft draft = allocate(processor_, sizeof(Leaf), root_);
-  new (draft.data()) Leaf{.next_number = next_number, .low = low, .next = Slot(next)};
+  new (draft.data()) Leaf{.next_number = next_number, .next = Slot(next), .low = low};
   return draft;
 }
 

@@ -7,10 +7,13 @@
 
 namespace gracetree::classifier::compact {
 
-void resolve_body(Leaf::Body& line, const Rule* partner) {
-  const auto action = line.lacks_action != 0 ? std::nullopt : std::optional(line.action);
+void resolve_entry(Leaf& leaf, unsigned entry, const Rule* partner) {
+  const std::uint64_t bit = std::uint64_t{1} << entry;
+  Leaf::Body& line = leaf.bodies[entry];
+  const auto action = (leaf.lack_actions & bit) != 0 ? std::nullopt : std::optional(line.action);
   const Rule rule = resolve_line({{}, action, line.version}, partner);
-  line = {line.match, rule.action, rule.version, line.bytes};
+  line = {line.match, rule.action, rule.version};
+  leaf.lack_actions &= ~bit;
 }
 
 LineMatcher::LineMatcher(std::span<Leaf* const> leaves, std::uint32_t lines, std::byte* memory)
@@ -50,6 +53,10 @@ std::uint32_t& LineMatcher::slot_for(const Match& match, std::uint64_t hash) con
   }
 }
 
+void LineMatcher::resolve(Line line, const Rule& partner) {
+  resolve_entry(*leaves_[(line - 1) / Leaf::kRules], (line - 1) % Leaf::kRules, &partner);
+}
+
 void LineMatcher::resolve(const Leaf* live, const Domain& domain) {
   std::unordered_map<std::uint32_t*, Rule> last_partners;  // by the slots of matches that have lines left
   for (; live != nullptr; live = domain.get<const Leaf>(live->next.load())) {
@@ -59,7 +66,7 @@ void LineMatcher::resolve(const Leaf* live, const Domain& domain) {
       std::uint32_t& slot = slot_for(rule.key.match, hashes[entry]);
       const Line line = slot & line_mask_;
       if (line == 0 || next_[line - 1] == kResolved) continue;
-      resolve_body(body(line), &rule);
+      resolve(line, rule);
       if (const Line next = std::exchange(next_[line - 1], kResolved); next != 0) {
         slot ^= line ^ next;
         last_partners[&slot] = rule;
@@ -69,7 +76,7 @@ void LineMatcher::resolve(const Leaf* live, const Domain& domain) {
     }
   }
   for (const auto& [slot, rule] : last_partners) {
-    for (Line line = *slot & line_mask_; line != 0; line = next_[line - 1]) resolve_body(body(line), &rule);
+    for (Line line = *slot & line_mask_; line != 0; line = next_[line - 1]) resolve(line, rule);
   }
 }
 

@@ -25,7 +25,8 @@ class LineMatcher {
   static constexpr Line kResolved = UINT32_MAX;
 
   static std::uint64_t slots_for(std::uint64_t lines) { return lines + lines / 2 + 1; }
-  Leaf::Body& body(Line line) const {
+  void resolve(Line line, const Rule& partner);
+  const Leaf::Body& body(Line line) const {
     return leaves_[(line - 1) / Leaf::kRules]->bodies[(line - 1) % Leaf::kRules];
   }
   // Hashes a leaf's matches, and starts fetching their slots.
@@ -41,6 +42,6 @@ class LineMatcher {
 };
 
 // Gives a line what it lacks. `partner` may be null.
-void resolve_body(Leaf::Body& line, const Rule* partner);
+void resolve_entry(Leaf& leaf, unsigned entry, const Rule* partner);
 
 }  // namespace gracetree::classifier::compact

@@ -50,7 +50,7 @@ std::optional<RuleClient::Listing> try_listing(const Domain& domain, Header& hea
   for (const Slot* link = &root->first_leaf; const Leaf* leaf = domain.get<const Leaf>(link->load());
        link = &leaf->next) {
     ++header.listing_beats;
-    const Leaf copy{leaf->numbers, 0, {}, leaf->bodies};  // A sort needs keys that stand still.
+    const Leaf copy{.numbers = leaf->numbers, .bodies = leaf->bodies};  // A sort needs keys that stand still.
     if (!is_unchanged()) return std::nullopt;
     for (const unsigned entry : copy.in_order()) {
       for (; outcome != outcomes.end() && outcome->first <= copy.key(entry); ++outcome)

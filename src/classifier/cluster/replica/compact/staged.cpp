@@ -120,8 +120,9 @@ class Store::Staged final : public StagedRules {
     Leaf& leaf = *leaves_.back();
     const auto bytes = static_cast<std::uint32_t>(Domain::rounded_bytes(rule.bytes));
     leaf.numbers[entry] = line.key.number;
-    leaf.bodies[entry] = {line.key.match, line.action.value_or(0), line.version, bytes,
-                          line.action ? 0U : 1U};
+    leaf.bodies[entry] = {line.key.match, line.action.value_or(0), line.version};
+    leaf.set_bytes(entry, bytes);
+    leaf.lack_actions |= std::uint64_t{line.action ? 0U : 1U} << entry;
     takes_from_live_ = takes_from_live_ || !line.action || line.version == 0;
     if (!line.details) return;
     const Block block = builder.add(block_for(*line.details, bytes));
@@ -132,9 +133,7 @@ class Store::Staged final : public StagedRules {
 
   void resolve_lines_with_no_partner() {
     for (Leaf* leaf : leaves_) {
-      for (Leaf::Body& line : leaf->bodies) {
-        if (line.lacks_action != 0 || line.version == 0) resolve_body(line, nullptr);
-      }
+      for (unsigned entry = 0; entry < Leaf::kRules; ++entry) resolve_entry(*leaf, entry, nullptr);
     }
   }
 
