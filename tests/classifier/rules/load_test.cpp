@@ -1,6 +1,7 @@
 // Loads and rollbacks, as one replica sees them.
 #include <thread>
 
+#include "classifier/cluster/replica/lookup/match_copy.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -53,6 +54,25 @@ TEST(Load, TheResultDoesNotDependOnWhenAHostBuiltIt) {
     }
   }
   for (const Member& member : members) member.expect_no_leak();
+}
+
+TEST(Load, CopiesATableOfManyShapesOnlyForManySearchesAndKeepsItsActions) {
+  Crowd crowd(1);
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= 10'000; ++number) {
+    const Match match =
+        number % 10 == 0 ? lines[crowd.below(lines.size())].key.match : crowd.match().canonical();
+    lines.push_back({{number, match}, number});
+  }
+  Member member;
+  ASSERT_TRUE(member.load(image_of(lines)).took_effect());
+  const std::vector<std::uint32_t> actions = actions_of(member.table);
+  Processor processor(member.domain, "copier");
+  EXPECT_FALSE(MatchCopy::of(member.table, 10, processor));
+  EXPECT_TRUE(MatchCopy::of(member.table, lines.size(), processor));
+  for (RuleLine& line : lines) line = {{line.key.number + 7, line.key.match}};
+  ASSERT_TRUE(member.load(image_of(lines)).took_effect());
+  EXPECT_TRUE(actions_of(member.table) == actions);
 }
 
 TEST(Load, EditsDuringALongBuildAreKept) {

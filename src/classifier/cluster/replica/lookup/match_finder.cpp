@@ -18,7 +18,13 @@ const std::vector<Rule>& MatchFinder::crowd_at(const Index& index, Probe home) {
   return crowds_[name] = std::move(rules);
 }
 
+void MatchFinder::prepare(Processor& processor) {
+  const std::lock_guard lock(preparing_);
+  if (!std::exchange(is_prepared_, true)) copy_ = MatchCopy::of(live_, searches_, processor);
+}
+
 void MatchFinder::prefetch(std::span<const Match> matches) const {
+  if (copy_) return copy_->prefetch(matches);
   const Index index = live_.index();
   if (!index) return;
   std::array<Probe, kMostPrefetched> homes;
@@ -36,6 +42,7 @@ void MatchFinder::prefetch(std::span<const Match> matches) const {
 }
 
 MatchFinder::Found MatchFinder::find(const Match& match) {
+  if (copy_) return copy_->find(match);
   Found found;
   const auto add = [&](const Rule& rule) {
     found.several = found.several || (found.first && found.first->key != rule.key);

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "classifier/cluster/replica/lookup/match_copy.hpp"
 #include "classifier/index/search.hpp"
 #include "gracetree/classifier/table.hpp"
 
@@ -16,13 +17,13 @@ namespace gracetree::classifier {
 // Any number of threads may share it.
 class MatchFinder {
  public:
-  struct Found {
-    std::optional<Rule> first;  // in order of key
-    bool several = false;
-  };
+  using Found = RulesWithMatch;
 
-  explicit MatchFinder(const Table& live) : live_(live) {}
+  // `searches` is about how many will come, if any do.
+  MatchFinder(const Table& live, std::uint64_t searches) : live_(live), searches_(searches) {}
 
+  // Comes before a thread's first search, outside any section.
+  void prepare(Processor& processor);
   // The caller is in a read section.
   Found find(const Match& match);
   // Overlaps the cache misses of finding up to kMostPrefetched matches.
@@ -32,6 +33,10 @@ class MatchFinder {
   const std::vector<Rule>& crowd_at(const Index& index, Probe home);
 
   const Table& live_;
+  const std::uint64_t searches_;
+  std::mutex preparing_;  // Guards the next two until prepare() has returned.
+  bool is_prepared_ = false;
+  std::optional<MatchCopy> copy_;
   std::mutex mutex_;  // Guards the map. Its entries never change.
   std::map<std::tuple<std::uint64_t, std::uint32_t, Fingerprint>, std::vector<Rule>>
       crowds_;  // by index and home

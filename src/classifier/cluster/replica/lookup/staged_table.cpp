@@ -66,8 +66,7 @@ std::vector<StoredRule*> find_versions(const Index& index, std::span<const Match
 bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   const Totals& totals = image.totals();
   // Rules that come into an empty table later are noted like any other edit.
-  MatchFinder live_matches(live_);
-  MatchFinder* const finder = live_.totals().rules != 0 ? &live_matches : nullptr;
+  auto finder = live_.totals().rules != 0 ? std::make_unique<MatchFinder>(live_, totals.rules) : nullptr;
   auto builder = std::make_unique<TableBuilder>(live_, totals.rules, BuildOptions{threads_, totals.bytes});
   std::vector<Match> shared;
   InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
@@ -78,9 +77,11 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   });
   for (ImagePiece piece; !(piece = image.next()).blocks.empty();) {
     if (abandoned_ || stop.stop_requested()) return false;
-    resolvers.add([this, finder, piece = std::move(piece)] { return resolve_piece(piece, finder); });
+    resolvers.add(
+        [this, finder = finder.get(), piece = std::move(piece)] { return resolve_piece(piece, finder); });
   }
   resolvers.finish();
+  finder.reset();
   tally_.end(image);
   builder->finish();
   drop_repeats(shared);  // Each of the lines that share a match has entered it.
@@ -104,14 +105,16 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
     if (old.several) piece.shared.push_back(line.key.match);
     piece.rules.push_back({resolve_line(line, old.first ? &*old.first : nullptr), rule.bytes, line.details});
   };
-  if (finder != nullptr) {
+  const auto lacks_fields = [](const ImageRule& rule) { return !rule.line.action || rule.line.version == 0; };
+  if (finder != nullptr && std::ranges::any_of(rules, lacks_fields)) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);
+    finder->prepare(processor);
     std::vector<Match> wanted;
     for (std::size_t first = 0; first < rules.size(); first += kMatchesInSection) {
       const auto some = std::span(rules).subspan(first, std::min(kMatchesInSection, rules.size() - first));
       wanted.clear();
       for (const ImageRule& rule : some) {
-        if (!rule.line.action || rule.line.version == 0) wanted.push_back(rule.line.key.match);
+        if (lacks_fields(rule)) wanted.push_back(rule.line.key.match);
       }
       const Guard guard(processor);
       finder->prefetch(wanted);
