@@ -1,4 +1,4 @@
-// The writer and the readers of the scripts beside this file, on a table from `gracetree rules generate --actions`.
+// The writer and the readers of the scripts here, on a table from `gracetree rules generate --actions`.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
