@@ -13,5 +13,6 @@ level of the tree and each array of records divides into one run of pages for ea
 | Set the policies on the domain's own mapping | That splits it, and `mlockall` then fills the heap. They belong to the file, so a second mapping sets them |
 | Bind strictly | A full node would then fail an allocation |
 
-**Not measured.** No machine with two nodes was at hand. `Placement.*` checks the policies that the kernel records, with hwloc told of two nodes.
+**Tested, but not timed.** No machine with two nodes was at hand. `Placement.*` checks the policies that the kernel records, with hwloc told of two nodes.
+`tests/host/segment/nodes/run` asks Linux 6.1, under QEMU with four nodes, where the pages really lie. Its first run found that [huge pages ignored the policy](bugs/huge-pages-all-on-one-node.md).
 A segment that is upgraded keeps the placement that it had.

@@ -13,6 +13,14 @@ namespace {
 
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 does not declare
 
+// The small page from which the huge page at `offset` is made, and whose memory node it gets. Interleaving
+// picks a page's node by its offset, so the first pages of all huge pages would have the same node.
+std::size_t seed_of(std::size_t offset) {
+  const auto fraction = static_cast<std::uint32_t>(offset / kSpanBytes * 0x9E37'79B9);  // of the golden ratio
+  const auto page = static_cast<std::size_t>(getpagesize());
+  return offset + (kSpanBytes / page * fraction >> 32) * page;
+}
+
 }  // namespace
 
 // Small records come out of the group's reserve, so that frees go on. A domain with no heap serves calls that
@@ -53,7 +61,8 @@ bool Segment::commit_huge(std::span<std::byte> range) const noexcept {
   const auto collapse = [&] {
     for (std::size_t batch = next.fetch_add(kBatchBytes); batch < end; batch = next.fetch_add(kBatchBytes)) {
       const std::size_t bytes = std::min(kBatchBytes, end - batch);
-      for (std::size_t page = 0; page < bytes; page += kSpanBytes) populate(base_ + batch + page, 1);
+      for (std::size_t page = 0; page < bytes; page += kSpanBytes)
+        madvise(base_ + seed_of(batch + page), 1, MADV_POPULATE_WRITE);
       for (int attempt = 0; attempt < 3; ++attempt) {
         if (madvise(base_ + batch, bytes, kMadviseCollapse) == 0 || errno != EAGAIN) break;
       }

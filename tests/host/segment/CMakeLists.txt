@@ -3,3 +3,9 @@ gracetree_add_test(host_segment_test SOURCES identity_test.cpp shortage_test.cpp
 gracetree_add_test(host_upgrade_test SOURCES upgrade_test.cpp LIBRARIES gracetree PROCESSORS 2)
 target_compile_definitions(host_upgrade_test PRIVATE GRACETREE_SAMPLES="${PROJECT_SOURCE_DIR}/tests/host/samples")
 gracetree_add_test(host_placement_test SOURCES placement_test.cpp LIBRARIES gracetree)
+
+# For nodes/run, not for CTest.
+add_executable(host_nodes_test nodes/nodes_test.cpp)
+gracetree_configure(host_nodes_test)
+target_include_directories(host_nodes_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(host_nodes_test PRIVATE gracetree GTest::gmock GTest::gtest_main)
