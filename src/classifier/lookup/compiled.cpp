@@ -31,7 +31,7 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
     find_positions(found);
 
   const Index index = index_;  // a copy, which stays in registers
-  for_each_key(forest_.is_large ? found.keys : 0, [&](std::size_t i) {
+  for_each_key(found.keys, [&](std::size_t i) {
     const StoredRule* const version = &index.stored(index.held_at(found.positions[i]));
     __builtin_prefetch(version);
     if (kWords == kIpv6Words) __builtin_prefetch(version + 1);
