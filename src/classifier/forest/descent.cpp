@@ -53,6 +53,11 @@ struct Portable {
   }
 
   template <std::size_t kWords>
+  static bool may_hold(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    return lanes(leaf, key) != 0;
+  }
+
+  template <std::size_t kWords>
   static BestLanes best_lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
     BestLanes best{.lanes = 1};
     host::for_each_bit(lanes(leaf, key), [&](unsigned lane) {
@@ -101,6 +106,23 @@ struct Avx2 {
     return keys;
   }
 
+  // Zero in each lane whose prefixes hold the key's addresses.
+  template <std::size_t kWords>
+  [[gnu::target("avx2")]] static __m256i stray_address_bits(const Leaf<kWords>& leaf,
+                                                            const Key<kWords>& key) {
+    __m256i bits{};
+    for (std::size_t piece = 0; piece < Leaf<kWords>::kPieces; ++piece) {
+      bits |= _mm256_srlv_epi32(in_every_lane(&key, piece) ^ load(&leaf.addresses[piece]),
+                                _mm256_cvtepu8_epi32(_mm_loadu_si64(&leaf.free_bits[piece])));
+    }
+    return bits;
+  }
+
+  template <std::size_t kWords>
+  [[gnu::target("avx2")]] static bool may_hold(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+    return top_bits(_mm256_cmpeq_epi32(stray_address_bits(leaf, key), __m256i{})) != 0;
+  }
+
   // All ones in each lane that holds the key.
   template <std::size_t kWords>
   [[gnu::target("avx2")]] static __m256i holding(const Leaf<kWords>& leaf, const Key<kWords>& key) {
@@ -110,12 +132,8 @@ struct Avx2 {
     const __m256i signs =
         _mm256_shuffle_epi8(in_every_lane(&key, kPieces + 1), _mm256_set1_epi32(0x02'0100)) ^
         _mm256_set1_epi32(~0xFF'FFFF);
-    __m256i differences =
-        _mm256_subs_epu16(ports, load(&leaf.port_widths)) | (signs & load(&leaf.forbidden_signs));
-    for (std::size_t piece = 0; piece < kPieces; ++piece) {
-      differences |= _mm256_srlv_epi32(in_every_lane(&key, piece) ^ load(&leaf.addresses[piece]),
-                                       _mm256_cvtepu8_epi32(_mm_loadu_si64(&leaf.free_bits[piece])));
-    }
+    const __m256i differences = _mm256_subs_epu16(ports, load(&leaf.port_widths)) |
+                                (signs & load(&leaf.forbidden_signs)) | stray_address_bits(leaf, key);
     return _mm256_cmpeq_epi32(differences, __m256i{});
   }
 
@@ -161,7 +179,11 @@ template <std::size_t kWords, typename Machine, bool kLarge>
 class Descent {
  public:
   Descent(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys, Candidates& found)
-      : memory_(forest.memory<kWords>()), slots_(slots), keys_(keys), found_(found) {}
+      : memory_(forest.memory<kWords>()),
+        slots_(slots),
+        keys_(keys),
+        found_(found),
+        is_divided_(!forest.division.hashed().empty()) {}
 
   // The first tree settles most keys, and goes alone. The others go a few at a time.
   void run(const Forest::Roots& roots) const {
@@ -249,8 +271,19 @@ class Descent {
     }
   }
 
-  void test_leaves(const Walk& walk) const {
+  // A third of the whole test, which turns away most keys that match nothing.
+  KeySet with_addresses_held(const Walk& walk) const {
+    KeySet keys = 0;
     for_each_key(walk.at_leaves, [&](std::size_t key) {
+      const Leaf<kWords>& leaf = memory_.leaf(walk.targets[key]);
+      const std::uint32_t reasons = leaf.next.load().target | (Machine::may_hold(leaf, keys_[key]) ? 1 : 0);
+      keys |= (reasons != 0 ? 1U : 0U) << key;
+    });
+    return keys;
+  }
+
+  void test_leaves(const Walk& walk) const {
+    for_each_key(is_divided_ ? with_addresses_held(walk) : walk.at_leaves, [&](std::size_t key) {
       const Candidate best = best_from<kWords, Machine>(memory_, walk.targets[key], keys_[key],
                                                         {found_.scores[key], found_.positions[key]});
       found_.scores[key] = best.score;
@@ -263,6 +296,7 @@ class Descent {
   const Slot* const slots_;
   const std::span<const Key<kWords>> keys_;
   Candidates& found_;
+  const bool is_divided_;  // most packets are then for hashed rules, and match no entry
 };
 
 // Calls `test(leaf's target)` for each tree in which the key may do as well as `limit`, which that may lower.

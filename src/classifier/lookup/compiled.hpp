@@ -63,20 +63,17 @@ class ForestSearch {
 
   HashSearch hash_search() const { return {index_, hashed_, forest_.sieve()}; }
 
-  // Asks for the first lines that hashing will read.
-  template <typename AnyPacket>
-  [[gnu::always_inline]] void prefetch_hashed(std::span<const AnyPacket> packets) const {
-    if (const PrefixSieve sieve = forest_.sieve()) {
-      for (const AnyPacket& packet : packets) sieve.prefetch(basic_part(packet));
-      return;
-    }
-    const std::uint32_t first = std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple;
-    const PacketWords mask = index_.header->tuples[first].load_mask();
-    std::array<std::uint32_t, kInBoth> homes;
-    for (std::size_t i = 0; i < packets.size(); ++i)
-      homes[i] = index_.home(basic_part(packets[i]), mask, first).bucket;
-    for (const std::uint32_t home : std::span(homes).first(packets.size()))
-      __builtin_prefetch(index_.buckets + home);
+  // These ask for the first lines that hashing will read.
+  [[gnu::always_inline]] void prefetch_hashed(std::span<const Packet> packets) const {
+    const PrefixSieve sieve = forest_.sieve();
+    if (!sieve)
+      return prefetch_homes(index_, std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple, packets);
+    for (const Packet& packet : packets) sieve.prefetch(packet);
+  }
+  [[gnu::noinline]] void prefetch_hashed(std::span<const WidePacket> packets) const {
+    std::array<Packet, kInBoth> basic;
+    std::ranges::transform(packets, basic.begin(), &WidePacket::basic);
+    prefetch_hashed(std::span<const Packet>(basic).first(packets.size()));
   }
 
   template <typename AnyPacket>
