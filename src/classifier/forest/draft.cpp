@@ -10,6 +10,17 @@ namespace {
 
 constexpr std::uint64_t kCachedBytes = 512 << 10;
 
+// A rule that moves while the table is copied can be copied twice, and a few small ties cost lookups little.
+bool are_shared(std::span<const std::uint32_t> sorted_numbers) {
+  constexpr std::size_t kLargeTie = 4, kLeastShare = 8;
+  std::size_t repeats = 0;
+  for (std::size_t i = 1; i < sorted_numbers.size(); ++i) {
+    repeats += sorted_numbers[i] == sorted_numbers[i - 1] ? 1 : 0;
+    if (i + 1 >= kLargeTie && sorted_numbers[i] == sorted_numbers[i + 1 - kLargeTie]) return true;
+  }
+  return repeats * kLeastShare > sorted_numbers.size();
+}
+
 // Where rules share numbers, narrowness gets the bits that nearly all numbers leave free, less a few for
 // higher numbers to come.
 Scoring scoring_for(std::span<const RuleKey> keys) {
@@ -17,7 +28,7 @@ Scoring scoring_for(std::span<const RuleKey> keys) {
   std::vector<std::uint32_t> numbers(keys.size());
   std::ranges::transform(keys, numbers.begin(), &RuleKey::number);
   boost::sort::spreadsort::integer_sort(numbers.begin(), numbers.end());
-  if (std::ranges::adjacent_find(numbers) == numbers.end()) return {};
+  if (!are_shared(numbers)) return {};
   const std::uint32_t high =
       numbers[numbers.size() - 1 - std::min<std::size_t>(numbers.size() / 2, kLeafLanes)];
   return {static_cast<unsigned>(std::max(std::countl_zero(high) - kSpareBits, 0))};
@@ -100,7 +111,8 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   });
   forest.used_bytes = forest.planned_bytes = used;
   forest.capacity = capacity;
-  forest.is_large = used - cells_.size() > kCachedBytes;
+  // Most lookups in a divided forest read only half of a leaf, and no slot.
+  forest.is_large = used - cells_.size() > (is_divided() ? 4 : 1) * kCachedBytes;
   forest.planned_rules = rules_;
   return forest;
 }

@@ -277,6 +277,17 @@ TEST_F(OneForest, TheSameRulesInAnyOrderLoadAsTheSameTrees) {
   EXPECT_EQ(sizes.size(), 1);
 }
 
+TEST_F(OneForest, ScoresHoldNarrownessOnlyWhereTiesAreManyOrLarge) {
+  for (std::uint32_t i = 0; i < 50; ++i)
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, {1 + i, {.source = i, .source_length = 32}}}));
+  for (std::uint8_t length = 1; length <= 3; ++length) {
+    ASSERT_TRUE(writer_.apply({Operation::kInsert, {7, {.source_length = length}}}));
+    ASSERT_NO_FATAL_FAILURE(plan_anew());
+    EXPECT_EQ(forest().scoring.narrowness_bits != 0, length == 3);
+    ASSERT_NO_FATAL_FAILURE(expect_scan(500));
+  }
+}
+
 class DividedForest : public ForestFixture {
  protected:
   DividedForest() : ForestFixture(Kind::kFlows) { most_rules_undivided = 125; }
