@@ -58,8 +58,8 @@ int run(int argc, char** argv) {
   app.add_subcommand("rule-sets", "Lookups on one core in policies, quiet and under changes")
       ->callback([&] { time_rule_sets(settings); })
       ->add_option("RULES", settings.files,
-                   "Rule files, or policy:RULES; either may follow ipv6:. NAME.trace beside NAME.rules gives "
-                   "the packets")
+                   "Rule files, or policy:, blocklist:, attacked: or nested: and a count; any may follow "
+                   "ipv6:. NAME.trace beside NAME.rules gives the packets")
       ->required();
   CLI11_PARSE(app, argc, argv);
   return 0;

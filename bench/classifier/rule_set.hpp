@@ -10,8 +10,9 @@
 namespace gracetree::classifier::bench {
 
 struct RuleSet {
-  // A rule file, or "policy:RULES" for a generated one. With "ipv6:" before either, each bit of an IPv4
-  // address becomes four of an IPv6 one. NAME.trace beside NAME.rules gives the packets.
+  // A rule file, or "policy:", "blocklist:", "attacked:" or "nested:" and a count of rules to generate. With
+  // "ipv6:" before any, each bit of an IPv4 address becomes four of an IPv6 one. NAME.trace beside NAME.rules
+  // gives the packets.
   static RuleSet named(const std::string& name);
 
   std::vector<Packed> rules;  // numbered from 1

@@ -78,7 +78,9 @@ void time_rule_set(const Settings& settings, const std::string& name) {
   std::optional<DpdkAcl> acl;
   const double peer_build = milliseconds_for([&] {
     try {
-      if (set.rules.size() <= kMostRulesOfPeer) acl.emplace(set.rules, set.packets);
+      // It takes minutes for nested ranges too.
+      if (set.rules.size() <= kMostRulesOfPeer && name.find("nested:") == std::string::npos)
+        acl.emplace(set.rules, set.packets);
     } catch (const std::length_error&) {  // NOLINT(bugprone-empty-catch): the line then has no rate for it
     }
   });

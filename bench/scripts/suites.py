@@ -95,7 +95,8 @@ def classification():
     yield Program(OURS, [Case("replicas", "1GB")], bench + ["--gigabytes", 1, "--threads", 1, "replicas"],
                   rf"rules: {figure('fill_s')} s to load[\s\S]*? {figure('record_us')} us a record[\s\S]*"
                   rf" takes {figure('snapshot_s')} s, and {figure('restore_s')}")
-    policies = ["policy:10000", "policy:1000000", "ipv6:policy:10000", "ipv6:policy:1000000"]
+    policies = ["policy:10000", "policy:1000000", "ipv6:policy:10000", "ipv6:policy:1000000",
+                "blocklist:1000000", "attacked:1000000", "nested:10000"]
     yield Program(OURS, [Case("policies", name) for name in policies],
                   ["classifier-bench", "--seed", "{seed}", "--rounds", 3, "--bursts", 32, "rule-sets"] + policies,
                   rf"burst 32 {figure('reads_m')} \S+ M/s, edited {figure('edited_m')}")
