@@ -39,6 +39,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 ## The rule table
 
 - [What a replacement costs a replica](applying-replacements.md)
+- [The heap's side table lies in slices](side-table-in-slices.md)
 - [A burst of one moment, that ends](bursts.md)
 - [A table that has aged](classifier-age.md)
 - [Whole changes, growth and paused writers](classifier-changes.md)

@@ -61,6 +61,34 @@ The quickest fifth of the batches took 290 to 430 ns in most runs, and 415 to 67
 So the order of the misses is not the trouble. Per record, finding the rule has 96 ns of about 480, the three prefetch passes 120, the swap 64, the allocation 40, decoding 46, the free 25, and the notes for listings and watchers about 45.
 The floor has no intent, verdict or totals for each record. Coming near it takes one intent and one verdict for a whole run of records, which changes `Replica` and the heap's recovery. That was not built.
 
+## In stages
+
+Three looks had blamed cache misses and fences. But a table of 3,000 rules, which fits the cache, took 427 ns where one of 8 million took 610, and callgrind counted **3,000 instructions** a record.
+Eight layers each checked, located and copied again. The commonest sample in the swap was a locked add that waited for the new block's cold stores.
+
+So 64 edits are now prepared together, and each then takes effect by itself:
+
+1. One search of the index by number gives the slot, and shows that no other rule has the number.
+2. The slots, the old blocks and their states are fetched, for writing.
+3. Thirty-two new blocks are claimed in one loop and cleared in another, so no locked instruction waits for a cold store.
+4. Each record copies one line, writes its journal and its intent, and swaps. A `Series` admits the bytes of many frees at once, and announces them once.
+
+That leaves three locked instructions of six, and 1,960 instructions. Single insertions and erasures are still judged, but keep the run's turn and its series, and write the phase once where they wrote it three times.
+
+| Step, with the variants in turn on a busy machine; median ns | Same match | Half change | Inserts and deletes |
+|---|---|---|---|
+| [The side table in slices](side-table-in-slices.md), 16 million rules | 429 to 369 | | |
+| The stages, the series, and shorter ways through decoding and the history, 8 million | 278 to 220 | 457 to 369 | 669 to 573 |
+| `-fno-semantic-interposition` | 100 instructions; the time was lost in the noise | | |
+| All of them, with Zipf keys and three readers | 340 to 232 | 724 to 584 | 1,259 to 718 |
+
+| Not kept, or not built | Why |
+|---|---|
+| One intent and one verdict for a run | It would save about 20 stores and one swap, or 25 ns by estimate. But a listing counts on the revision rising in the very step at which lookups see the change |
+| One epoch for several new matches | The same, and the judge would have to see changes that are not yet committed. It is what readers would gain most from: the phase and the ring are a fifth of the time beside three readers |
+| Fetching the ring for writing beside the phase | No gain that six runs could show |
+| Decoding on another thread | It is a tenth of the time, and a leaf's loop and applier are one thread |
+
 ## A whole table
 
 The first load of 43 million rules takes 21 s: 4 s to parse 3 GB of text, 2 s to store a 630 MB image, 5 s for the kernel to zero the

@@ -24,3 +24,7 @@ The aims were 15 and 30. A leaf has a slot for each rule's details, and moving t
 
 At first an edit took a coordinator about 1.2 µs, longer than a host: it searched the directory three times, and missed the cache at each step.
 The searches for 64 edits now advance in step and leave hints, and a single replacement skips the judge. In one run of `classifier-bench replicas` a record took 358 ns, against a host's 413.
+
+Callgrind then showed that 680 of a record's 2,390 instructions compared a leaf's numbers, three times over, in a loop that the compiler had vectorised badly. That is now 16 vector comparisons, and a replacement
+that keeps its match finds its entry once. The search within a group of the directory starts from a guess by the number, and so reads one line in place of four or five. Together, with 16 million rules and in turn:
+273 and 269 ns became 210 and 196. With half the matches new, 435 and 418 became 412 and 355; inserts and deletes, 472 and 479 became 354 and 333.

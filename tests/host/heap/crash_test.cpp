@@ -9,6 +9,7 @@
 #include "host/free/sweep.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/support.hpp"
+#include "host/write/series.hpp"
 
 namespace gracetree::test {
 namespace {
@@ -165,6 +166,48 @@ TEST_P(AtEachHeapStep, NothingIsLeakedDamagedOrBlocked) {
       for (Structure structure{}; self.begin_structure(root, structure) == Status::ok;) ++begun;
       return begun == kMaxStructures;
     }));
+  }
+}
+
+void die_in_a_series(const Domain& domain, const char* step) {
+  Processor self(domain, "victim");
+  Slot& slot = domain.root("slot");
+  trap_step = step;
+  trap_skips = std::strcmp(step, "queue.published") == 0 ? 0 : 2;  // which a series reaches once
+  host::step_hook = [](const char* reached) {
+    if (std::strcmp(reached, trap_step) == 0 && trap_skips-- == 0) raise(SIGKILL);
+  };
+  const Guard section(self);
+  host::Series series(self);
+  std::array<Draft, 5> drafts;
+  series.allocate(std::array<std::uint32_t, 5>{64, 64, 256, 64, 64}, Structure::none, drafts);
+  for (std::uint64_t gate = 0; Draft & draft : drafts)
+    std::ignore = series.replace(slot, slot.load(), draft, {.gate = ++gate});
+}
+
+TEST(Series, AKillAtAnyStepLeavesOnlyTheBlockInTheSlot) {
+  for (const char* step :
+       {"allocate.recorded", "allocate.claimed", "replace.admitted", "replace.prepared", "replace.swapped",
+        "replace.kept", "queue.written", "replace.queued", "queue.published"}) {
+    SCOPED_TRACE(step);
+    const ScratchName name;
+    const Domain untended = open(name.get(), false);
+    Slot& slot = untended.root("slot");
+    const pid_t victim = fork();
+    if (victim == 0) {
+      const Domain own = open(name.get(), false);
+      Processor first(own, "first");
+      std::ignore = first.replace(own.root("slot"), first.allocate(64));
+      die_in_a_series(own, step);
+      _exit(0);
+    }
+    int status = 0;
+    ASSERT_TRUE(waitpid(victim, &status, 0) == victim && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL);
+    const Domain keeper = open(name.get(), true);
+    keeper.open_gate(5);
+    EXPECT_TRUE(eventually([&] { return keeper.census().bytes == keeper.block_bytes(slot.load()); }));
+    const host::Heap& heap = host::Attachment::of(keeper).tracker.heap;
+    EXPECT_EQ(heap.state(heap.locate(slot.load()).value()).use(), host::Use::live);
   }
 }
 
