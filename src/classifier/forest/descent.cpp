@@ -153,21 +153,29 @@ struct Avx2 {
 };
 #endif
 
-// Gives the better of `best` and the entries that hold the key in a leaf, and in those that follow it.
+// For a leaf whose entries do not hold the key, the score is kNoScore.
 template <std::size_t kWords, typename Machine>
-Candidate best_from(TreeMemory<kWords> memory, std::uint32_t target, const Key<kWords>& key, Candidate best) {
-  const auto test = [&](const Leaf<kWords>& leaf) {
-    const auto [score, lanes] = Machine::best_lanes(leaf, key);
-    SlotPosition position = leaf.positions[__builtin_ctz(lanes)].load(host::kRelaxed);
-    position = if_at_most(lanes & (lanes - 1), 0, position, Candidate::kTied);
-    position = if_at_most(best.score, score, Candidate::kTied, position);
-    best = {std::min(score, best.score), if_at_most(score, best.score, position, best.position)};
-  };
-  test(memory.leaf(target));
+Candidate best_in(const Leaf<kWords>& leaf, const Key<kWords>& key) {
+  const auto [score, lanes] = Machine::best_lanes(leaf, key);
+  const SlotPosition first = leaf.positions[std::countr_zero<std::uint64_t>(lanes)].load(host::kRelaxed);
+  return {score, if_at_most(lanes & (lanes - std::uint64_t{1}), 0, first, Candidate::kTied)};
+}
+
+Candidate better_of(Candidate a, Candidate b) {
+  return a.score < b.score ? a : Candidate{b.score, a.score == b.score ? Candidate::kTied : b.position};
+}
+
+// The best in a leaf and in those that follow it. Entries worse than `limit` may be passed over.
+template <std::size_t kWords, typename Machine>
+Candidate best_from(TreeMemory<kWords> memory, std::uint32_t target, const Key<kWords>& key,
+                    const Score& limit) {
+  Candidate best = best_in<kWords, Machine>(memory.leaf(target), key);
   // Few leaves lead on, and few of a long run hold the key.
-  for (Edge next = memory.leaf(target).next.load(); next.bound <= best.score;) [[unlikely]] {
+  for (Edge next = memory.leaf(target).next.load();
+       next.target != 0 && next.bound <= std::min(best.score, limit);)
+    [[unlikely]] {
       const Leaf<kWords>& leaf = memory.leaf(next.target);
-      if (Machine::lanes(leaf, key) != 0) test(leaf);
+      if (Machine::lanes(leaf, key) != 0) best = better_of(best, best_in<kWords, Machine>(leaf, key));
       next = leaf.next.load();
     }
   return best;
@@ -283,13 +291,28 @@ class Descent {
   }
 
   void test_leaves(const Walk& walk) const {
-    for_each_key(is_divided_ ? with_addresses_held(walk) : walk.at_leaves, [&](std::size_t key) {
-      const Candidate best = best_from<kWords, Machine>(memory_, walk.targets[key], keys_[key],
-                                                        {found_.scores[key], found_.positions[key]});
-      found_.scores[key] = best.score;
-      found_.positions[key] = best.position;
-      if (kLarge) __builtin_prefetch(slots_ + static_cast<std::uint32_t>(best.position));
+    const KeySet keys = is_divided_ ? with_addresses_held(walk) : walk.at_leaves;
+    if (keys == 0) return;
+    Candidates own;
+    fill(own.scores, kNoScore);
+    fill(own.positions, 0);
+    for_each_key(keys, [&](std::size_t key) {
+      const Candidate best =
+          best_from<kWords, Machine>(memory_, walk.targets[key], keys_[key], found_.scores[key]);
+      own.scores[key] = best.score;
+      own.positions[key] = best.position;
+      if (kLarge)
+        __builtin_prefetch(
+            slots_ + if_at_most(best.score, kWorstScore, static_cast<std::uint32_t>(best.position), 0U));
     });
+    // As better_of(), in a form that compilers vectorize.
+    for (std::size_t key = 0; key < kKeysAtOnce; ++key) {
+      const Score score = own.scores[key], before = found_.scores[key];
+      const SlotPosition position = own.positions[key], kept = found_.positions[key];
+      const SlotPosition newer = score == before ? Candidate::kTied : position;
+      found_.positions[key] = score <= before ? newer : kept;
+      found_.scores[key] = std::min(score, before);
+    }
   }
 
   const TreeMemory<kWords> memory_;
@@ -356,7 +379,8 @@ Candidate find_candidate(const Forest& forest, const Key<kWords>& key) {
   on_this_machine([&]<typename Machine>(Machine) {
     Candidate best;
     descend_alone<kWords, Machine>(forest, key, best.score, [&](Edge edge) {
-      best = best_from<kWords, Machine>(forest.memory<kWords>(), edge.target, key, best);
+      best =
+          better_of(best, best_from<kWords, Machine>(forest.memory<kWords>(), edge.target, key, best.score));
     });
     found = best;
   });

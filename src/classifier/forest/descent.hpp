@@ -13,6 +13,11 @@ using KeySet = std::uint32_t;
 
 template <typename Visit>
 void for_each_key(std::uint64_t keys, Visit visit) {
+  if (keys == KeySet(~0U)) {
+#pragma GCC unroll 4
+    for (std::size_t key = 0; key < kKeysAtOnce; ++key) visit(key);
+    return;
+  }
   for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
 }
 

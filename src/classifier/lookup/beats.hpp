@@ -11,11 +11,11 @@ inline bool matches(const StoredRule& version, const Packet& packet) {
   // One test passes the usual rule, which is not wide and has no flags to confuse with an ICMP type.
   const Match& match = version.rule.key.match;
   constexpr Match kUnusual{.source_length = 0x80, .tcp_flags_mask = 0xFF};
-  const auto last_word = [](const Match& of) {
-    return std::bit_cast<std::array<std::uint64_t, 3>>(of).back();
-  };
-  if ((last_word(match) & last_word(kUnusual)) != 0 && (match.is_wide() || packet.has_icmp_type()))
-      [[unlikely]]
+  constexpr std::uint64_t kUnusualBits = std::bit_cast<std::array<std::uint64_t, 3>>(kUnusual).back();
+  std::uint64_t last_word = 0;
+  std::memcpy(&last_word, reinterpret_cast<const std::byte*>(&match + 1) - sizeof last_word,
+              sizeof last_word);
+  if ((last_word & kUnusualBits) != 0 && (match.is_wide() || packet.has_icmp_type())) [[unlikely]]
     return version.contains({packet});
   return version.distance(packet) == 0;
 }

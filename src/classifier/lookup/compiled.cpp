@@ -5,9 +5,15 @@
 namespace gracetree::classifier {
 namespace {
 
+// Null for an empty slot.
+const StoredRule* version_at(const Index& index, SlotPosition position) {
+  const Ref held = index.held_at(position);
+  return is_block(held) ? &index.stored(held) : nullptr;
+}
+
 template <typename AnyPacket>
-bool is_answer(const Index& index, Ref held, Scoring scoring, Score score, const AnyPacket& packet) {
-  return is_block(held) && scoring.of(index.rule(held)->key) == score && matches(index.stored(held), packet);
+bool is_answer(const StoredRule* version, Scoring scoring, Score score, const AnyPacket& packet) {
+  return version != nullptr && scoring.of(version->rule.key) == score && matches(*version, packet);
 }
 
 }  // namespace
@@ -31,17 +37,18 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
     find_positions(found);
 
   const Index index = index_;  // a copy, which stays in registers
-  for_each_key(found.keys, [&](std::size_t i) {
-    const StoredRule* const version = &index.stored(index.held_at(found.positions[i]));
-    __builtin_prefetch(version);
-    if (kWords == kIpv6Words) __builtin_prefetch(version + 1);
-  });
+  std::array<const StoredRule*, kKeysAtOnce> versions;
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < count; ++i) {
+    versions[i] = version_at(index, found.positions[i]);
+    __builtin_prefetch(versions[i]);
+    if (kWords == kIpv6Words && versions[i] != nullptr) __builtin_prefetch(versions[i] + 1);
+  }
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
     for_each_key(found.keys, [&](std::size_t i) {
-      const Ref held = index.held_at(found.positions[i]);
-      if (is_answer(index, held, scoring, found.scores[i], packets[places(i)])) [[likely]] {
-        answers[places(i)] = index.rule(held);
+      if (is_answer(versions[i], scoring, found.scores[i], packets[places(i)])) [[likely]] {
+        answers[places(i)] = &versions[i]->rule;
       } else {
         unsettled |= host::bit(i);
       }
@@ -82,9 +89,8 @@ template <typename AnyPacket>
     return find_candidate(forest_, key);
   });
   if (score == Candidate::kNone) return nullptr;
-  const Ref held = index_.held_at(position);
-  return is_answer(index_, held, forest_.scoring, score, packet) ? index_.rule(held)
-                                                                 : find(packet, kAnyVersion);
+  const StoredRule* const version = version_at(index_, position);
+  return is_answer(version, forest_.scoring, score, packet) ? &version->rule : find(packet, kAnyVersion);
 }
 
 template const Rule* ForestSearch::find_alone(const Packet&) const;
