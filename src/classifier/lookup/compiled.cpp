@@ -76,8 +76,9 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
   prefetch_way(forest_, key, Reach::kTargets);
   for (const Probe home : std::span(homes).first(count)) {
     const Bucket& bucket = index_.buckets[home.bucket];
+    // Only an address, since the slot may have been erased just now.
     bucket.for_each_of(bucket.slots_with(home.fingerprint),
-                       [&](Ref held) { __builtin_prefetch(index_.rule(held)); });
+                       [&](Ref held) { __builtin_prefetch(index_.heap + held.offset()); });
   }
 }
 

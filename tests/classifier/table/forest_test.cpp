@@ -1,4 +1,5 @@
 // The compiled form gives the answers of a linear scan, and goes on serving while its rules change.
+#include <deque>
 #include <set>
 #include <thread>
 
@@ -205,6 +206,28 @@ TEST_F(OneForest, LookupsUseTheIndexWhileTheForestsLockIsKept) {
   ASSERT_NO_FATAL_FAILURE(expect_scan(1000));
   ASSERT_EQ(compile(table_, processor_), Status::ok);
   EXPECT_FALSE(serving_forest(table_)->has_strays);
+}
+
+// An erased slot names the processor that erased it, in the bits where a block has its offset.
+TEST_F(OneForest, LookupsPassEntriesWhoseSlotsAreErased) {
+  const Generator generator({1, 30'000, kSmallRules, Style::kPolicy});
+  fill(domain_, generator);
+  ASSERT_TRUE(is_served() && forest().is_large);
+  std::array<Packet, 4> packets;
+  const Held paused(TableAccess::locks(table_).forest, processor_);
+  std::deque<Processor> erasers;
+  for (std::uint32_t index = 0; index < packets.size(); ++index) {
+    Writer writer(table_, erasers.emplace_back(domain_, "eraser"));
+    ASSERT_TRUE(writer.apply({Operation::kErase, generator.key(index)}));
+    ASSERT_EQ(writer.settle(), Status::ok);
+    packets[index] = generator.packet(index);
+  }
+  ASSERT_TRUE(is_served());
+  const Guard guard(processor_);
+  std::array<const Rule*, packets.size()> answers;
+  table_.lookup(packets, answers);
+  for (std::uint32_t index = 0; index < packets.size(); ++index)
+    EXPECT_TRUE(answers[index] == nullptr || answers[index]->key != generator.key(index));
 }
 
 TEST_F(OneForest, ACompilerReplacesAForestThatIsFull) {
