@@ -6,7 +6,7 @@
 namespace gracetree::host {
 
 void BlockCache::add(std::span<const BlockVersion> freed) noexcept {
-  if (bytes_ >= kMostBytes) flush();
+  if (bytes_ >= most_bytes()) flush();
   for (const BlockVersion& claim : freed) {
     const Format format = heap_.format(claim.block.span());
     const unsigned size_class = format.size_class();

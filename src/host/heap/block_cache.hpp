@@ -29,8 +29,6 @@ class BlockCache {
 
  private:
   static constexpr unsigned kCachedClasses = class_of(4096) + 1;
-  // At the highest rates, one grace period frees over 16 MiB. A hinted block in a large heap takes a search.
-  static constexpr std::uint64_t kMostBytes = 32 << 20;
   static constexpr std::size_t kShelves = 4;
   // Readers may still cache a freed block. It is taken from them up to this many allocations before its
   // reuse.
@@ -52,6 +50,11 @@ class BlockCache {
     std::uint64_t cold = 0;  // a bit for each class that has been added to since warm()
   };
 
+  // At the highest rates, one grace period frees over 16 MiB, and a hinted block in a large heap takes a
+  // search. But a small heap needs its spans back, which takes their hints.
+  std::uint64_t most_bytes() const noexcept {
+    return std::clamp<std::uint64_t>(heap_.capacity() / 128, 8 << 20, 32 << 20);
+  }
   Shelf* find(Pool pool) const noexcept {
     for (const std::unique_ptr<Shelf>& shelf : shelves_) {
       if (shelf->allocator.pool == pool) return shelf.get();

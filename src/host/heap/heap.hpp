@@ -159,6 +159,7 @@ class Heap {
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
+  std::uint64_t capacity() const noexcept { return size_; }
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Takes the spans that lie wholly in a region. A later call must give the same bytes, or more.
   void annex(std::span<const std::byte> region) noexcept;
