@@ -10,7 +10,9 @@ that coordinators ask of a crowd still applies.
 
 **Test.** `Hosts/ProtocolBlackout.HostsCatchUpTogetherAndNoMachineSendsManyCopies/17`.
 
-**Left open.** 99 of 100 seeds now take 170 to 220 ms. Seed 66 takes 500 ms: it has two takeovers too, and five hosts still
-lose a round, among them the guest that the first root had adopted.
+**A second cause.** Seed 66 still took 500 ms. The first root had adopted one guest, and so given it a ledger. The second sent that guest to
+another, which had no parent yet. A host that refuses for that reason calls the guest back once it has one, but knew a guest only by its asking
+for a ledger. It now calls back every host that has yet to join. All 100 seeds take 160 to 220 ms, and the test is
+`ProtocolBlackoutWithTwoRoots.AGuestThatHasALedgerLosesNoRound`.
 
     gracetree-sim blackout --fleet --hosts 17 --fanout 8 --early-checkpoint-bytes 1000000 --restore-us 20000 --seeds 100

@@ -34,11 +34,10 @@ TEST(ProtocolScale, TheBusiestMachinesMessagesDependOnFanoutAlone) {
   EXPECT_LT(busiest_frames_per_batch(997), 1.25 * busiest_frames_per_batch(110));
 }
 
-class ProtocolBlackout : public testing::TestWithParam<std::uint32_t> {};
-
 // The model's times are exact. One round of retries alone would take 0.3 s more.
-TEST_P(ProtocolBlackout, HostsCatchUpTogetherAndNoMachineSendsManyCopies) {
-  sim::Setup setup = modelled_fleet(GetParam());
+void expect_quick_return(std::uint32_t hosts, std::uint64_t seed) {
+  sim::Setup setup = modelled_fleet(hosts);
+  setup.seed = seed;
   setup.config.fanout = 8;
   setup.config.early_checkpoint_bytes = 1'000'000;
   setup.restore_time = 20ms;
@@ -50,6 +49,15 @@ TEST_P(ProtocolBlackout, HostsCatchUpTogetherAndNoMachineSendsManyCopies) {
   world.drain(10s);
   EXPECT_TRUE(world.alerts.empty());
 }
+
+class ProtocolBlackout : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(ProtocolBlackout, HostsCatchUpTogetherAndNoMachineSendsManyCopies) {
+  expect_quick_return(GetParam(), 1);
+}
+
+// With this seed two coordinators take over within 3 ms, and the first has adopted a guest by then.
+TEST(ProtocolBlackoutWithTwoRoots, AGuestThatHasALedgerLosesNoRound) { expect_quick_return(17, 66); }
 
 INSTANTIATE_TEST_SUITE_P(Hosts, ProtocolBlackout, testing::Values(17, 110),
                          testing::PrintToStringParamName());

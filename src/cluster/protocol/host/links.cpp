@@ -28,7 +28,7 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
 void HostMachine::handle(Address from, const Attach& attach, Time now) {
   if (const std::optional<Reason> reason = objection(from, attach)) {
     driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
-    if (!finder_.parent() && attach.wants_ledger) waiting_.add(from, attach, now);
+    if (!finder_.parent() && (attach.wants_ledger || !attach.admitted)) waiting_.add(from, attach, now);
     return;
   }
   Welcome welcome{.depth = finder_.depth(), .head = known_head()};
