@@ -15,6 +15,10 @@ constexpr std::size_t kMaxStretchesWaiting = 32;
 /// A cached checkpoint is renewed no oftener than this, nor than its size at this rate.
 constexpr auto kShortestRenewal = 10s;
 constexpr std::uint64_t kRenewalBytesPerSecond = 4 << 20;
+/// A fetch slows the host's other work, so fetches fill at most one part in this many of its time. That needs
+/// no longer rest than this, since a large file is fetched faster. See journal/fleet-second-profile.md.
+constexpr int kPartsOfTime = 3;
+constexpr std::chrono::seconds kLongestSparingRest{120};
 /// Fetching a new checkpoint is quicker than replaying a log of more than this and twice the old one's size.
 constexpr std::uint64_t kLongLogBytes = 32 << 20;
 constexpr auto kLongestStall = 10s;
@@ -178,8 +182,8 @@ void HostCache::choose_checkpoint(const View& view, bool is_usable) {
     if (!held.empty()) files_.shelf.clear();
     return;
   }
-  const auto rest =
-      std::max<Clock::duration>(kShortestRenewal, 1s * (newest.file.bytes / kRenewalBytesPerSecond));
+  const std::chrono::seconds paced(newest.file.bytes / kRenewalBytesPerSecond);
+  const auto rest = std::max({kShortestRenewal, paced, std::min(kPartsOfTime * paced, kLongestSparingRest)});
   const bool rested = renewed_at_ == Clock::time_point{} || Clock::now() - renewed_at_ >= rest;
   const bool is_stale = !is_usable || newest.point.offset - base.offset >= newest.file.bytes / 4;
   // A load has made the cache useless.
