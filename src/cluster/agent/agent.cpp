@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kTick = 100ms;
-/// After this long without progress, ticks wait for the wakeups that heartbeats need.
+/// After this long with no progress and no broken link, ticks wait for the wakeups that heartbeats need.
 constexpr auto kQuietAfter = 1s;
 constexpr auto kRootTimeout = 1s;
 
@@ -140,6 +140,7 @@ class Agent::Impl {
     if (coordinator_) coordinator_->machine().unreachable(peer, now());
     host_.unreachable(peer);
     requests_.unreachable(peer);
+    stirred_at_ = now();
     poll_soon();
   }
 
@@ -167,7 +168,7 @@ class Agent::Impl {
   }
 
   [[nodiscard]] protocol::Time next_tick() const {
-    const bool may_wait = ticked_at_ - progressed_at_ > kQuietAfter && now() < ticked_at_ + kTick;
+    const bool may_wait = context_.is_quiet && now() < ticked_at_ + kTick;
     return ticked_at_ + kTick + (may_wait ? tick_slack_ : 0us);
   }
 
@@ -179,7 +180,8 @@ class Agent::Impl {
     auto status = describe();
     ticked_at_ = now();
     if (status.progress != status_.progress || status.progress.applied != status.progress.accepted)
-      progressed_at_ = ticked_at_;
+      stirred_at_ = ticked_at_;
+    context_.is_quiet = ticked_at_ - stirred_at_ > kQuietAfter;
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -274,7 +276,7 @@ class Agent::Impl {
                                              ? context_.protocol_config().heartbeat_slack()
                                              : context_.protocol_config().child_slack();
   protocol::Time ticked_at_;
-  protocol::Time progressed_at_ = now();
+  protocol::Time stirred_at_ = now();
   std::optional<Proposer> proposer_;
 
   mutable std::mutex status_mutex_;

@@ -56,6 +56,8 @@ struct Context {
   const bool private_blocks;  ///< As Replica::has_private_blocks().
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
+  /// For a while no change has come and no link has broken, so polls can be rare. Any thread may read it.
+  std::atomic<bool> is_quiet{false};
   /// See Record::unnamed_log. Any thread may read it.
   std::atomic<bool> log_is_unnamed{false};
   protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.

@@ -26,6 +26,16 @@ class StopFlag {
     return !changed_.wait_for(lock, duration, [this] { return raised_; });
   }
 
+  /// Sleeps for one `period`, and for more while `is_idle`, up to `longest` in all. False if the flag is
+  /// raised.
+  template <class IsIdle>
+  bool rest(std::chrono::milliseconds period, std::chrono::milliseconds longest, IsIdle is_idle) const {
+    for (auto slept = period; sleep(period); slept += period) {
+      if (period.count() == 0 || slept + period > longest || !is_idle()) return true;
+    }
+    return false;
+  }
+
  private:
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

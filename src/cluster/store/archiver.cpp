@@ -14,6 +14,8 @@ using protocol::batch_key;
 using protocol::Head;
 
 constexpr auto kPeriod = 200ms;
+/// While the log stands still. It is well within kKeepingUp.
+constexpr auto kQuietPeriod = 1s;
 constexpr auto kStartPoll = 5ms;
 constexpr auto kEvictionPeriod = 300ms;
 /// An archive that has taken nothing from etcd for this long is not waited for.
@@ -42,6 +44,7 @@ Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
       folder_(context.config.directory_of(self_) / "archive"),
       requests_(context.requests),
       log_(context.log),
+      is_quiet_(context.is_quiet),
       supervisor_(supervisor),
       client_(context.config, self_, self_, [this] { return stop_.raised(); }),
       page_batches_(kMinPageBatches),
@@ -116,8 +119,11 @@ std::optional<std::uint64_t> Archiver::current_end() const {
 }
 
 void Archiver::run() {
-  for (std::chrono::milliseconds pause{}; stop_.sleep(pause);) {
+  bool found_nothing = false;
+  const auto is_idle = [&] { return found_nothing && is_quiet_ && supervisor_.health().serving; };
+  for (std::chrono::milliseconds pause{}; stop_.rest(pause, kQuietPeriod, is_idle);) {
     pause = kPeriod;
+    found_nothing = false;
     try {
       std::unique_lock lock(mutex_);
       if (!damage_.empty()) set_aside(damage_);
@@ -132,8 +138,10 @@ void Archiver::run() {
         pause = kStartPoll;
         continue;
       }
+      const auto before = through_;
       if (copy()) pause = 0ms;
       if (Clock::now() - evicted_at_ >= kEvictionPeriod) evict();
+      found_nothing = through_ == before;
     } catch (const etcd::Unavailable&) {
       pause = kPeriod / 4;  // The supervisor reports it.
     } catch (const Malformed& damage) {

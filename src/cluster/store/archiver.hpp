@@ -56,6 +56,7 @@ class Archiver {
   std::filesystem::path folder_;
   Requests& requests_;
   spdlog::logger& log_;
+  const std::atomic<bool>& is_quiet_;
   const etcd::Supervisor& supervisor_;
 
   // These belong to thread_.

@@ -55,7 +55,7 @@ class EtcdStore : public Store {
         supervisor_(
             config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
-            is_log_lost),
+            is_log_lost, [&context] { return context.is_quiet.load(); }),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {

@@ -37,16 +37,24 @@ class Etcd : public testing::Test {
 
   void start(MemberIndex member) {
     auto supervisor = std::make_unique<Supervisor>(
-        config_, member, logs_[member], [this, member](MemberIndex peer, const Question& question, auto) {
+        config_, member, logs_[member],
+        [this, member](MemberIndex peer, const Question& question, auto) {
           const std::lock_guard lock(mutex_);
+          if (member == 0) note_question();
           auto state =
               supervisors_[peer] ? std::optional(supervisors_[peer]->answer(question)) : std::nullopt;
           if (!state && member == hears_a_joiner_) state = PeerState{.phase = Phase::kJoining};
           if (state && nobody_joins_) state->quorum = false;
           return state;
-        });
+        },
+        nullptr, nullptr, nullptr, [this] { return is_quiet_.load(); });
     const std::lock_guard lock(mutex_);
     supervisors_[member] = std::move(supervisor);
+  }
+
+  void note_question() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - std::exchange(asked_at_, now) >= 1s) ++long_rests_;
   }
 
   /// As a crash would leave it.
@@ -138,6 +146,9 @@ class Etcd : public testing::Test {
   std::array<spdlog::logger, 3> logs_{spdlog::logger("0", sink_), spdlog::logger("1", sink_),
                                       spdlog::logger("2", sink_)};
   std::mutex mutex_;
+  std::atomic<bool> is_quiet_ = false;
+  Time asked_at_ = std::chrono::steady_clock::now();  // Of the first member, as is the count.
+  std::atomic<int> long_rests_ = 0;
   std::atomic<bool> nobody_joins_ = false;
   std::atomic<MemberIndex> hears_a_joiner_ =
       3;  // This member takes a stopped supervisor for one that is joining.

@@ -33,6 +33,19 @@ TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
   EXPECT_EQ(get(2), "kept");
 }
 
+TEST_F(Etcd, AQuietMemberLooksOnceASecondAndStillBringsItsEtcdBack) {
+  start_all();
+  put(0, "kept");
+  long_rests_ = 0;
+  is_quiet_ = true;
+  ASSERT_TRUE(eventually([&] { return long_rests_ >= 2; }));
+  const int pid = supervisors_[0]->health().pid;
+  ::kill(pid, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return supervisors_[0]->health().pid != pid; }));
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_EQ(get(0), "kept");
+}
+
 TEST_F(Etcd, AReadOfTheHeadFetchesNoLaterKey) {
   start_all();
   Client client(config_, 0, 0);

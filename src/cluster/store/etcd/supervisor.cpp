@@ -14,6 +14,8 @@ using Clock = std::chrono::steady_clock;
 using Kind = Action::Kind;
 
 constexpr auto kPoll = 10ms;
+/// A round costs etcd three calls, which is most of what an idle coordinator does.
+constexpr auto kQuietPeriod = 1s;
 /// For a question asked while a call to etcd waits, which must leave that call most of its time.
 constexpr auto kQuickTimeout = 100ms;
 /// A probe may have to connect, and its read goes to the leader, which asks a quorum.
@@ -46,7 +48,8 @@ RestartMachine::Names names_of(const Config& config) {
 }  // namespace
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-                       std::function<bool()> is_root, FindDamage find_damage, IsLogLost is_log_lost)
+                       std::function<bool()> is_root, FindDamage find_damage, IsLogLost is_log_lost,
+                       std::function<bool()> is_quiet)
     : config_(config),
       self_(self),
       log_(log),
@@ -54,6 +57,7 @@ Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& l
       is_root_(std::move(is_root)),
       find_damage_(find_damage ? std::move(find_damage) : [](Client&, bool) { return std::string(); }),
       is_log_lost_(std::move(is_log_lost)),
+      is_quiet_(std::move(is_quiet)),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
       lone_patience_(kLonePatience),
@@ -97,13 +101,16 @@ StoreHealth Supervisor::health() const {
 // Other threads change only the machine's memory as a witness and the operator's word, so this thread reads
 // the rest without the lock.
 void Supervisor::run() {
-  while (stop_.sleep(machine_.query().delay)) {
+  bool well = false;
+  const auto is_idle = [&] { return well && is_quiet_ && is_quiet_() && process_.running(); };
+  while (stop_.rest(machine_.query().delay, kQuietPeriod, is_idle)) {
     const auto seen = observe(machine_.query());
     if (stop_.raised()) break;  // Calls that were cut short say nothing.
     std::unique_lock lock(mutex_);
     const auto action = machine_.decide(seen);
     lock.unlock();
     publish();
+    well = action.kind == Kind::kNothing && all_are_well(seen);
     if (action.kind == Kind::kNothing) continue;
     const auto result = perform(action);
     if (stop_.raised()) break;
@@ -113,6 +120,14 @@ void Supervisor::run() {
     publish();
   }
   seal();
+}
+
+bool Supervisor::all_are_well(const Observation& seen) const {
+  const auto is_well = [](const std::optional<PeerState>& state) {
+    return state && state->quorum && !state->wants_restart;
+  };
+  return machine_.serving() && seen.probe.result == Probe::Result::kQuorum && is_well(machine_.state()) &&
+         std::ranges::all_of(machine_.others(), [&](auto peer) { return is_well(seen.peers[peer]); });
 }
 
 Observation Supervisor::observe(const Query& query) {

@@ -26,9 +26,11 @@ class Supervisor {
   /// Whether some replica is known to hold changes that this etcd lacks. Throws if a call fails.
   using IsLogLost = std::function<bool(Client&)>;
 
-  /// Throws Error if etcd_program cannot be used. The last three are called on the supervisor's thread.
+  /// Throws Error if etcd_program cannot be used. The last four are called on the supervisor's thread.
+  /// While `is_quiet` and all three members are well, it looks at them less often.
   Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
-             std::function<bool()> is_root = {}, FindDamage find_damage = {}, IsLogLost is_log_lost = {});
+             std::function<bool()> is_root = {}, FindDamage find_damage = {}, IsLogLost is_log_lost = {},
+             std::function<bool()> is_quiet = {});
   /// Stops etcd, and seals its folder if a peer can vouch for it.
   ~Supervisor();
 
@@ -40,6 +42,7 @@ class Supervisor {
 
  private:
   void run();
+  [[nodiscard]] bool all_are_well(const Observation& seen) const;
   Observation observe(const Query& query);
   void note_releases(const Observation& seen);
   void require_fit_peers() const;
@@ -71,6 +74,7 @@ class Supervisor {
   std::function<bool()> is_root_;
   FindDamage find_damage_;
   IsLogLost is_log_lost_;
+  std::function<bool()> is_quiet_;
   StopFlag stop_;
   Process process_;
   Disk disk_;
