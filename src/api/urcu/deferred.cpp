@@ -7,13 +7,16 @@
 #include <utility>
 
 #include "api/urcu/readers.hpp"
+#include "gracetree/types.hpp"
 #include "host/os/errors.hpp"
 #include "host/os/race_detector.hpp"
 
 namespace gracetree::urcu {
 namespace {
 
-constexpr unsigned kLongestRun = 128;
+// Taking and freeing a run needs the allocator's lock, for which the thread and the helper would contend.
+constexpr unsigned kLongestRun = 1024;
+constexpr std::size_t kFetchedAhead = 16;  // calls
 constexpr unsigned kSealed = 1U << 31;
 
 // Its calls follow it in memory.
@@ -37,10 +40,13 @@ void disown(Run* run) noexcept {
 
 void make_calls(rcu_head* head) noexcept {
   Run* const run = static_cast<Run*>(head);
-  for (const DeferredCall& call : std::span(run->calls(), run->length & ~kSealed)) {
+  const std::span calls(run->calls(), run->length & ~kSealed);
+  for (std::size_t i = 0; i < calls.size(); ++i) {
+    // Most arguments are blocks to free, which another core last used.
+    if (i + kFetchedAhead < calls.size()) prefetch_to_write(calls[i + kFetchedAhead].argument);
     // As in liburcu, grace periods do not wait for a deferred function. One that reads says so.
     if (run->flavour == Flavour::qsbr) set_runs_deferred(true);
-    call.function(call.argument);
+    calls[i].function(calls[i].argument);
   }
   disown(run);
 }
