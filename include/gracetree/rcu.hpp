@@ -41,7 +41,8 @@ inline constinit thread_local ThreadRegions thread_regions;
 
 void open_region() noexcept;
 void close_region() noexcept;
-void schedule(std::function<void()> deleter, std::size_t bytes);
+// `object` is only prefetched, just before its deleter runs.
+void schedule(std::function<void()> deleter, std::size_t bytes, const void* object);
 
 // A deleter's code must outlast it, so a shared object that retires anything stays in place after dlclose().
 bool keep_loaded(const void* address) noexcept;
@@ -53,6 +54,12 @@ template <class T>
 constexpr std::size_t counted_bytes() {
   if constexpr (requires { sizeof(T); }) return sizeof(T);
   return 0;
+}
+
+template <class T>
+const void* address_of(T* object) {
+  if constexpr (std::is_convertible_v<T*, const void*>) return object;
+  return nullptr;
 }
 
 }  // namespace compat
@@ -120,7 +127,7 @@ class rcu_obj_base {
       deleter = std::move(gracetree_deleter_);
       deleter(static_cast<T*>(this));
     };
-    compat::schedule(run, sizeof(T));
+    compat::schedule(run, sizeof(T), this);
   }
 
  protected:
@@ -141,10 +148,11 @@ void rcu_retire(T* p, D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) {
   static_assert(std::is_move_constructible_v<D> && std::is_invocable_v<D&, T*>);
   static_cast<void>(&compat::kept_loaded<std::void_t<T>>);
   if constexpr (std::is_empty_v<D> && std::is_trivially_copy_constructible_v<D>) {
-    compat::schedule([p, d]() mutable { d(p); }, compat::counted_bytes<T>());
+    compat::schedule([p, d]() mutable { d(p); }, compat::counted_bytes<T>(), compat::address_of(p));
   } else {
     auto owner = std::make_unique<D>(std::move(d));
-    compat::schedule([p, held = owner.get()] { (*std::unique_ptr<D>(held))(p); }, compat::counted_bytes<T>());
+    compat::schedule([p, held = owner.get()] { (*std::unique_ptr<D>(held))(p); }, compat::counted_bytes<T>(),
+                     compat::address_of(p));
     static_cast<void>(owner.release());
   }
 }

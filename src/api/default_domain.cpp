@@ -284,16 +284,6 @@ void close_own_region() noexcept {
   if (own.passed_cap) hold_at_cap();
 }
 
-void schedule_own(std::function<void()>&& deleter, std::size_t bytes) {
-  const InCall marked;
-  note_user();
-  if (!tiers::schedule(std::move(deleter), bytes)) {
-    own.passed_cap = true;
-    update_fast_path();
-  }
-  if (own.passed_cap && thread_regions.open == 0) hold_at_cap();
-}
-
 void wait_own(Status (*wait)(), const char* call) noexcept {
   const bool outermost = !thread_regions.in_call;
   const InCall marked;
@@ -384,6 +374,16 @@ void show_own_helpers(const Helpers& shown) {
 
 }  // namespace
 
+void schedule_own(std::function<void()>&& deleter, std::size_t bytes, const void* object) {
+  const InCall marked;
+  note_user();
+  if (!tiers::schedule(std::move(deleter), bytes, object)) {
+    own.passed_cap = true;
+    update_fast_path();
+  }
+  if (own.passed_cap && thread_regions.open == 0) hold_at_cap();
+}
+
 // A handler that lands here and goes online finds the mark, and takes a fallback section. One that returns in
 // another state than it found leaves the rest to set_own_mode().
 bool try_setting_mode(ThreadState& thread, Mode mode, Mode& shown) noexcept {
@@ -415,7 +415,8 @@ ThreadState& own_thread_state() noexcept {
 [[gnu::used]] constinit const DefaultDomain gracetree_own_default_domain{
     .open_region = open_own_region,
     .close_region = close_own_region,
-    .schedule = schedule_own,
+    .schedule = [](std::function<void()>&& deleter,
+                   std::size_t bytes) { schedule_own(std::move(deleter), bytes, nullptr); },
     .synchronize = synchronize_own,
     .barrier = barrier_own,
     .regions = own_regions,

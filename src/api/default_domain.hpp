@@ -42,7 +42,9 @@ struct DefaultDomain {
 // This copy's.
 extern "C" [[gnu::visibility("hidden")]] const DefaultDomain gracetree_own_default_domain;
 
-// These two are for a process whose first copy is this one.
+// These three are for a process whose first copy is this one.
+[[gnu::visibility("hidden")]] void schedule_own(std::function<void()>&& deleter, std::size_t bytes,
+                                                const void* object);
 struct ThreadState;
 [[gnu::visibility("hidden")]] ThreadState& own_thread_state() noexcept;
 // Changes the thread's mode with signals unblocked, and `shown` with it, which is busy only while the thread

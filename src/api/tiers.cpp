@@ -121,16 +121,17 @@ void await_fallback_sections() {
   host::note_acquire(&fallback_sections);
 }
 
-// Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted.
-bool defer(const Tier& tier, std::function<void()> deleter, std::size_t bytes) {
+// Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted. The
+// fence in newest_with_readers() is [A] for them all.
+bool defer(const Tier& tier, std::function<void()>&& deleter, std::size_t bytes, const void* object) {
   if (tier.older != nullptr) {
-    deleter = [&tier, bytes, run = std::move(deleter)] {
-      if (!defer(*tier.older, run, bytes)) older_tier_full = true;
+    deleter = [&tier, bytes, object, run = std::move(deleter)]() mutable {
+      if (!defer(*tier.older, std::move(run), bytes, object)) older_tier_full = true;
     };
   }
   host::Attachment& attachment = host::Attachment::of(tier.domain);
-  return attachment.closures.add(std::move(deleter), bytes, host::Closures::Refusal::never, attachment) ==
-         Status::ok;
+  return attachment.closures.add(std::move(deleter), bytes, host::Closures::Refusal::never, attachment,
+                                 object) == Status::ok;
 }
 
 }  // namespace
@@ -170,10 +171,11 @@ void close_watched_section() noexcept {
   if (--own_watched_sections == 0 && own_notice != nullptr) withdraw(*std::exchange(own_notice, nullptr));
 }
 
-bool schedule(std::function<void()>&& deleter, std::size_t bytes) {
+bool schedule(std::function<void()>&& deleter, std::size_t bytes, const void* object) {
   const Tier& newest = newest_with_readers();
   bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
-  return defer(newest, std::move(deleter), bytes) && !(older_tier_full && older_tier_full.exchange(false));
+  return defer(newest, std::move(deleter), bytes, object) &&
+         !(older_tier_full && older_tier_full.exchange(false));
 }
 
 Status synchronize() {

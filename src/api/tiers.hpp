@@ -24,7 +24,7 @@ void open_watched_section(const char* evidence) noexcept;
 void close_watched_section() noexcept;
 
 // False if a tier was at its cap, and took the deleter uncounted.
-bool schedule(std::function<void()>&& deleter, std::size_t bytes);
+bool schedule(std::function<void()>&& deleter, std::size_t bytes, const void* object);
 Status synchronize();
 Status barrier();
 // The library's own wait for the pending deleters. Unlike a barrier, it lets none begin during exit().

@@ -141,6 +141,7 @@ Status Domain::expedite(Ticket& ticket) const noexcept {
 Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
   using enum host::Closures::Refusal;
   if (inherited()) return Status::invalid;
+  host::full_fence();  // [A], as in Grace::ticket()
   return attachment_->closures.add(std::move(closure), bytes, bytes == 0 ? never : allowed, *attachment_);
 }
 

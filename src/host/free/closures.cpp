@@ -18,9 +18,13 @@ constexpr Duration kExitingNap = 1ms;
 constexpr Duration kOtherSectionsNap = 1ms;
 // After a round of several closures, so that a stream of them shares grace periods and wakeups.
 constexpr Duration kGathering = 100us;
+// A worker that frees just behind a caller that allocates takes the allocator's lines from it at every step.
+constexpr std::size_t kFlood = 512;  // closures in a round
+constexpr Duration kFloodGathering = 1ms;
 // Closures in a row must take far less time than makes the pool call in another thread.
 constexpr unsigned kMostInARow = 128;
 constexpr Duration kQuickRow = 50us;
+constexpr std::ptrdiff_t kFetchedAhead = 16;  // closures
 
 // How many bytes a shard is charged ahead, and a worker gives back late.
 constexpr std::uint64_t slack_of(std::uint64_t limit) {
@@ -39,11 +43,12 @@ unsigned number_of_this_thread() noexcept {
 
 }  // namespace
 
-Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner) {
+Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner,
+                     const void* object) {
   if (!closure) return Status::invalid;
   const std::size_t index = number_of_this_thread() % shards_.size();
   Shard& shard = shards_[index];
-  const Ticket ticket = tracker_.grace.ticket();
+  const Ticket ticket = tracker_.grace.ticket_after_fence();
   std::unique_lock lock(shard.mutex);
   const bool is_first = shard.closures.empty();
   std::unique_lock listing(callers_mutex_, std::defer_lock);
@@ -64,6 +69,7 @@ Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal
   entry.run.swap(closure);
   entry.bytes = bytes;
   entry.ticket = ticket;
+  entry.object = object;
   shard.added.store(shard.added.load(kRelaxed) + 1, kRelaxed);
   if (!is_first) return status;
 
@@ -148,19 +154,37 @@ void Closures::take_round() {
     tally_.ran_bytes += std::exchange(shard.allowance, 0);
     count += batch.closures.size();
   });
-  if (count > 1) gather_until_ = now() + kGathering;
+  if (count > 1) gather_until_ = now() + (count < kFlood ? kGathering : kFloodGathering);
 }
 
-// The batch whose next closure is due first, if any has one, and that closure's ticket.
-std::pair<Closures::Batch*, Ticket> Closures::earliest_batch() noexcept {
-  std::pair<Batch*, Ticket> earliest{};
+bool Closures::all_claimed() const noexcept {
+  return std::ranges::none_of(batches_, [](const Batch& batch) { return batch.next_ticket().has_value(); });
+}
+
+// A due batch that has no worker, or else the one whose next closure is due first. With that closure's
+// ticket.
+std::pair<Closures::Batch*, Ticket> Closures::choose_batch(Ticket completed) noexcept {
+  std::pair<Batch*, Ticket> chosen{};
+  bool chosen_is_ready = false;
   for (Batch& batch : batches_) {
-    const std::size_t next = batch.next.load(kRelaxed);
-    if (next == batch.closures.size()) continue;
-    if (earliest.first == nullptr || batch.closures[next].ticket < earliest.second)
-      earliest = {&batch, batch.closures[next].ticket};
+    const std::optional<Ticket> ticket = batch.next_ticket();
+    if (!ticket) continue;
+    const bool ready = batch.workers == 0 && completed >= *ticket;
+    if (chosen.first != nullptr && (ready == chosen_is_ready ? *ticket >= chosen.second : !ready)) continue;
+    chosen = {&batch, *ticket};
+    chosen_is_ready = ready;
   }
-  return earliest;
+  return chosen;
+}
+
+std::optional<Ticket> Closures::Batch::next_ticket() const noexcept {
+  const std::size_t index = next.load(kRelaxed);
+  return index < closures.size() ? std::optional(closures[index].ticket) : std::nullopt;
+}
+
+bool Closures::Batch::is_due(Ticket completed) const noexcept {
+  const std::optional<Ticket> ticket = next_ticket();
+  return ticket && completed >= *ticket;
 }
 
 Closures::Closure* Closures::Batch::claim(Ticket completed) noexcept {
@@ -173,7 +197,8 @@ Closures::Closure* Closures::Batch::claim(Ticket completed) noexcept {
 
 Duration Closures::run_some(int thread) noexcept {
   std::unique_lock lock(workers_mutex_);
-  if (earliest_batch().first == nullptr) {
+  const std::uint64_t step = ++steps_;
+  if (all_claimed()) {
     if (const Duration left = gather_until_ - now(); left > 0ns && tally_.barriers.load() == 0) {
       lock.unlock();
       nap(left);  // which no caller has to end
@@ -181,9 +206,9 @@ Duration Closures::run_some(int thread) noexcept {
     }
     take_round();
   }
-  const auto [batch, ticket] = earliest_batch();
-  if (batch == nullptr) return WorkerPool::kWhenCalled;
   const Ticket completed = tracker_.tree.completed();
+  const auto [batch, ticket] = choose_batch(completed);
+  if (batch == nullptr) return WorkerPool::kWhenCalled;
   if (completed < ticket) {
     lock.unlock();
     return await(ticket);
@@ -198,33 +223,51 @@ Duration Closures::run_some(int thread) noexcept {
     return kExitingNap;
   running_.push_back(&running);
   ++batch->workers;
-  const unsigned most = in_a_row_;
-  lock.unlock();
-  const Instant begin = now();
-  run_from(*batch, completed, most, running);
-  const bool quick = now() - begin < kQuickRow;
-  lock.lock();
-  in_a_row_ = quick ? std::min(2 * most, kMostInARow) : 1;
+  do {
+    const unsigned most = in_a_row_;
+    lock.unlock();
+    const Instant begin = now();
+    run_row(*batch, completed, most, running);
+    const bool quick = now() - begin < kQuickRow;
+    lock.lock();
+    in_a_row_ = quick ? std::min(2 * most, kMostInARow) : 1;
+    count_finished(running);
+  } while (stays_with(*batch, completed, step));
   --batch->workers;
   std::erase(running_, &running);
   settle();
   return WorkerPool::kNow;
 }
 
+// A worker that has a batch to itself goes on with it if another has taken the lead since its step began, or
+// in order that one does.
+bool Closures::stays_with(const Batch& batch, Ticket completed, std::uint64_t step) const noexcept {
+  if (batch.workers != 1 || !batch.is_due(completed) || exit_has_begun()) return false;
+  const auto lacks_worker = [&](const Batch& other) { return other.workers == 0 && other.is_due(completed); };
+  return steps_ != step || (running_.size() < tracker_.segment.service_cores().list.size() &&
+                            std::ranges::any_of(batches_, lacks_worker));
+}
+
+std::uint64_t Closures::count_finished(Running& running) noexcept {
+  const std::uint64_t finished = running.finished.load(kAcquire);
+  finished_.fetch_add(finished - std::exchange(running.counted, finished), kRelease);  // pairs with pending()
+  return finished;
+}
+
 // Claims them one by one, so that another worker can go on past a slow one.
-void Closures::run_from(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept {
+void Closures::run_row(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept {
   const std::uint64_t slack = slack_of(tracker_.segment.shape().retired_limit);
   std::uint64_t bytes = 0;
-  for (unsigned count = 1; count <= most; ++count) {
+  for (unsigned count = 0; count < most; ++count) {
     Closure* const closure = batch.claim(completed);
     if (closure == nullptr) break;
+    if (&batch.closures.back() - closure >= kFetchedAhead) prefetch_to_write(closure[kFetchedAhead].object);
     closure->run();
     closure->run = nullptr;
     tracker_.segment.end_forked_child();
     bytes += closure->bytes;
     if (bytes > slack) tally_.ran_bytes += std::exchange(bytes, 0);
-    running.finished.store(count, kRelaxed);
-    finished_.fetch_add(1, kRelease);  // pairs with the load in pending()
+    running.finished.store(running.finished.load(kRelaxed) + 1, kRelease);  // pairs with count_finished()
     if (exit_has_begun()) break;
   }
   tally_.ran_bytes += bytes;
@@ -238,7 +281,7 @@ void Closures::settle() noexcept {
     const std::lock_guard listing(callers_mutex_);
     if (listed_ == 0) owner_.reset();
   }
-  std::uint64_t ran = earliest_batch().first == nullptr ? rounds_ : rounds_ - 1;
+  std::uint64_t ran = all_claimed() ? rounds_ : rounds_ - 1;
   if (!running_.empty()) ran = running_.front()->round;
   tally_.ran.store(ran, kRelease);  // pairs with ran_all()
 }
@@ -259,7 +302,7 @@ std::optional<Report> Closures::find_stuck(Instant time) {
   start_late_pool();
   for (Running* const each : running_) {
     Running& running = *each;
-    const unsigned finished = running.finished.load(kRelaxed);
+    const std::uint64_t finished = count_finished(running);
     if (!running.first_seen || finished != running.finished_when_seen) {
       running.finished_when_seen = finished;
       running.first_seen = time;

@@ -5,6 +5,9 @@
 // Each thread adds to a shard, so that callers seldom meet. The workers take all the shards that hold
 // anything as one round, and barriers count rounds. A shard is listed for the next round by its first
 // closure.
+//
+// One worker keeps up with a trickle. Under a backlog it stays with one shard's batch, which the pool takes
+// for a slow job, and so another thread comes for the next. Frees thus keep pace with several callers.
 #pragma once
 
 #include <list>
@@ -21,9 +24,12 @@ class Closures {
   // What add() does at the cap, and when no thread can be had to run the closure.
   enum class Refusal : std::uint8_t { allowed, never };
 
+  // The caller has fenced [A] since it unlinked what the closure frees.
   // `owner` is kept until no closure is left, so that the domain stays open for them. With Refusal::never,
-  // Status::over_limit means that the closure was accepted uncounted.
-  Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner);
+  // Status::over_limit means that the closure was accepted uncounted. `object` is what it will free, if that
+  // is known.
+  Status add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner,
+             const void* object = nullptr);
   // After its grace period, a closure also waits until this count of sections outside the tree is 0. Call it
   // before the first add().
   void also_await(std::atomic<unsigned>& sections) noexcept { other_sections_ = &sections; }
@@ -54,6 +60,7 @@ class Closures {
     std::function<void()> run;
     std::size_t bytes;
     Ticket ticket;
+    const void* object;  // only ever prefetched
   };
 
   struct alignas(128) Shard {
@@ -69,6 +76,9 @@ class Closures {
     std::atomic<std::size_t> next{0};  // a worker claims a closure by raising this
     unsigned workers = 0;              // that are running its closures
 
+    // The ticket of the next closure to claim, if there is one.
+    std::optional<Ticket> next_ticket() const noexcept;
+    bool is_due(Ticket completed) const noexcept;
     Closure* claim(Ticket completed) noexcept;
   };
 
@@ -76,9 +86,10 @@ class Closures {
   struct Running {
     std::uint64_t round;
     int thread;
-    std::atomic<unsigned> finished{0};
+    std::atomic<std::uint64_t> finished{0};
+    std::uint64_t counted = 0;  // of those, in finished_
     // By find_stuck():
-    unsigned finished_when_seen = 0;
+    std::uint64_t finished_when_seen = 0;
     std::optional<Instant> first_seen;
     bool reported = false;
   };
@@ -89,10 +100,13 @@ class Closures {
   void try_starting_pool() noexcept;
   void start_late_pool() noexcept;
   Duration run_some(int thread) noexcept;
-  void run_from(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept;
+  void run_row(Batch& batch, Ticket completed, unsigned most, Running& running) noexcept;
+  bool stays_with(const Batch& batch, Ticket completed, std::uint64_t step) const noexcept;
+  std::uint64_t count_finished(Running& running) noexcept;
   Duration await(Ticket ticket) noexcept;
   void take_round();
-  std::pair<Batch*, Ticket> earliest_batch() noexcept;
+  bool all_claimed() const noexcept;
+  std::pair<Batch*, Ticket> choose_batch(Ticket completed) noexcept;
   void settle() noexcept;
 
   Tracker& tracker_;
@@ -113,7 +127,8 @@ class Closures {
   std::list<Batch> batches_;                // only the newest round's have closures to claim
   std::uint64_t rounds_ = tally_.accepted;  // that have been taken
   std::vector<Running*> running_;
-  unsigned in_a_row_ = 1;  // how many closures a worker runs next
+  std::uint64_t steps_ = 0;  // calls of run_some()
+  unsigned in_a_row_ = 1;    // how many closures a worker runs next
   Instant gather_until_{};
   Word finished_{0};
 

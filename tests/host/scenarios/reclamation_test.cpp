@@ -1,4 +1,5 @@
 // Faults that users of other libraries reported in deferring and running frees. Each test names its source.
+#include <algorithm>
 #include <csignal>
 #include <future>
 
@@ -76,6 +77,43 @@ TEST_P(Callbacks, SynchronizeIgnoresARunningCallbackAndBarrierWaitsForIt) {
   released_ = true;
   EXPECT_EQ(owner.barrier(kPatience), Status::ok);
   EXPECT_EQ(finished_, 1);
+}
+
+using Backlog = DomainTest;
+
+// None of the closures is slow, so only the backlog can bring in a second thread.
+TEST_F(Backlog, ClosuresOfTwoCallersRunSideBySideAndEachOnce) {
+  constexpr int kTurns = 10;
+  constexpr int kInATurn = 4000;
+  const Domain domain = open();
+  std::atomic<int> running{0};
+  std::atomic<bool> overlapped{false};
+  std::vector<std::atomic<int>> runs(std::size_t{2} * kTurns * kInATurn);
+  std::size_t deferred = 0;
+  const auto defer_some = [&](Processor&) {
+    for (int i = 0; i < kInATurn; ++i) {
+      const auto closure = [&, own = deferred++] {
+        if (++running > 1) overlapped = true;
+        if (!overlapped) std::this_thread::sleep_for(100us);
+        ++runs[own];
+        --running;
+      };
+      ASSERT_EQ(domain.defer(closure), Status::ok);
+    }
+  };
+  Actor reader(domain, "reader");
+  Actor first(domain, "first");
+  Actor second(domain, "second");
+  reader.lock();
+  for (int turn = 0; turn < kTurns; ++turn) {
+    first.run(defer_some);
+    second.run(defer_some);
+  }
+  EXPECT_EQ(std::count(runs.begin(), runs.end(), 0), std::ssize(runs));
+  reader.unlock();
+  ASSERT_EQ(domain.barrier(), Status::ok);
+  EXPECT_EQ(std::count(runs.begin(), runs.end(), 1), std::ssize(runs));
+  EXPECT_TRUE(overlapped);
 }
 
 using Reported = DomainTest;
