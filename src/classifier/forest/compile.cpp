@@ -219,8 +219,7 @@ std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& 
   const std::optional<Division> division = Division::of(index, rules);
   if (!division || !may_fit(table.domain(), *division, rules)) return nullptr;
   ForestDraft draft(index, *division);
-  draft.reserve(rules);
-  draft.copy_part(index, 0, 1);
+  draft.copy_all(index, rules, threads);
   draft.plan([] { return true; }, threads);
   const std::uint64_t bytes = draft.capacity(0);
   auto claim = std::make_unique<ForestClaim>(table, rules, bytes);

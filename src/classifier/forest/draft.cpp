@@ -73,16 +73,46 @@ std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const 
   return wanted > kMaxBlockBytes / 4 ? kMaxBlockBytes : kMaxBlockBytes / 4;
 }
 
+// False if the rule belongs in the trees. Several threads may call it.
+bool ForestDraft::sift(const Index& index, Ref held) {
+  const std::optional<unsigned> hashed = division_.place_of(index, held);
+  if (hashed) PrefixSieve(division_.sieve(), cells_.data()).admit(index.rule(held)->key.match, *hashed);
+  return hashed.has_value();
+}
+
+void ForestDraft::copy(const Index& index, const Place& place) {
+  for_each_entry(index.stored(place.held), static_cast<Score>(keys_.size()), place.position,
+                 [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
+  keys_.push_back(index.rule(place.held)->key);
+}
+
 void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
-  const auto copy = [&](const Place& place) {
+  const auto take = [&](const Place& place) {
     ++rules_;
-    if (const std::optional<unsigned> hashed = division_.place_of(index, place.held))
-      return PrefixSieve(division_.sieve(), cells_.data()).admit(index.rule(place.held)->key.match, *hashed);
-    for_each_entry(index.stored(place.held), static_cast<Score>(keys_.size()), place.position,
-                   [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
-    keys_.push_back(index.rule(place.held)->key);
+    if (!sift(index, place.held)) copy(index, place);
   };
-  for_each_place(index, copy, part, parts);
+  for_each_place(index, take, part, parts);
+}
+
+// Nearly all of a divided forest's work is to tell which rules are hashed.
+void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned threads) {
+  constexpr std::uint64_t kRulesWorthAThread = 1 << 15;
+  if (!is_divided()) {
+    reserve(rules);
+    return copy_part(index, 0, 1);
+  }
+  const unsigned parts = threads_for(threads, rules / kRulesWorthAThread);
+  std::vector<std::vector<Place>> for_trees(parts);
+  in_parallel(parts, {}, [&](unsigned part) {
+    const auto take = [&](const Place& place) {
+      if (!sift(index, place.held)) for_trees[part].push_back(place);
+    };
+    for_each_place(index, take, part, parts);
+  });
+  for (const std::vector<Place>& places : for_trees) {
+    for (const Place& place : places) copy(index, place);
+  }
+  rules_ = rules;
 }
 
 void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {

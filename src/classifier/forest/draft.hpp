@@ -20,6 +20,8 @@ class ForestDraft {
   void reserve(std::uint64_t rules);
   // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
   void copy_part(const Index& index, unsigned part, unsigned parts);
+  // The same for a whole index that nobody changes, in place of reserve() too.
+  void copy_all(const Index& index, std::uint64_t rules, unsigned threads);
   // If the work is ended, the draft is of no use.
   // write() uses as many threads.
   void plan(const KeepGoing& keep_going, unsigned threads = 1);
@@ -39,6 +41,9 @@ class ForestDraft {
     std::vector<TreePlan<kWords>> plans;
     std::multimap<SlotPosition, Entry<kWords>> added;
   };
+
+  bool sift(const Index& index, Ref held);
+  void copy(const Index& index, const Place& place);
 
   template <typename Work>
   void for_each_family(Work work) {
