@@ -47,8 +47,8 @@ class ForestSearch {
   // Takes up to kBatch packets, and searches among all versions.
   template <typename AnyPacket>
   void find_all(std::span<const AnyPacket> packets, const Rule** answers) const {
-    if (packets.size() == 1) {
-      *answers = find_alone(packets.front());
+    if (packets.size() == 1 || (packets.size() < kFewForVectors && !forest_.is_large && hashed_.empty())) {
+      for (const AnyPacket& packet : packets) *answers++ = find_alone(packet);
       return;
     }
     std::fill_n(answers, packets.size(), nullptr);
