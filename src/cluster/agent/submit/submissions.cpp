@@ -12,6 +12,8 @@ using protocol::Refusal;
 constexpr auto kLateAnswer = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
+/// A small backlog behind large records is no overload, and is refused only if they seem stuck.
+constexpr auto kLongestWaitForLargeRuns = 5s;
 /// A record counts for no more than this in a backlog, since a single large one is no surge.
 constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -103,6 +105,7 @@ void Submissions::poll() {
   turns_.insert(turns_.end(), held.begin(), held.end());
   // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
   if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
+  if (host != nullptr && !turns_.empty() && host->sends_large_run(time)) large_run_at_ = time;
   for (const auto& source : turns_) refuse_overdue(source, host, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
 }
@@ -246,7 +249,10 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
                                          : source->patience_.longest_wait(source->record_bytes_, since, now);
   if (now - since < longest) return;
   const bool awaits_root = now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait);
-  if (!waits_for_room && awaits_root && !source->patience_.flooding()) return;
+  const bool awaits_large_run = now - large_run_at_ < protocol::Patience::kSurgeWait &&
+                                source->record_bytes_ < protocol::Patience::kSmallBacklog &&
+                                now - since < kLongestWaitForLargeRuns;
+  if (!waits_for_room && (awaits_root || awaits_large_run) && !source->patience_.flooding()) return;
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (waits_for_room || !source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;

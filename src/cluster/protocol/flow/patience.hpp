@@ -22,6 +22,7 @@ class Patience {
   static constexpr Duration kSurgeWait = std::chrono::milliseconds(300);
   static constexpr Duration kFloodWait = std::chrono::milliseconds(100);
   static constexpr Duration kLongestStall = std::chrono::milliseconds(450);
+  static constexpr std::uint64_t kSmallBacklog = 1 << 20;
 
   /// Something has arrived, and nothing else was waiting.
   void note_first(Time now) {
@@ -55,7 +56,6 @@ class Patience {
 
  private:
   static constexpr Duration kFloodMemory = std::chrono::seconds(1);
-  static constexpr double kSmallBacklog = 1 << 20;
   /// Room comes with each commit, so this much of a gap is no stall.
   static constexpr Duration kUsualGap = std::chrono::milliseconds(150);
 
