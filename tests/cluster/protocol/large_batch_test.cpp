@@ -75,7 +75,8 @@ TEST_F(ProtocolLargeRuns, TheSecondLetsAnotherHostCatchUpButNotForLong) {
   for (const std::uint64_t id : {1U, 2U}) join(id);
   answering = {1, 2};
   const auto write_small_for = [this](Duration span) {
-    for (const Time end = now + span; now < end; run_for(10ms)) submit(2, {.update = "small"});
+    for (const Time end = now + span; now < end; run_for(10ms))
+      submit(2, {.update = std::string(64 << 10, 's')});
   };
   const auto large_taken = [this] { return ledger.find({1})->accepted.value; };
   const std::string large(2 * kLargeRunBytes, 'x');
@@ -86,8 +87,11 @@ TEST_F(ProtocolLargeRuns, TheSecondLetsAnotherHostCatchUpButNotForLong) {
   submit(1, {.update = large});
   write_small_for(kLongestYield / 2);
   EXPECT_EQ(large_taken(), 1U);
-  write_small_for(kLongestYield);
+  write_small_for(kLongestYield / 2 + 20ms);
   EXPECT_EQ(large_taken(), 2U);
+  submit(1, {.update = large});
+  for (int step = 0; step < 5; ++step, run_for(10ms)) submit(2, {.update = "no backlog"});
+  EXPECT_EQ(large_taken(), 3U);
 }
 
 TEST(ProtocolLargeBatch, ReadersGetWholeBatchesOnly) {

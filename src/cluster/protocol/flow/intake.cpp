@@ -8,7 +8,9 @@ namespace {
 constexpr std::size_t kMaxQueuedControls = 4 * kMaxMembers;
 constexpr std::size_t kMaxControlBytesPerBatch = 1 << 20;
 /// An origin that is catching up sends more within this time of a commit.
-constexpr Duration kRefillTime = std::chrono::milliseconds(50);
+constexpr Duration kRefillTime = std::chrono::milliseconds(20);
+/// An origin with less work waiting has caught up.
+constexpr std::uint64_t kBacklogWork = 32 << 10;
 
 }  // namespace
 
@@ -104,13 +106,23 @@ bool Intake::is_superseded(Incarnation incarnation) const {
   });
 }
 
+std::uint64_t Intake::Origin::small_work() const {
+  std::uint64_t work = 0;
+  for (const auto& [first, queued] : runs) {
+    if (queued.run.size() > kLargeRunBytes) break;
+    work += queued.run.work();
+  }
+  return work;
+}
+
 Time Intake::yields_until(Incarnation origin) const {
-  if (last_small_.first == origin) return kLongAgo;
-  return std::min(large_ended_at_.value_or(kLongAgo) + kLongestYield, last_small_.second + kRefillTime);
+  if (last_behind_.first == origin) return kLongAgo;
+  return std::min(large_ended_at_.value_or(kLongAgo) + kLongestYield, last_behind_.second + kRefillTime);
 }
 
 std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Time now) {
-  if (!large_ended_at_ && bytes > 0) large_ended_at_ = now;
+  const bool follows_large = !large_ended_at_ && bytes > 0;
+  if (follows_large) large_ended_at_ = now;
   reopens_at_ = Time::max();
   std::optional<Time> oldest;
   using Place = std::pair<std::uint64_t, Incarnation>;
@@ -124,8 +136,7 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
     origin.expected = member->accepted.next();
     if (!has_next(origin)) continue;
     line.emplace(origin.served, incarnation);
-    const auto is_small = [](const auto& each) { return each.second.run.size() <= kLargeRunBytes; };
-    if (std::ranges::all_of(origin.runs, is_small)) last_small_ = {incarnation, now};
+    if (origin.small_work() >= (follows_large ? 1 : kBacklogWork)) last_behind_ = {incarnation, now};
   }
   Room room{ledger_.load_with_files(config_)};
   if (own_ && bytes > 0 && reserve(room, *own_, false)) {

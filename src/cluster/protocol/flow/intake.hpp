@@ -56,6 +56,9 @@ class Intake {
     std::map<Sequence, Queued> runs;  ///< There may be gaps.
     std::uint64_t served = 0;         ///< On the scale of `served_`.
     Sequence expected;                ///< The first that no batch has taken.
+
+    /// Of the runs before its first large one.
+    [[nodiscard]] std::uint64_t small_work() const;
   };
   /// The caps' room in the batch that is being made.
   struct Room {
@@ -88,7 +91,7 @@ class Intake {
   std::deque<Control> controls_;
   std::unordered_set<std::string> encoded_;        ///< The same, so that a repeat is not queued.
   std::optional<Time> large_ended_at_ = kLongAgo;  ///< Empty from taking a large run until the next take().
-  std::pair<Incarnation, Time> last_small_{{}, kLongAgo};  ///< The last to wait with only small runs.
+  std::pair<Incarnation, Time> last_behind_{{}, kLongAgo};  ///< The last that had to catch up.
   bool urgent_ = false;
   bool overflowed_ = false;
   bool stuck_ = false;             ///< The last try found no run that fits, and nothing has changed since.
