@@ -73,6 +73,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [How a verdict gets back to its writer](verdicts.md)
 - [Bulk work yields to changes](bulk-work-yields.md)
 - [The path of a change](path-of-a-change.md)
+- [Waiting for a core](waiting-for-a-core.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)
 - [Tagged fields in the protocol](tagged-fields.md)
 

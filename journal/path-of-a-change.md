@@ -91,7 +91,7 @@ the next 25 ms, and each of those flushes then ends in a handover. These variant
 shorter summons is the one to try on a quiet machine, with a fleet too: a second slow flush could then keep messages waiting for 25 ms.
 
 The plan after that is to start the next write before sending the last batch, and to have the root say when its flush is due to end. A client could then send once a cycle, just in time, which
-saves both its gap and two thirds of the messages.
+saves both its gap and two thirds of the messages. [Both were tried later](waiting-for-a-core.md#on-cores-of-their-own).
 
 ## Options that lost
 
