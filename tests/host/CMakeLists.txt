@@ -28,5 +28,6 @@ gracetree_configure(host_rig)
 target_include_directories(host_rig PRIVATE ${PROJECT_SOURCE_DIR}/tests PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(host_rig PUBLIC gracetree_instrumented)
 
+gracetree_add_test(host_os_test SOURCES os_test.cpp LIBRARIES gracetree LABELS no-tsan)
 gracetree_add_test(host_overtaking_test SOURCES overtaking_test.cpp LIBRARIES gracetree_instrumented)
 gracetree_add_test(host_torture_test SOURCES torture_test.cpp LIBRARIES host_rig PROCESSORS 4)

@@ -1,6 +1,7 @@
 #include "host/os/clock.hpp"
 
 #include <linux/futex.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -31,9 +32,24 @@ std::optional<std::string> read_offsets() {
   return error ? std::nullopt : read_small_file("/proc" / thread / "timens_offsets");
 }
 
+// 0 if it cannot be told.
+std::uint64_t namespace_at(const char* path) {
+  struct stat status {};
+  return stat(path, &status) == 0 ? status.st_ino : 0;
+}
+
 }  // namespace
 
+// The file describes the namespace of the process's children, which after unshare() is not its own.
 bool learn_clock_offset() noexcept {
+  constexpr std::uint64_t kMachinesNamespace = 0xEFFF'FFFA;
+  static constinit std::atomic<std::uint64_t> learnt_in{kMachinesNamespace};
+  const std::uint64_t own = namespace_at("/proc/self/ns/time");
+  if (const std::uint64_t childrens = namespace_at("/proc/self/ns/time_for_children");
+      own != 0 && childrens != 0 && own != childrens) {
+    errno = ENOTSUP;
+    return own == learnt_in;
+  }
   const std::optional<std::string> offsets = read_offsets();
   if (!offsets) return errno == ENOENT;  // a kernel without time namespaces
   constexpr std::string_view kClock = "monotonic";
@@ -42,6 +58,7 @@ bool learn_clock_offset() noexcept {
     const std::chrono::seconds seconds{std::strtoll(&(*offsets)[at + kClock.size()], &rest, 10)};
     clock_offset = seconds + Duration{std::strtoll(rest, nullptr, 10)};
   }
+  if (own != 0) learnt_in = own;
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <numeric>
@@ -25,9 +26,11 @@ struct Machine {
   hwloc_topology_t topology = nullptr;
 };
 
-// Held across fork(), so that no child inherits it, or hwloc's own lock, from a thread that it lacks.
+// fork() must not wait for this, since its holder may need an allocator that a fork handler has locked.
 constinit std::mutex topology_mutex;
-constinit const Machine* known_machine = nullptr;  // never destroyed: a static destructor may need it
+constinit bool hwloc_is_usable = true;  // not in a child that may have its lock from a thread that it lacks
+constinit std::atomic<const Machine*> known_machine =
+    nullptr;  // never destroyed: a static destructor may need it
 
 constinit pthread_once_t guard_once = PTHREAD_ONCE_INIT;
 
@@ -41,7 +44,7 @@ std::vector<unsigned> with_allowed_cores(std::vector<unsigned> cores) {
 // The order affects only speed. So if hwloc fails, as with no descriptor to be had, the cores' numbers serve.
 Machine read_topology() {
   Machine machine;
-  if (hwloc_topology_t topology = nullptr; hwloc_topology_init(&topology) == 0) {
+  if (hwloc_topology_t topology = nullptr; hwloc_is_usable && hwloc_topology_init(&topology) == 0) {
     hwloc_topology_set_flags(
         topology, HWLOC_TOPOLOGY_FLAG_INCLUDE_DISALLOWED | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
     if (hwloc_topology_load(topology) == 0) {
@@ -75,7 +78,7 @@ void set_policy(std::span<std::byte> pages, std::span<const unsigned> nodes,
   const NodeSet set(hwloc_bitmap_alloc(), hwloc_bitmap_free);
   if (!set) return;
   for (const unsigned node : nodes) hwloc_bitmap_set(set.get(), node);
-  hwloc_set_area_membind(known_machine->topology, pages.data(), pages.size(), set.get(), policy,
+  hwloc_set_area_membind(known_machine.load()->topology, pages.data(), pages.size(), set.get(), policy,
                          HWLOC_MEMBIND_BYNODESET);
 }
 
@@ -83,8 +86,11 @@ void set_policy(std::span<std::byte> pages, std::span<const unsigned> nodes,
 
 [[gnu::constructor(101)]] void guard_topology_against_fork() noexcept {
   pthread_once(&guard_once, [] {
-    const auto unlock = [] { topology_mutex.unlock(); };
-    pthread_atfork([] { topology_mutex.lock(); }, unlock, unlock);
+    pthread_atfork(nullptr, nullptr, [] {
+      if (topology_mutex.try_lock()) return topology_mutex.unlock();
+      hwloc_is_usable = false;
+      new (&topology_mutex) std::mutex;
+    });
   });
 }
 
@@ -116,13 +122,13 @@ bool has_own_memory_policy() noexcept {
   const NodeSet set(hwloc_bitmap_alloc(), hwloc_bitmap_free);
   hwloc_membind_policy_t policy = HWLOC_MEMBIND_FIRSTTOUCH;
   if (set)
-    hwloc_get_membind(known_machine->topology, set.get(), &policy,
+    hwloc_get_membind(known_machine.load()->topology, set.get(), &policy,
                       HWLOC_MEMBIND_THREAD | HWLOC_MEMBIND_BYNODESET);
   return policy != HWLOC_MEMBIND_FIRSTTOUCH;
 }
 
 void interleave_over_memory_nodes(std::span<std::byte> pages) noexcept {
-  set_policy(pages, known_machine->nodes, HWLOC_MEMBIND_INTERLEAVE);
+  set_policy(pages, known_machine.load()->nodes, HWLOC_MEMBIND_INTERLEAVE);
 }
 
 // Without HWLOC_MEMBIND_STRICT, a full node's pages come from another.

@@ -126,8 +126,10 @@ OwnThread start_placed(const std::vector<unsigned>& cores, bool resets_policy, s
 }  // namespace
 
 OwnThread start_service(const char* name, const std::vector<unsigned>& cores, std::function<void()> body) {
-  return start_placed(cores, true, [name, body = std::move(body)] {
+  const bool may_have_long_slice = (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_BATCH;
+  return start_placed(cores, true, [name, may_have_long_slice, body = std::move(body)] {
     is_service = true;
+    if (may_have_long_slice) take_usual_slice();
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), beginnings().nice);
     prctl(PR_SET_NAME, name);
     prctl(PR_SET_TIMERSLACK, 1000);

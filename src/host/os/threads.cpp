@@ -88,6 +88,11 @@ void request_short_slice() noexcept {
   change_policy(*found, {.slice = std::chrono::microseconds(300)});
 }
 
+void take_usual_slice() noexcept {
+  const std::optional<Scheduling> found = own_scheduling();
+  if (found && found->policy == SCHED_OTHER) change_policy(*found, {});
+}
+
 void drop_long_slice(Policy earlier) noexcept {
   const std::optional<Scheduling> found = own_scheduling();
   if (found && found->policy == SCHED_BATCH) change_policy(*found, earlier);

@@ -58,6 +58,8 @@ struct Policy {
 std::optional<Policy> request_long_slice(Duration slice) noexcept;
 // Does nothing unless the thread has SCHED_BATCH.
 void drop_long_slice(Policy earlier = {}) noexcept;
+// A new thread has its starter's slice, and a change of policy alone leaves that.
+void take_usual_slice() noexcept;
 // For a thread that others wait for, and that soon sleeps again. Since Linux 6.12, such a slice lets it take
 // a busy core when it wakes, with no larger share of that core. Does nothing unless it has the ordinary
 // policy.
