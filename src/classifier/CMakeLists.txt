@@ -1,4 +1,3 @@
-find_package(Boost REQUIRED)
 find_package(fmt REQUIRED)
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
 
@@ -7,5 +6,5 @@ add_library(gracetree_classifier STATIC ${sources})
 gracetree_configure(gracetree_classifier)
 # Otherwise position-independent code inlines no function that is not declared inline.
 target_compile_options(gracetree_classifier PRIVATE -fno-semantic-interposition)
-target_link_libraries(gracetree_classifier PUBLIC gracetree gracetree_cluster PRIVATE Boost::headers fmt::fmt OpenSSL::Crypto
+target_link_libraries(gracetree_classifier PUBLIC gracetree gracetree_cluster PRIVATE fmt::fmt OpenSSL::Crypto
                       PkgConfig::PCAP)

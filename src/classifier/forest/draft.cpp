@@ -1,6 +1,6 @@
 #include "classifier/forest/draft.hpp"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <numeric>
 
 #include "classifier/forest/tree_editor.hpp"
 #include "classifier/threads.hpp"
@@ -9,6 +9,23 @@ namespace gracetree::classifier {
 namespace {
 
 constexpr std::uint64_t kCachedBytes = 512 << 10;
+
+// A radix sort by a 32-bit key. Rule numbers seldom need more than two passes.
+template <typename Item, typename KeyOf>
+void sort_by(Scratch<Item>& items, KeyOf key_of) {
+  constexpr unsigned kBits = 11, kMask = (1 << kBits) - 1;
+  if (items.size() <= kMask) return std::sort(items.begin(), items.end());
+  std::uint32_t used = 0;
+  for (const Item item : items) used |= key_of(item);
+  Scratch<Item> next(items.size());
+  for (unsigned shift = 0; shift < 32 && used >> shift != 0; shift += kBits) {
+    std::vector<std::size_t> places(kMask + 1);
+    for (const Item item : items) ++places[key_of(item) >> shift & kMask];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), std::size_t{0});
+    for (const Item item : items) next[places[key_of(item) >> shift & kMask]++] = item;
+    items.swap(next);
+  }
+}
 
 // A rule that moves while the table is copied can be copied twice, and a few small ties cost lookups little.
 bool are_shared(std::span<const std::uint32_t> sorted_numbers) {
@@ -25,9 +42,9 @@ bool are_shared(std::span<const std::uint32_t> sorted_numbers) {
 // higher numbers to come.
 Scoring scoring_for(std::span<const RuleKey> keys) {
   constexpr int kSpareBits = 3;
-  std::vector<std::uint32_t> numbers(keys.size());
+  Scratch<std::uint32_t> numbers(keys.size());
   std::ranges::transform(keys, numbers.begin(), &RuleKey::number);
-  boost::sort::spreadsort::integer_sort(numbers.begin(), numbers.end());
+  sort_by(numbers, std::identity());
   if (!are_shared(numbers)) return {};
   const std::uint32_t high =
       numbers[numbers.size() - 1 - std::min<std::size_t>(numbers.size() / 2, kLeafLanes)];
@@ -41,7 +58,7 @@ Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned th
   Scratch<std::uint64_t> order(entries.size());
   for (std::size_t index = 0; index < order.size(); ++index)
     order[index] = std::uint64_t{entries[index].score} << 32 | index;
-  boost::sort::spreadsort::integer_sort(order.begin(), order.end());
+  sort_by(order, [](std::uint64_t item) { return static_cast<std::uint32_t>(item >> 32); });
   Scratch<Entry<kWords>> result(entries.size());
   in_parallel_runs(threads, order.size(), kEntriesWorthAThread, [&](std::size_t first, std::size_t end) {
     for (; first < end; ++first) result[first] = entries[static_cast<std::uint32_t>(order[first])];

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "cluster/files/removed_file.hpp"
 #include "cluster/io/frames.hpp"
 
 namespace gracetree::cluster {
@@ -26,8 +27,15 @@ DraftFile::DraftFile(const fs::path& folder)
 DraftFile::DraftFile() : file_(std::make_shared<const File>(File::in_memory())) {}
 
 DraftFile::~DraftFile() {
+  if (path_.empty()) return;
+  file_.reset();
+  const RemovedFile removed(path_);
   std::error_code left_for_the_next_start;
-  if (!path_.empty()) fs::remove(path_, left_for_the_next_start);
+  fs::remove(path_, left_for_the_next_start);
+  try {
+    removed.free_in_steps({});  // A draft's name that comes back is removed at the next start.
+  } catch (const Error&) {      // NOLINT(bugprone-empty-catch): the rest is freed at once
+  }
 }
 
 void DraftFile::write_at(std::uint64_t offset, std::string_view bytes) {

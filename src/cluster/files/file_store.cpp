@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "cluster/files/block_stream.hpp"
-#include "cluster/files/removed_file.hpp"
 #include "cluster/io/bytes.hpp"
 #include "host/os/bulk_work.hpp"
 
@@ -71,18 +70,28 @@ void FileStore::keep(DraftFile& draft, const std::shared_ptr<FileCopy>& copy, Me
     draft.write_at(copy->id().bytes, FileCopy::ending_of(copy->manifest()));
     draft.file()->sync();
   }
-  std::shared_ptr<FileCopy> replaced;  // Closed after the locks are released.
-  const std::lock_guard names_lock(names_mutex_);
-  if (medium == Medium::kDisk) draft.rename_to(path_of(name));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock names_lock(names_mutex_);
+  std::optional<RemovedFile> earlier;  // as when a file is loaded again
+  if (medium == Medium::kDisk) {
+    earlier.emplace(path_of(name));
+    draft.rename_to(path_of(name));
+  }
+  std::unique_lock lock(mutex_);
   Entry& entry = entries_[name];
   if (entry.on_disk && medium == Medium::kDisk) ++repairs_;
   entry.on_disk = entry.on_disk || medium == Medium::kDisk;
-  replaced = std::exchange(entry.kept, copy);
+  std::shared_ptr<FileCopy> replaced = std::exchange(entry.kept, copy);
   entry.medium = medium;
   entry.problem.clear();
   ++arrivals_;
   arrived_.notify_all();
+  lock.unlock();
+  names_lock.unlock();
+  replaced.reset();
+  try {
+    if (earlier) free_in_steps(*earlier);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rest is freed at once
+  }
 }
 
 Pin FileStore::adopt(const fs::path& path) {
@@ -137,9 +146,14 @@ void FileStore::collect() {
     removed.mapped().kept.reset();
     if (!removed.mapped().on_disk) continue;
     const RemovedFile file(path_of(removed.key()));
+    remove_file(path_of(removed.key()));
     names_lock.unlock();
-    file.free_in_steps({folder_, folder_ / ".."});  // The shelf's names are in the second.
+    free_in_steps(file);
   }
+}
+
+void FileStore::free_in_steps(const RemovedFile& file) const {
+  file.free_in_steps({folder_, folder_ / ".."});  // The shelf's names are in the second.
 }
 
 FileStore::Entry FileStore::entry_of(const FileId& id) const {

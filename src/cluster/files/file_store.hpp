@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "cluster/files/file_copy.hpp"
+#include "cluster/files/removed_file.hpp"
 
 namespace gracetree::cluster {
 
@@ -108,6 +109,7 @@ class FileStore {
   [[nodiscard]] Entry entry_of(const FileId& id) const;
   std::shared_ptr<FileCopy> kept_copy(const std::string& name);
   std::optional<std::string> try_read(FileCopy& copy, std::size_t index);
+  void free_in_steps(const RemovedFile& file) const;
   void keep(DraftFile& draft, const std::shared_ptr<FileCopy>& copy, Medium medium);
   void note_problem(const std::string& name, const std::string& problem);
   void note_arrival();

@@ -26,7 +26,6 @@ RemovedFile::RemovedFile(const fs::path& path) {
       file_.emplace(path, O_WRONLY | O_NOFOLLOW);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the file is freed at once
   }
-  remove_file(path);
 }
 
 void RemovedFile::free_in_steps(std::initializer_list<fs::path> folders) const {

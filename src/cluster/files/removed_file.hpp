@@ -9,7 +9,7 @@ namespace gracetree::cluster {
 
 class RemovedFile {
  public:
-  /// Removes the name, and keeps the blocks until the destructor. Throws Error.
+  /// Comes before the name is removed or replaced, and keeps the blocks until the destructor.
   explicit RemovedFile(const fs::path& path);
 
   /// Frees them a few at a time, unless the file has another name or anyone has it open. `folders` are all

@@ -37,6 +37,28 @@ class Store : public testing::Test {
   std::vector<std::string> warnings_;
 };
 
+// A descriptor with O_PATH shows the file's size, and does not count as an opener.
+TEST_F(Store, FreesAReplacedCopyAndAFailedDraftInSteps) {
+  const std::string contents(20 << 20, 'x');
+  FileStore store = open();
+  const Pin pin = store.put(writer_of(contents));
+  const File replaced(path_of(*pin), O_PATH);
+  store.put(writer_of(contents));
+  EXPECT_LE(replaced.size(), 8U << 20);
+  EXPECT_TRUE(contents_of(store, *pin) == contents);
+
+  std::optional<File> draft;
+  const auto fail_late = [&](std::ostream& out) {
+    out << contents;
+    for (const std::string& name : names()) {
+      if (name.starts_with(DraftFile::kPrefix)) draft.emplace(folder_.path() / "files" / name, O_PATH);
+    }
+    throw Error("the loader has gone");
+  };
+  EXPECT_THROW(store.put(fail_late), Error);
+  EXPECT_LE(draft ? draft->size() : SIZE_MAX, 8U << 20);
+}
+
 TEST_F(Store, GivesBackFilesOfAnySizeAfterARestart) {
   for (const std::size_t bytes :
        {0UL, 100UL, kMinChunkBytes + 100, kMaxChunkBytes + 100, 5 * kMaxChunkBytes}) {
