@@ -16,8 +16,10 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [liburcu's interface as a layer over the default domain](liburcu-headers.md)
 - [Processors that idle briefly stay in the tree](lingering.md)
 - [The fewest timers that still name a stall](night-timers.md)
+- [What three idle coordinators cost](idle-etcd.md)
 - [Closures, deferred calls and the first section](deferring-cheaply.md)
 - [DPDK's RCU on a domain](dpdk-layer.md)
+- [Servers, DPDK and the idle machine: each target and its figure](host-targets.md)
 - [Where a segment's pages lie](memory-nodes.md)
 - [Membership as one word of the domain](membership-word.md)
 - [What the models are made of, and what they found](models.md)

@@ -16,10 +16,42 @@ liburcu's `defer_rcu` read 510 ns in every run. That is 100 ms for the batch, wh
 **Closures** shared one mutex, and the worker took another twice for each. Now each thread adds to one of 16 shards, and charges the cap ahead in steps. A worker
 claims closures one by one with no lock, so another can still pass a slow one. Each closure keeps its own ticket: one for the round would let a later reader hold it.
 
-**`defer_rcu`** allocated for each call, and pushed it on one list. A thread now fills a run of up to 128, which the helper seals before its grace period.
+**`defer_rcu`** allocated for each call, and pushed it on one list. A thread now fills a run of up to 128 (later 1,024), which the helper seals before its grace period.
 
 **What stops the rest** is the allocator. Over half of a profile of `rcu_retire` is glibc's `malloc` and `free`, since objects are freed on another thread than made them.
 crossbeam and liburcu free in the caller. We promise that a deleter never runs inside `retire`, where the caller may hold a lock that the deleter takes.
 
 **The first section** committed 12 MB and had hwloc read 1,167 files. A domain with no heap is anonymous memory, which needs no committing. On up to 64 cores it
 orders them by number: each core then has its own subtree anyway. The two were not timed apart.
+
+## A second pass
+
+**Roofline.** A bare queue, with `new` on the callers and `delete` on one other thread, takes 120 to 200 ns for each of four callers. With one caller it takes either 30 to 70 or 160 to 280, from run to run.
+The likely cause is whether the hypervisor gives the two threads a common cache: they take glibc's free list from each other at every step. A locked instruction costs about 12 ns here, and a retirement had four on the caller and two on the worker.
+
+On a busy machine, variants took turns 25 times with one caller. These are means of CPU time for one `rcu_retire`, in ns.
+
+| Change | Caller | Worker | Fate |
+|---|---|---|---|
+| One fence fewer, and finished closures counted by the row | 133 | 95 | Kept. With four callers it took 120 and 61 to 104 and 52 |
+| And the worker prefetches the object 16 closures ahead | 120 | 83 | Kept |
+| Or a flood gathers for 1 ms, and not 0.1 | 123 | 71 | Kept |
+| Both | 110 | 56 | |
+| Or emptied vectors go back to the callers | 153 | 111 | Dropped. The callers then write lines that the worker has |
+
+**Several workers.** One worker bounded a process's frees, whatever its deleters cost. Now one that has a backlog stays with its shard's batch, which the pool takes for a slow job, and so another thread comes for the next.
+The guess was that this would meet the aim. It gained nothing there (301 against 300 ns on 32 cores), since each caller is the limit by itself. With deleters of 0.6 µs on three cores it took 2,760 ns to 1,890, so it was kept.
+
+Claiming a row of closures with one swap would save 12 ns more, but a slow closure would then delay the rest of its row.
+
+**`defer_rcu`** on one thread, in ns, in nine runs on 32 vCPUs:
+
+| Variant | Median | Range |
+|---|---|---|
+| As it was | 165 | 63 to 247 |
+| The helper prefetches each argument | 135 | 118 to 203 |
+| Runs of 1,024 | 242 | 152 to 262 |
+| **Both** | 129 | 105 to 161 |
+| The prefetch, and runs of 8,192 | 164 | 95 to 220 |
+
+With four threads, both took 184 to 151.

@@ -54,6 +54,10 @@ Under dnsperf, with four threads on two cores of a busy machine and about five r
 |---|---|---|
 | gdnsd 3.8.1 | 83, 98, 77 | 96, 82, 87 |
 | Knot 3.2.6 | 43, 46, 49 | 44, 50, 52 |
+| gdnsd at a3eb4222, in seven rounds of 5 s | 85, 73, 81, 58, 85, 84, 73 | 78, 80, 81, 78, 81, 96, 76 |
+| Knot, likewise | 55, 58, 70, 60, 62, 45, 68 | 59, 52, 59, 56, 66, 51, 64 |
+
+In those later rounds no query was lost or failed, and every reload succeeded. Knot's forced reload (`knotc -f`) fails an assertion of its own on either library, so the plain one was used.
 
 **Missed: the night's reads in `wide.toml`,** at 91% against an aim of 96%. Its processors idle for long, so lingering does not apply. The cost is the
 [transfers of the busy ones' climbs](wide-reads.md), which only a flat scan avoids.

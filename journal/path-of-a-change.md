@@ -115,8 +115,8 @@ much more often.
 An idle `gracetree up` woke 216 times a second, 145 of them in its agents. It now wakes 29 times, 19 in its agents. The thread that stands in for a long job sleeps while no jobs come, and
 nothing polls for signals. With one coordinator, heartbeats, ticks and probes may wait 100 ms for a wakeup that comes anyway, so they fall into step at five a second.
 
-`up --hosts 2` still takes a quarter of a core, where the aim was a tenth. The three etcd members alone take 9.9% with their agents paused. `GOMAXPROCS=1` brought that to 7.6%, and heartbeats
-80 ms apart to 6.4%, with 20% in all. The rest is the probes and heartbeats that bound a takeover to 2 s. Neither setting was kept, since their cost under load was not measured.
+`up --hosts 2` took a quarter of a core, where the aim was a tenth. The three etcd members alone took 9.9% with their agents paused. `GOMAXPROCS=1` brought that to 7.6%, and heartbeats
+80 ms apart to 6.4%. [A later entry](idle-etcd.md) takes it from there.
 
 ## What stays
 

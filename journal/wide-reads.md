@@ -58,3 +58,23 @@ At night DPDK's readers lose less than ours. A thread then has 17 reports to mak
 afterwards began to prefetch the number for carried processors, as it does for the others; docs/performance.md has the result.
 
 Half of DPDK's p99 is out of reach here for any tracker: a sweep is 55 to 70 µs, and the floor's p99 is above half of DPDK's.
+
+## The night
+
+The aim was 96% at night, with retire-to-free no worse. Five ideas were built ([the patch](../experiments/wide_reports/variants.patch)) and run in turn on 32 vCPUs, three times, with a 2 GB table,
+`--paired` and 1.8 s each. The hypervisor kept cores waiting for about 1.4% of the time, so p50 is rough. Each variant after the second includes that one.
+
+| Variant | Reads against `none`, % | p50, µs |
+|---|---|---|
+| As it is | 89.4, 89.0, 89.0 | 11.5, 7.9, 7.5 |
+| Threads register one at a time across processes, so that their places do not interleave | 89.9, 89.1, 88.5 | 11.8, 8.6, 9.2 |
+| A reporter stores and looks, and fences only if it seems not to be last | 87.6, 87.3, 89.0 | 10.0, 9.5, 6.8 |
+| It prefetches the two words above its leaf | 89.2, 90.1, 90.0 | 9.9, 11.1, 11.8 |
+| Grace periods start 40 µs apart | 93.3, 92.3, 92.2 | 33, 42, 34 |
+| Nobody climbs, and the waiter gathers up to 1,024 nodes | 92.0, 92.6, 92.8 | 15.5, 7.9, 14.8 |
+| The floor | 91.6, 92.1, 91.7 | 10.1, 6.7, 9.3 |
+| DPDK | 94.4, 94.6, 95.0 | 19.5, 18.9, 11.5 |
+
+**None reaches 96%, and none was kept.** The two that gain three points pay for it in retire-to-free, and gathering also breaks the bound on what one thread may read.
+In a profile, `Tree::climb` had 3.7 to 5.1% of all samples, the report 1.2 to 1.5 and the runner's loop 1.3. A thread makes 17 reports in each grace period, and most of them climb, since
+nearly every leaf has one busy processor or none. A bare tree with perfect places stays under 93%, so what stops it is climbing itself. The guess that places interleave, and so cost transfers, was wrong or made no difference.
