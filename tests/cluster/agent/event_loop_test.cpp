@@ -1,13 +1,17 @@
 // The loop that a worker and its stand-in take turns to run.
 #include "cluster/agent/event_loop.hpp"
 
+#include <sys/resource.h>
+
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <deque>
+#include <fstream>
 #include <future>
 #include <random>
 
 #include "cluster/support.hpp"
+#include "host/os/threads.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -104,6 +108,34 @@ TEST_F(SharedLoop, NoHandlersOverlapAndNoJobIsLost) {
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 200));
   }
   EXPECT_TRUE(eventually([&] { return finished == kRounds; }));
+}
+
+/// In nanoseconds, or 0 if the kernel does not say.
+std::uint64_t own_slice() {
+  std::ifstream file("/proc/thread-self/sched");
+  std::uint64_t slice = 0;
+  for (std::string word; file >> word;) {
+    if (word == "se.slice") file >> word >> slice;
+  }
+  return slice;
+}
+
+TEST_F(SharedLoop, RunsWithAShortSliceThatNewThreadsDoNotGet) {
+  const std::uint64_t usual = own_slice();
+  const auto shortened = std::async(std::launch::async, [] {
+                           host::request_long_slice(std::chrono::microseconds(100));
+                           return own_slice();
+                         }).get();
+  loop_.share(false);
+  ASSERT_TRUE(eventually([&] { return server() == stand_in_.get_id(); }));
+  const auto slices = std::make_shared<std::promise<std::pair<std::uint64_t, std::uint64_t>>>();
+  auto future = slices->get_future();
+  asio::post(loop_.io(), [slices] {
+    slices->set_value({own_slice(), std::async(std::launch::async, own_slice).get()});
+  });
+  const auto [of_loop, of_child] = future.get();
+  EXPECT_EQ(of_loop < usual, shortened < usual);  // Before Linux 6.12, no slice can be chosen.
+  EXPECT_EQ(of_child, ::getpriority(PRIO_PROCESS, 0) < 0 ? of_loop : usual);
 }
 
 TEST_F(SharedLoop, WhatAHandlerThrowsOnTheWorkerEndsRun) {
