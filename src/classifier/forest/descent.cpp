@@ -237,7 +237,7 @@ class Descent {
 
   void approach(SharedEdge& edge, std::size_t key, Walk& walk) const {
     if (!kLarge) return read(edge, key, walk);
-    __builtin_prefetch(&edge);
+    prefetch_line(&edge);
     walk.edges[key] = static_cast<std::uint32_t>(reinterpret_cast<std::byte*>(&edge) - memory_.base);
   }
 
@@ -302,8 +302,8 @@ class Descent {
       own.scores[key] = best.score;
       own.positions[key] = best.position;
       if (kLarge)
-        __builtin_prefetch(
-            slots_ + if_at_most(best.score, kWorstScore, static_cast<std::uint32_t>(best.position), 0U));
+        prefetch_line(slots_ +
+                      if_at_most(best.score, kWorstScore, static_cast<std::uint32_t>(best.position), 0U));
     });
     // As better_of(), in a form that compilers vectorize.
     for (std::size_t key = 0; key < kKeysAtOnce; ++key) {
@@ -368,7 +368,7 @@ void prefetch_way(const Forest& forest, const Key<kWords>& key, Reach reach) {
       if (!edge.is_node()) return;
       Node<kWords>& node = memory.node(edge.target);
       const SharedEdge& first = node.children()[node.template child_for<Machine::extract>(key)];
-      reach == Reach::kEdges ? __builtin_prefetch(&first) : prefetch_leaf(memory, first.load().target);
+      reach == Reach::kEdges ? prefetch_line(&first) : prefetch_leaf(memory, first.load().target);
     }
   });
 }

@@ -5,6 +5,7 @@
 
 #include <atomic>
 
+#include "classifier/lookup/vector.hpp"
 #include "classifier/rule.hpp"
 
 namespace gracetree::classifier {
@@ -39,9 +40,9 @@ class PrefixSieve {
     }
   }
 
-  [[gnu::always_inline]] void prefetch(const Packet& packet) const {
-    if (shape_.by_source != 0) __builtin_prefetch(&cell_of(packet.source));
-    if (shape_.by_destination != 0) __builtin_prefetch(&cell_of(packet.destination));
+  void prefetch(const Packet& packet) const {
+    if (shape_.by_source != 0) prefetch_line(&cell_of(packet.source));
+    if (shape_.by_destination != 0) prefetch_line(&cell_of(packet.destination));
   }
 
   // Every tuple, if there is no sieve.

@@ -161,9 +161,9 @@ struct TreeMemory {
 
 // For a node, these lines hold its mask and its first children.
 template <std::size_t kWords>
-[[gnu::always_inline]] inline void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
+void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
   for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
-    __builtin_prefetch(memory.base + target + line);
+    prefetch_line(memory.base + target + line);
 }
 
 }  // namespace gracetree::classifier

@@ -72,7 +72,7 @@ class TreeEditor {
     std::array<const SharedEdge*, 64> edges;
     std::size_t count = 0;
     children.for_each([&](std::size_t child, const Cell&) {
-      __builtin_prefetch(edges[count++] = &node.children()[child]);
+      prefetch_line(edges[count++] = &node.children()[child]);
       return count < edges.size() && count <= most;
     });
     if (most != SIZE_MAX) return count <= most;
@@ -117,9 +117,9 @@ class TreeEditor {
   }
 
   // Not for writing: most sampled leaves stay as they are, and must stay in the readers' caches.
-  [[gnu::always_inline]] static void prefetch_room(const OwnLeaf& leaf) {
-    __builtin_prefetch(&leaf.scores);
-    __builtin_prefetch(&leaf.next);
+  static void prefetch_room(const OwnLeaf& leaf) {
+    prefetch_line(&leaf.scores);
+    prefetch_line(&leaf.next);
   }
 
   // The last of all trees is never cut, and so takes any entry.

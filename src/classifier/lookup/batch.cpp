@@ -158,7 +158,7 @@ class Batch {
     request_open();
     prefetch_buckets();
 #pragma GCC unroll 8
-    for (std::size_t id = 0; id < size_; ++id) __builtin_prefetch(winners_[id]);
+    for (std::size_t id = 0; id < size_; ++id) prefetch_line(winners_[id]);
     start_reading();
     if (!first_rules_all_win()) open_unsettled();
     for (const PacketId id : std::span(open_).first(empty_handed)) {
@@ -329,7 +329,7 @@ class Batch {
 
   void prefetch_buckets() const {
 #pragma GCC unroll 8
-    for (std::size_t i = 0; i < requested_; ++i) __builtin_prefetch(&bucket_of(i));
+    for (std::size_t i = 0; i < requested_; ++i) prefetch_line(&bucket_of(i));
   }
 
   // Between them, these match the rules of the requested buckets. Where one has overflowed, they leave a
@@ -358,7 +358,7 @@ class Batch {
     read_ = i;
     gathered_ = {candidates_.refs, end};
 #pragma GCC unroll 4
-    for (const Ref candidate : gathered_) __builtin_prefetch(index.rule(candidate));
+    for (const Ref candidate : gathered_) prefetch_line(index.rule(candidate));
   }
 
   [[gnu::noinline]] void request_next(std::size_t request) {
@@ -458,7 +458,7 @@ void prefetch_homes(const Index& index, unsigned tuple, std::span<const Packet> 
 #endif
   for (; done < packets.size(); ++done)
     places[done] = index.home(packets[done], mask, tuple).bucket * kPlacesInBucket;
-  for (const std::uint32_t place : std::span(places).first(done)) __builtin_prefetch(&index.bucket_at(place));
+  for (const std::uint32_t place : std::span(places).first(done)) prefetch_line(&index.bucket_at(place));
 }
 
 }  // namespace gracetree::classifier

@@ -41,8 +41,8 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < count; ++i) {
     versions[i] = version_at(index, found.positions[i]);
-    __builtin_prefetch(versions[i]);
-    if (kWords == kIpv6Words && versions[i] != nullptr) __builtin_prefetch(versions[i] + 1);
+    prefetch_line(versions[i]);
+    if (kWords == kIpv6Words && versions[i] != nullptr) prefetch_line(versions[i] + 1);
   }
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
@@ -71,14 +71,14 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
        tuples &= tuples - 1) {
     const auto tuple = static_cast<unsigned>(std::countr_zero(tuples));
     homes[count] = index_.home(packet, index_.header->tuples[tuple].load_mask(), tuple);
-    __builtin_prefetch(index_.buckets + homes[count++].bucket);
+    prefetch_line(index_.buckets + homes[count++].bucket);
   }
   prefetch_way(forest_, key, Reach::kTargets);
   for (const Probe home : std::span(homes).first(count)) {
     const Bucket& bucket = index_.buckets[home.bucket];
     // Only an address, since the slot may have been erased just now.
     bucket.for_each_of(bucket.slots_with(home.fingerprint),
-                       [&](Ref held) { __builtin_prefetch(index_.heap + held.offset()); });
+                       [&](Ref held) { prefetch_line(index_.heap + held.offset()); });
   }
 }
 
@@ -101,7 +101,7 @@ template const Rule* ForestSearch::find_alone(const WidePacket&) const;
 [[gnu::noinline]] void ForestSearch::find_positions(Candidates& found) const {
   const NumberIndex numbers = index_.numbers();
   const auto number_of = [&](std::size_t i) { return forest_.scoring.number_of(found.scores[i]); };
-  for_each_key(found.keys, [&](std::size_t i) { __builtin_prefetch(&numbers.home(number_of(i))); });
+  for_each_key(found.keys, [&](std::size_t i) { prefetch_line(&numbers.home(number_of(i))); });
   for_each_key(found.keys, [&](std::size_t i) {
     unsigned rules = 0;
     numbers.any_for_number(number_of(i), [&](SlotPosition position) {

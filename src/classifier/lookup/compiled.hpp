@@ -64,7 +64,7 @@ class ForestSearch {
   HashSearch hash_search() const { return {index_, hashed_, forest_.sieve()}; }
 
   // These ask for the first lines that hashing will read.
-  [[gnu::always_inline]] void prefetch_hashed(std::span<const Packet> packets) const {
+  void prefetch_hashed(std::span<const Packet> packets) const {
     const PrefixSieve sieve = forest_.sieve();
     if (!sieve)
       return prefetch_homes(index_, std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple, packets);

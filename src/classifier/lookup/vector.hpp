@@ -33,6 +33,12 @@ template <typename Work>
 }
 #endif
 
+// GCC takes a function that only prefetches for one with no effect, and may drop the calls to it.
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 // `a <= b ? yes : no`, without the branch that compilers make of it.
 template <typename T>
 T if_at_most(std::uint64_t a, std::uint64_t b, T yes, T no) {
