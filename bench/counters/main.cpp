@@ -61,8 +61,8 @@ void time_counting(const Settings& settings, std::uint32_t counted, std::uint32_
 
 int main(int count, char** words) {
   using namespace gracetree::classifier;
-  const bench::Settings settings{.threads = count > 1 ? static_cast<unsigned>(std::stoul(words[1])) : 1,
-                                 .seconds = 0.1};
+  const bench::Settings settings{
+      .threads = count > 1 ? static_cast<unsigned>(std::stoul(words[1])) : 1, .seconds = 0.02, .rounds = 25};
   for (const std::uint32_t counted : {0U, 300U, kMaxCounters})
     bench::time_counting(settings, counted, bench::kRules);
   for (const std::uint32_t counted : {1U, 4U, 300U, kMaxCounters})

@@ -13,9 +13,9 @@
 
 namespace gracetree::classifier {
 
-inline void add_atomically(CounterCell& cell, std::uint64_t bytes) {
-  cell.packets.fetch_add(1, std::memory_order_relaxed);
-  cell.bytes.fetch_add(bytes, std::memory_order_relaxed);
+inline void add_atomically(CounterCell& cell, CounterSum amounts) {
+  cell.packets.fetch_add(amounts.packets, std::memory_order_relaxed);
+  cell.bytes.fetch_add(amounts.bytes, std::memory_order_relaxed);
 }
 
 #if defined(__x86_64__)
@@ -34,7 +34,7 @@ class OwnCore {
   std::uint32_t number() const { return number_; }
 
   // False, with nothing added, if the thread was interrupted or is on another core.
-  bool add(CounterCell& cell, std::uint32_t bytes) const {
+  bool add(CounterCell& cell, CounterSum amounts) const {
     asm goto(
         ".pushsection .data.rel.ro, \"aw\"\n"
         ".balign 32\n"
@@ -53,7 +53,7 @@ class OwnCore {
         "5:"
         :
         : [sequence] "m"(area_.rseq_cs), [core] "m"(area_.cpu_id), [number] "r"(number_), [cell] "m"(cell),
-          [amounts] "x"(_mm_set_epi64x(bytes, 1)), [signature] "i"(RSEQ_SIG)
+          [amounts] "x"(std::bit_cast<__m128i>(amounts)), [signature] "i"(RSEQ_SIG)
         : "rax", "xmm0", "cc", "memory"
         : failed);
     return true;
@@ -72,8 +72,8 @@ class OwnCore {
 class OwnCore {
  public:
   std::uint32_t number() const { return number_; }
-  bool add(CounterCell& cell, std::uint32_t bytes) const {
-    add_atomically(cell, bytes);
+  bool add(CounterCell& cell, CounterSum amounts) const {
+    add_atomically(cell, amounts);
     return true;
   }
 

@@ -11,35 +11,51 @@ constexpr std::size_t kBurst = 64;
 
 // The owner is read after the word, and a new owner raises the word first. So if the swap succeeds, the home
 // was still this counter's.
-void add_at_home(CounterHome* home, std::uint64_t hash, std::uint32_t bytes) {
+void add_at_home(CounterHome* home, std::uint64_t hash, CounterSum amounts) {
   if (home == nullptr) return;
   for (const auto& [word, amount] :
-       {std::pair(&home->cell.packets, 1U), std::pair(&home->cell.bytes, bytes)}) {
+       {std::pair(&home->cell.packets, amounts.packets), std::pair(&home->cell.bytes, amounts.bytes)}) {
     std::uint64_t seen = *word;
     while (home->owner.load().is_for(hash) && !word->compare_exchange_weak(seen, seen + amount)) continue;
   }
 }
 
-// Each pass starts the cache misses of the next.
-void count_burst(const CounterSet& set, const Domain& domain, TableId table,
-                 std::span<const Rule* const> answers, const std::uint32_t* lengths) {
-  struct Hit {
-    const StoredRule* version;
-    std::uint64_t hash;
-    CounterCell* cell;
-    std::uint32_t bytes;
-  };
-  std::array<Hit, kBurst> room;
+// Not initialised: a burst uses few of them.
+struct Hit {
+  const StoredRule* version;
+  std::uint64_t packets, bytes;
+  std::uint64_t hash;
+  CounterCell* cell;
+};
+
+// The answers that have details, and so may have counters. A run for one rule, as in a flood, is one hit.
+// Nothing here branches on the traffic's mix of rules.
+std::span<Hit> gather(std::span<const Rule* const> answers, const std::uint32_t* lengths, Hit* room) {
+  std::array<std::uint32_t, kBurst> detailed;
   std::size_t found = 0;
-  for (std::size_t i = 0; i < answers.size(); ++i) {
-    const auto* const version = reinterpret_cast<const StoredRule*>(answers[i]);
-    if (version == nullptr) continue;
-    room[found].version = version;
-    room[found].bytes = lengths[i];
-    found += version->details() != nullptr ? 1 : 0;
+  for (std::uint32_t i = 0; i < answers.size(); ++i) {
+    if (answers[i] == nullptr) continue;
+    detailed[found] = i;
+    found += reinterpret_cast<const StoredRule*>(answers[i])->details() != nullptr ? 1 : 0;
   }
-  if (found == 0) return;
-  const std::span hits = std::span(room).first(found);
+  std::size_t hits = 0;
+  const Rule* last = nullptr;
+  CounterSum run;
+  for (const std::uint32_t i : std::span(detailed).first(found)) {
+    const std::uint64_t is_new = answers[i] != last ? 1 : 0;
+    last = answers[i];
+    run = {(run.packets & (is_new - 1)) + 1, (run.bytes & (is_new - 1)) + lengths[i]};
+    hits += is_new;
+    Hit& hit = room[hits - 1];
+    hit.version = reinterpret_cast<const StoredRule*>(last);
+    hit.packets = run.packets;
+    hit.bytes = run.bytes;
+  }
+  return {room, hits};
+}
+
+// Each pass starts the cache misses of the next.
+void count_hits(const CounterSet& set, const Domain& domain, TableId table, std::span<Hit> hits) {
   for (Hit& hit : hits) {
     __builtin_prefetch(hit.version + 1);
     hit.hash = CounterName::hash_of(table, hit.version->rule.key);
@@ -50,15 +66,19 @@ void count_burst(const CounterSet& set, const Domain& domain, TableId table,
   for (Hit& hit : hits) {
     const CounterPlace place =
         has_counter(&hit.version->wide_terms()) ? set.index.find(hit.hash) : CounterPlace{};
-    hit.cell = place.is_column() ? set.cell(domain, place.number(), row) : nullptr;
-    __builtin_prefetch(hit.cell, 1);
-    if (place && !place.is_column()) [[unlikely]]
-      add_at_home(set.home(domain, place.number()), hit.hash, hit.bytes);
+    hit.cell = nullptr;
+    if (place.is_column()) {
+      hit.cell = set.cell(domain, place.number(), row);
+      __builtin_prefetch(hit.cell, 1);
+    } else if (place) [[unlikely]] {
+      add_at_home(set.home(domain, place.number()), hit.hash, {hit.packets, hit.bytes});
+    }
   }
   const std::size_t to_last_row = std::size_t{set.cores - row} * set.columns;
   for (const Hit& hit : hits) {
-    if (hit.cell != nullptr && (to_last_row == 0 || !core.add(*hit.cell, hit.bytes))) [[unlikely]]
-      add_atomically(hit.cell[to_last_row], hit.bytes);
+    const CounterSum amounts{hit.packets, hit.bytes};
+    if (hit.cell != nullptr && (to_last_row == 0 || !core.add(*hit.cell, amounts))) [[unlikely]]
+      add_atomically(hit.cell[to_last_row], amounts);
   }
 }
 
@@ -84,9 +104,12 @@ void Table::count(std::span<const Rule* const> answers,
   const std::uint64_t offset = header_->counters.load(std::memory_order_acquire);
   if (offset == 0) return;
   const auto& set = *reinterpret_cast<const CounterSet*>(domain_.base() + offset);
-  for (std::size_t first = 0; first < answers.size(); first += kBurst)
-    count_burst(set, domain_, id_, answers.subspan(first, std::min(kBurst, answers.size() - first)),
-                &lengths[first]);
+  std::array<Hit, kBurst> room;
+  for (std::size_t first = 0; first < answers.size(); first += kBurst) {
+    const std::span burst = answers.subspan(first, std::min(kBurst, answers.size() - first));
+    if (const std::span hits = gather(burst, &lengths[first], room.data()); !hits.empty())
+      count_hits(set, domain_, id_, hits);
+  }
 }
 
 std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
