@@ -45,6 +45,7 @@ void CounterKeeper::take_stock(CounterSet& set) {
   Stock& stock = stock_.emplace(
       Stock{set, {domain_, set.home_pages, CounterSet::kHomesInPage}, {domain_, column_pages, set.columns}});
   stock.column_pages = stock.columns.end();
+  stock.pages_beside_heap = room_for_columns(domain_) / kExtentUnitBytes;
   std::set<std::uint32_t> linked;
   set.for_each_home(domain_, [&](CounterHome& home, std::uint32_t number) {
     const CounterPlace place = set.index.find(home.name.load().hash());
@@ -120,8 +121,7 @@ void CounterKeeper::free_column(std::uint32_t column) {
 
 void CounterKeeper::allow(std::uint64_t counters) {
   if (!open()) return;
-  const std::size_t pages =
-      (counters + kCountersForPage - 1) / kCountersForPage + room_for_columns(domain_) / kExtentUnitBytes;
+  const std::size_t pages = (counters + kCountersForPage - 1) / kCountersForPage + stock_->pages_beside_heap;
   const std::size_t before = std::exchange(stock_->column_pages, pages);
   CounterSet& set = stock_->set;
   const std::size_t end = std::min(before, stock_->columns.end()) * set.columns;

@@ -53,6 +53,7 @@ class CounterKeeper {
     std::deque<Unlinked> unlinked = {};           // in order of ticket
     Ticket last_removal = {};
     std::size_t column_pages = 0;  // that may be used
+    std::size_t pages_beside_heap = 0;
   };
 
   // False if there is no set. The first call to find one takes stock of it.

@@ -406,6 +406,21 @@ TEST_F(Counting, GivesBackItsMemoryWithItsRoom) {
   }
 }
 
+TEST_F(Counting, FindsEachOfTheMostCountersAfterALoadReplacesThemAll) {
+  for (const std::uint32_t first : {1U, 1 + kMaxCounters})
+    ASSERT_TRUE(member_.load(counted_rules(first, kMaxCounters)).took_effect());
+  Processor self(member_.domain, "forwarder");
+  for (std::uint32_t number = 1 + kMaxCounters; number <= 2 * kMaxCounters; ++number) {
+    const Guard section(self);
+    const Rule* const rule = member_.table.lookup(Packet{number});
+    member_.table.count(std::array<const Rule*, 3>{rule, nullptr, rule}, std::array{number, 1U, number});
+  }
+  const std::vector<RuleCount> counts = local_counts(member_.domain, kMainTable);
+  ASSERT_EQ(counts.size(), kMaxCounters);
+  for (const auto& [key, packets, bytes] : counts)
+    ASSERT_TRUE(packets == 2 && bytes == 2ULL * key.number) << key.number;
+}
+
 TEST_F(Counting, HasOneLimitForAllTheTables) {
   member_.create("other");
   EXPECT_EQ(rejection_of(member_.load(counted_rules(1, kMaxCounters + 1))), Rejection::kTooManyCounters);
