@@ -55,6 +55,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A coordinator's replica](compact-replica.md)
 - [Counters](counters.md)
 - [Expiry](expiry.md)
+- [Filtering real packets](filtering.md)
 - [Checkpoints beside the applier](frozen-checkpoints.md)
 - [One change of 100,000 edits](large-changes.md)
 - [Named tables](named-tables.md)

@@ -21,5 +21,5 @@ So the load's own logged time counts, which every replica knows before it builds
 
 ## Figures
 
-Records of 1,024 keys go out at least 2 ms apart. On one host with its coordinator, on 3 busy cores, a million rules with one deadline were gone after 5.2 s.
-The first record was logged 2 ms after the deadline, and a `replace --wait` in the middle took 36 ms for the whole command.
+Records of 1,024 keys go out at least 2 ms apart. On one host with its coordinator, on 3 busy cores, a million rules with one deadline were gone after 4.0, 4.2 and 4.5 s.
+Meanwhile 138 `replace` commands on another table were all accepted, and the slowest took 34 ms.

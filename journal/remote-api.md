@@ -26,8 +26,12 @@ The Python package holds the API's descriptor and no generated code, which would
 
 | | Local | Remote | Aim |
 |---|---|---|---|
-| `apply` of a million changes | 1.4 to 2.1 s | 2.1 to 2.5 s | 5 s |
-| One change of 100,000 edits | 0.15 to 0.27 s | 0.33 to 0.40 s | |
-| `load` | 0.8 to 2.4 s | 1.6 to 2.4 s | |
-| `lookup` of a million packets | 0.22 to 0.31 s | 0.9 to 1.3 s | |
-| The median round trip on a stream | 0.6 to 1.0 ms | 1.0 to 2.2 ms | 0.5 ms more. Met in one run of three |
+| `apply` of a million changes | 0.72 to 0.83 s | 1.27 to 1.45 s | 5 s |
+| One change of 100,000 edits | 0.15 to 0.21 s | 0.28 to 0.33 s | |
+| `load` | 0.7 to 1.1 s | 1.5 to 1.7 s | |
+| `lookup` of a million packets | 0.25 to 0.29 s | 1.0 to 1.1 s | |
+| The median round trip on a stream | 0.58 to 0.60 ms | 0.90 ms | 0.5 ms more |
+
+Round trips were first timed one way after the other, and differed by up to 1.2 ms, most of which was the disk's changing pace. They now take turns change by change.
+In fifteen such medians on that machine, the server added 0.26 to 0.66 ms; the two above 0.5 came while local changes took over 1.1 ms.
+Most of it is the kernel's waking of threads: gRPC answers each message with an update of its window. A short time slice for the streams' threads gained nothing that showed, and was left out.
