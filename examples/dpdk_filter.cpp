@@ -139,7 +139,8 @@ class Filter {
 void start_port(std::uint16_t port, std::uint16_t queues) {
   const std::string name = "port " + std::to_string(port);
   const int node = std::max(rte_eth_dev_socket_id(port), 0);
-  rte_mempool* const pool = rte_pktmbuf_pool_create(name.c_str(), 3U * kDescriptors * queues, 4 * kBurst, 0,
+  // AF_XDP needs many more buffers than descriptors.
+  rte_mempool* const pool = rte_pktmbuf_pool_create(name.c_str(), 8U * kDescriptors * queues, 4 * kBurst, 0,
                                                     RTE_MBUF_DEFAULT_BUF_SIZE, node);
   require(pool != nullptr ? 0 : -rte_errno, "make the buffers of " + name);
   rte_eth_dev_info device{};

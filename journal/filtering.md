@@ -7,7 +7,7 @@
 | Driver | What happened |
 |---|---|
 | `net_af_packet` | IPv6 passed. IPv4's fragments reached the filter as one datagram of 3,028 bytes, so the rule for later fragments counted none, and the frame could not be sent |
-| `net_af_xdp` | With `--no-huge`, no datagram had passed after 30 s. The cause was not looked for |
+| `net_af_xdp` | Nothing passed with 3,072 buffers a port and 64 MB. With 8,192 and `-m 256` the whole case passed, in its one run. It needs leave to load BPF programs |
 | `net_pcap` | Chosen. The manual turns the veth's offloads off, and the case stops the filter during a flood to show that its ring holds it |
 
 ## The rate

@@ -33,5 +33,5 @@ The Python package holds the API's descriptor and no generated code, which would
 | The median round trip on a stream | 0.58 to 0.60 ms | 0.90 ms | 0.5 ms more |
 
 Round trips were first timed one way after the other, and differed by up to 1.2 ms, most of which was the disk's changing pace. They now take turns change by change.
-In fifteen such medians on that machine, the server added 0.26 to 0.66 ms; the two above 0.5 came while local changes took over 1.1 ms.
+In twelve such medians on that machine, the server added 0.26 to 0.66 ms; the two above 0.5 came while local changes took over 1.1 ms.
 Most of it is the kernel's waking of threads: gRPC answers each message with an update of its window. A short time slice for the streams' threads gained nothing that showed, and was left out.
