@@ -22,7 +22,7 @@ class SlowReplica : public ListReplica {
   std::atomic<int> watched{0};  ///< Records between those two.
 };
 
-/// Offers 40 MB a second, which stays under the client's own limits.
+/// Offers 40 MB a second, and stays under the client's own limit of 32 MiB even if the agent gets no core.
 class Overload : public testing::Test {
  protected:
   void SetUp() override {
@@ -32,20 +32,23 @@ class Overload : public testing::Test {
     flooder_ = std::jthread([this](const std::stop_token& stop) {
       const std::string filler(4096, '#');
       for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-        for (int i = 0; i < 10; ++i) submit(filler);
+        for (int i = 0; i < 10 && unanswered_ * filler.size() < 30 << 20; ++i) submit(filler);
       }
     });
     ASSERT_TRUE(eventually([&] { return refused_ > 0; }));
   }
 
   void submit(std::string_view update) {
+    ++unanswered_;
     flood_->submit({.update = update}, [this, caller = std::this_thread::get_id()](Receipt receipt) {
+      --unanswered_;
       refused_ += receipt ? 0 : 1;
       refused_at_once_ += std::this_thread::get_id() == caller ? 1 : 0;
     });
   }
 
   Rig rig_{1, 1};
+  std::atomic<std::size_t> unanswered_{0};
   std::atomic<std::size_t> refused_{0};
   std::atomic<std::size_t> refused_at_once_{0};
   std::optional<Client> flood_;
