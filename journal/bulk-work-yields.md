@@ -34,4 +34,17 @@ Leaving cores alone costs a reload a third more time on six cores. A first load 
 Those runs had two spikes: about when the build takes its memory, and after the switch, when old files go. The other changes aim at them, and were measured only together, on four cores shared with compilers.
 With 24 million rules the applier's waits of over 6 ms for the lock fell from 15 to none, while p99 stayed at 19 ms; it was 13 to 15 there with no reload. With 12 million, p99 was 12.5 ms against 11.8 with no reload, and the longest 36 ms.
 
-**The aim has not been shown to be met.** What is left in the traces is the disk: the log's flush can take 10 to 50 ms while a file is stored. Pacing files by the log's flush time is the next thing to try.
+The guess then was that the log's flush waits behind files that are being stored.
+
+## The longest wait
+
+That guess was wrong. On a machine of its own, a sampler read each agent thread's state and kernel stack every 3 ms, and these were matched with the slowest changes of three reloads.
+
+| Run | Seconds that the hypervisor kept cores waiting | p99 | Longest | What stood in front of the slowest changes |
+|---|---|---|---|---|
+| 1 | 126 | 55 ms | 152 ms | Stolen time, and the virtual machine's first use of its memory, as huge pages are cleared |
+| 2 | 84 | 53 | 113 | Stolen time; p99 was 45 ms with no reload |
+| 3 | 17 | 8.5 | 85 | One discard. The next longest wait was 21 ms |
+
+Each run had one wait of 81 to 85 ms in which the host's loading thread was in `blkdev_issue_discard`, and the log's flush behind it. A stored file is named by its contents, so loading the same file again replaces the earlier
+copy, whose 850 MB were freed at once. Removed files were already freed in steps. Now replaced copies and the drafts of failed loads are too. The measured reload is of the same file; one of another file never had this wait.

@@ -18,7 +18,8 @@ A file that gives every action and version needs neither.
 ## Memory
 
 With 43 million rules of 256 bytes, both members together take 15.02 GB of `/dev/shm`, and at most 30.05 GB during a reload. The coordinator's part is 2.1 GB. The agents' private memory is 0.1 GB, and 0.3 GB during a reload.
-The aims were 15 and 30. A leaf has a slot for each rule's details, and moving those to a block of their own would save 0.3 GB more; it was not built.
+The aims were 15 and 30. A block's size is now one byte, its size class, so a leaf of 61 rules takes 2,816 bytes, or 46 a rule. The totals were then 14.97 and 29.94 GB in three runs.
+A leaf has a slot for each rule's details, and moving those to a block of their own would save 0.3 GB more. It was not built, since another size of block takes another span in every table.
 
 ## Time
 

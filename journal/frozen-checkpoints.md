@@ -25,3 +25,11 @@ that wait behind the switch. It cannot know the match of a rule that was replace
 The build's deadlines also become the new index, where the root used to read the whole table again. The switch waits for the root's own build, as it does for a host's.
 
 A first version still had 20 of 342 expiries late, by up to 4.8 s: a replica is given only 4 MiB of log ahead. A coordinator now gets up to `checkpoint_bytes` while a switch is unapplied.
+
+## Figures
+
+One run on four busy cores, with 43 million rules and 50,000 replacements a second, through a reload of a file with no versions, its image and its checkpoint. Rules with a life of 1 s went into another table five times a second.
+None of 550 expiries was logged more than 69 ms late. A loaded rule whose deadline passed during the build was expired 13 ms after the switch. A rollback takes the same path, and was not timed.
+
+**The rate of 1.5 million a second is still missed.** On a machine of its own with 4,096 readers, 20 s at that rate gave 862,000 and 884,000, with under 0.05% refused. The driver's one writer fell behind its schedule, on six cores
+that it shares with both agents and a tracer. A checkpoint then takes 5 to 8 s, so one is always being written. Whether the coordinator itself would keep up at 1.5 million was not shown.

@@ -52,6 +52,18 @@ One run of each, with 100,000 rules and 50,000 replacements a second:
 | Its end | A load and a rollback worked. All four hosts had caught up 1.6 s after the repair, from checkpoints. No reader had a wrong answer |
 | `cluster`, the slow link alone | `slow-host` came after 1.0 s, and the fleet took about 15,000 a second |
 
+## Coming back to a large table
+
+`bench/away/return` has four hosts, 8 million rules and 50,000 replacements a second, with default settings. Two hosts were away for 420 s, in which the log was trimmed. This is one run, with all seven members on four cores of a busy machine.
+
+| The host | Changes made up | Of those, from the log after the checkpoint | Seconds |
+|---|---|---|---|
+| Its agent was paused, and its reader went on and got right answers | 21.0 million | 4.0 million | 5.7 |
+| It had lost its shared memory | 21.3 million | 4.3 million | 6.3 |
+
+Even if only the log's part is counted against the whole time, that is 14 times the live rate, where the aim is three. Nothing needed to change.
+While they were away, 321,000 changes failed in 13 s in which etcd reported a slow disk and lost its quorum. Tests were then running on the same cores and disk.
+
 ## Left open
 
 - A host whose link cannot carry a checkpoint before the next replaces it keeps its old table until the link is mended.
