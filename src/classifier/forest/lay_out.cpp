@@ -87,13 +87,13 @@ class Layout {
   // cache.
   void fetch_ahead(Ids children) const {
     if (children.size() <= 3 * kChildrenAhead) return;
-    __builtin_prefetch(&plan_.vertices[children[3 * kChildrenAhead]]);
-    __builtin_prefetch(plan_.lists.data() + plan_.vertices[children[2 * kChildrenAhead]].first);
+    prefetch_line(&plan_.vertices[children[3 * kChildrenAhead]]);
+    prefetch_line(plan_.lists.data() + plan_.vertices[children[2 * kChildrenAhead]].first);
     const auto& near = plan_.vertices[children[kChildrenAhead]];
     if (!writes() || near.node.mask != Key<kWords>{}) return;
     for (const std::uint32_t id : std::span(plan_.lists).subspan(near.first, near.count)) {
-      __builtin_prefetch(&entries_[id].score);
-      __builtin_prefetch(&entries_[id].position);
+      prefetch_line(&entries_[id].score);
+      prefetch_line(&entries_[id].position);
     }
   }
 
