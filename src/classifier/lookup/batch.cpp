@@ -446,19 +446,4 @@ void search_batch(const Index& index, std::span<const HashedTuple> only, PrefixS
   Batch<false>(index, only, packets).run(sieve, answers);
 }
 
-void prefetch_homes(const Index& index, unsigned tuple, std::span<const Packet> packets) {
-  const PacketWords mask = index.header->tuples[tuple].load_mask();
-  std::array<std::uint32_t, kSiftedBatch> places;
-  std::size_t done = 0;
-#ifdef GRACETREE_CLASSIFIER_X86
-  std::array<Fingerprint, kSiftedBatch> unused;
-  if (vectors_in_use != Vectors::kBaseline)
-    done = avx2::hash(index, packets.data(), packets.size(), mask, index.seed_of(tuple), places.data(),
-                      unused.data());
-#endif
-  for (; done < packets.size(); ++done)
-    places[done] = index.home(packets[done], mask, tuple).bucket * kPlacesInBucket;
-  for (const std::uint32_t place : std::span(places).first(done)) prefetch_line(&index.bucket_at(place));
-}
-
 }  // namespace gracetree::classifier

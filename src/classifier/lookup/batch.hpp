@@ -16,7 +16,4 @@ inline constexpr std::size_t kSiftedBatch = 64;
 void search_batch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve,
                   std::span<const Packet> packets, const Rule** answers);
 
-// Asks for the packets' buckets in one tuple. It takes up to kSiftedBatch.
-void prefetch_homes(const Index& index, unsigned tuple, std::span<const Packet> packets);
-
 }  // namespace gracetree::classifier

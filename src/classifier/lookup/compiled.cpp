@@ -2,6 +2,8 @@
 // packet. Otherwise the packet is looked up by itself, with a check of every entry that holds it.
 #include "classifier/lookup/compiled.hpp"
 
+#include "classifier/lookup/batch_avx2.hpp"
+
 namespace gracetree::classifier {
 namespace {
 
@@ -16,7 +18,35 @@ bool is_answer(const StoredRule* version, Scoring scoring, Score score, const An
   return version != nullptr && scoring.of(version->rule.key) == score && matches(*version, packet);
 }
 
+void prefetch_homes(const Index& index, unsigned tuple, std::span<const Packet> packets) {
+  const PacketWords mask = index.header->tuples[tuple].load_mask();
+  std::array<std::uint32_t, kSiftedBatch> places;
+  std::size_t done = 0;
+#ifdef GRACETREE_CLASSIFIER_X86
+  std::array<Fingerprint, kSiftedBatch> unused;
+  if (vectors_in_use != Vectors::kBaseline)
+    done = avx2::hash(index, packets.data(), packets.size(), mask, index.seed_of(tuple), places.data(),
+                      unused.data());
+#endif
+  for (; done < packets.size(); ++done)
+    places[done] = index.home(packets[done], mask, tuple).bucket * kPlacesInBucket;
+  for (const std::uint32_t place : std::span(places).first(done)) prefetch_line(&index.bucket_at(place));
+}
+
 }  // namespace
+
+void ForestSearch::prefetch_hashed(std::span<const Packet> packets) const {
+  const PrefixSieve sieve = forest_.sieve();
+  if (!sieve)
+    return prefetch_homes(index_, std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple, packets);
+  for (const Packet& packet : packets) sieve.prefetch(packet);
+}
+
+void ForestSearch::prefetch_hashed(std::span<const WidePacket> packets) const {
+  std::array<Packet, kInBoth> basic;
+  std::ranges::transform(packets, basic.begin(), &WidePacket::basic);
+  prefetch_hashed(std::span<const Packet>(basic).first(packets.size()));
+}
 
 // For the packets at `places(0)` to `places(count - 1)`, which are of one family.
 template <std::size_t kWords, typename AnyPacket, typename Places>

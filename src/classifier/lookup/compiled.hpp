@@ -64,17 +64,8 @@ class ForestSearch {
   HashSearch hash_search() const { return {index_, hashed_, forest_.sieve()}; }
 
   // These ask for the first lines that hashing will read.
-  void prefetch_hashed(std::span<const Packet> packets) const {
-    const PrefixSieve sieve = forest_.sieve();
-    if (!sieve)
-      return prefetch_homes(index_, std::ranges::min(hashed_, {}, &HashedTuple::floor).tuple, packets);
-    for (const Packet& packet : packets) sieve.prefetch(packet);
-  }
-  [[gnu::noinline]] void prefetch_hashed(std::span<const WidePacket> packets) const {
-    std::array<Packet, kInBoth> basic;
-    std::ranges::transform(packets, basic.begin(), &WidePacket::basic);
-    prefetch_hashed(std::span<const Packet>(basic).first(packets.size()));
-  }
+  void prefetch_hashed(std::span<const Packet> packets) const;
+  void prefetch_hashed(std::span<const WidePacket> packets) const;
 
   template <typename AnyPacket>
   [[gnu::noinline]] void search_both(std::span<const AnyPacket> packets, const Rule** answers) const {
