@@ -15,7 +15,7 @@
 `bench/forwarding/run` sends frames of 60 bytes through one core over memif, for rules that are drawn evenly. Every frame must come back, and every counter must agree.
 Memif copies each frame twice, from and to lines that another core has. So the filter with no rules is the floor, and it depends on how near the hypervisor has put the two cores.
 
-On three cores of a busy machine, with 300,000 rules, the medians of four runs were 7.1 to 7.6 million packets a second, and those of two others 9.0 and 10.2. With no rules they were 8.5 to 14.9.
+On three cores of a busy machine, with 300,000 rules, the medians of four runs were 7.1 to 7.6 million packets a second, and those of four others 8.7 to 10.2. With no rules they were 8.5 to 18.1.
 In a profile, memif took over half of the filter's time, lookups a fifth, and `parse_frame` a twelfth. Memif's buffers of 128 or 2,112 bytes gained nothing that showed.
 
 ## The real attack
