@@ -40,7 +40,8 @@ On a busy machine, variants took turns 25 times with one caller. These are means
 | Or emptied vectors go back to the callers | 153 | 111 | Dropped. The callers then write lines that the worker has |
 
 **Several workers.** One worker bounded a process's frees, whatever its deleters cost. Now one that has a backlog stays with its shard's batch, which the pool takes for a slow job, and so another thread comes for the next.
-The guess was that this would meet the aim. It gained nothing there (301 against 300 ns on 32 cores), since each caller is the limit by itself. With deleters of 0.6 µs on three cores it took 2,760 ns to 1,890, so it was kept.
+The guess was that this would meet the aim. On 32 vCPUs, nine runs had a median of 285 ns (269 to 343) with it, 300 without, and 298 before this pass. That is no gain, and one caller alone took 244, so the callers are the limit.
+Those runs lacked the prefetch and the longer rounds. With deleters of 0.6 µs on three cores it took 2,760 ns to 1,890, so it was kept.
 
 Claiming a row of closures with one swap would save 12 ns more, but a slow closure would then delay the rest of its row.
 
@@ -54,4 +55,4 @@ Claiming a row of closures with one swap would save 12 ns more, but a slow closu
 | **Both** | 129 | 105 to 161 |
 | The prefetch, and runs of 8,192 | 164 | 95 to 220 |
 
-With four threads, both took 184 to 151.
+With four threads, both took 182 to 151.

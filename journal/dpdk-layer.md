@@ -20,7 +20,7 @@ and the loader's trace shows `librte_hash` bound to our five symbols. They expec
 probe until a reader has gone online. They passed again at 55334867. The project's own tests make a second process by `fork()`, with the variable in shared memory.
 
 **EAL's secondary mode** needs huge pages, so it ran by hand in an emulated machine with four cores and Linux 6.1, three times. A primary replaced a block by `rte_rcu_qsbr_synchronize` and through a defer queue,
-and changed a hash and an LPM table, while two secondaries made 10 million checked passes over all three. None was wrong; with the wait left out, 290,000 or more were. A stopped secondary was named after 1.0 s, showed in
+and changed a hash and an LPM table, while two secondaries made about 10 million checked passes over all three. None was wrong; with the wait left out, over 280,000 were. A stopped secondary was named after 1.0 s, showed in
 `gracetree status`, and held its token until 6 ms after it was killed. A new secondary then took its id, another was the writer, and nothing was left in `/dev/shm`.
 
 **Costs,** in ns of one thread's CPU time, from one run on a busy machine:

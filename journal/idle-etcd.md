@@ -21,5 +21,5 @@ The variants ran side by side on six cores each of a 32-core machine, three time
 **Missed, by choice.** The slack reaches the aim, since it spaces the monitor's polls. But a change was slower in seven of the nine runs of those three variants, by up to a fifth, and changes matter more than 4% of an idle core.
 Setting the slack only while quiet takes `CAP_SYS_NICE`, which an agent lacks. Heartbeats 80 ms apart saved one more point on a busy machine, and would let a stall of 240 ms start an election, where 300 does now.
 
-**Costs.** The first look after a quiet spell can be 0.75 s later if a peer is paused or cut off. A takeover does not wait for it. After 6 s of quiet, the root was killed or paused with its etcd, or only its etcd was killed,
+**Costs.** The first look after a quiet spell can be 0.75 s later if a peer is paused or cut off. A takeover does not wait for it. Some 7 s after the last change, the root was killed or paused with its etcd, or only its etcd was killed,
 18 times on a busy machine. The next change was in force after 0.19 to 0.77 s, and after 0.26 to 0.71 s before.

@@ -61,3 +61,16 @@ In those later rounds no query was lost or failed, and every reload succeeded. K
 
 **Missed: the night's reads in `wide.toml`,** at 91% against an aim of 96%. Its processors idle for long, so lingering does not apply. The cost is the
 [transfers of the busy ones' climbs](wide-reads.md), which only a flat scan avoids.
+
+## The night's median
+
+`night.toml`'s p50 was [0.8 µs worse](measurements-after-the-redesign.md#the-table-that-is-not-on-disk) than in 0.5.0. The two ran again in turn at 12 GB, six times each, with four phases of 1 s. The hypervisor
+spoiled most phases' medians. The best were 7.0 µs for 0.5.0 and 7.3 now. The lower quartile, in the phases where it was under 10 µs, had medians of 6.7 and 7.0. So about 0.3 µs is left, which is less than one run differs from the next.
+
+| Guess | Test | Result |
+|---|---|---|
+| The runner polls every 2 µs, so the median jumps between two teeth of a comb | Every other phase polled at 0.2 µs | No change in either release |
+| Sections are longer | Phases with one lookup in a section | The gap stayed |
+| The writer's own path is slower | One reader's core and one writer, with profiles | Level: p50 of 2.2 to 2.3 µs in seven runs of eight at 1 GB. At 3 GB either release varied by more than the gap, and no function was steadily slower |
+
+The cause was not found. It has shown only with many cores and two writers.
