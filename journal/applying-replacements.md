@@ -82,6 +82,9 @@ That leaves three locked instructions of six, and 1,960 instructions. Single ins
 | `-fno-semantic-interposition` | 100 instructions; the time was lost in the noise | | |
 | All of them, with Zipf keys and three readers | 340 to 232 | 724 to 584 | 1,259 to 718 |
 
+`classifier-bench --gigabytes 1 --threads 4 --skews 0 replicas` then ran in turn with a3eb422, on a busy machine. The same match went from 371, 322 and 314 ns to 219, 214 and 251. With half the matches new,
+527, 506 and 467 became 392, 366 and 423. So the medians meet the aims of 250 and 400, and the worst runs just miss them.
+
 | Not kept, or not built | Why |
 |---|---|
 | One intent and one verdict for a run | It would save about 20 stores and one swap, or 25 ns by estimate. But a listing counts on the revision rising in the very step at which lookups see the change |

@@ -45,9 +45,39 @@ In turn, for 5 s each with 8 million rules, on the same shared cores:
 
 **The aim is still missed.** The run of 12 GB with 4,096 readers was not repeated, and why it took only 700,000 is not shown. Its readers compete for the cache and the memory, which is the likely cause.
 
-## The plan
+## After applying in stages
 
-1. Let a coordinator that is behind apply on before it writes a checkpoint, while the log has room. A checkpoint for each 384 MB, not 128, would give 1.3 million. More takes writing it beside the applier.
-2. Put the heap's side table on huge pages. Each span's states lie on small pages of their own, and the profile gives a fifth of the host's applier to fetching them. That changes the segment's format.
-3. Decode on the host's loop, which has time to spare, and keep [one intent and one verdict for a run](applying-replacements.md).
-4. The coordinator's search of its directory is a third of its applier's time, nearly all of it misses in the groups' vectors.
+[Checkpoints](frozen-checkpoints.md) left the coordinator's applier, [the side table](side-table-in-slices.md) went on huge pages, [replacements are staged](applying-replacements.md#in-stages), and
+[the directory's search](compact-replica.md#time) starts from a guess. Also, a writer in a large heap keeps 32 MiB of freed blocks. With 8, the frees of one grace period overflowed, and searching for them again
+took 5% of the applier. A flat 32 MiB failed `upgrade-fails-on-half-full-heap`, whose heap is 64.
+
+On a machine of 32 cores that ran nothing else, a3eb422 and 5fd22fd ran in turn, with 12 GB and six serving cores. Each was offered 1.5 million a second, for 4 s with one reader,
+and with 4,096 for 5 to 7 s before and 13 to 15 s after. The hypervisor held cores back for 11, 127 and 1 s in the runs before, and for 23, 238 and 5 s in those after, so the second pair says little. A profiler ran in the first pair.
+
+| | Before | After |
+|---|---|---|
+| Millions a second, with one reader | 1.01, 1.30, 1.50 | 1.49, 1.32, 1.50 |
+| Their p99, ms | 104, 110, 47 | 76, 345, 48 |
+| With 26 readers, one a core; third pair only | 0.84 | 1.07 |
+| With 4,096 readers on those cores | 0.67, 0.70, 0.86 | 0.89, 0.64, 1.28 |
+| Their p99, ms | 236, 218, 1,080 | 1,677, 5,679, 288 |
+| The host's applier there, ns a change | 1,440, 1,380, 1,150 | 960, 1,080, 730 |
+| The same, 8 s after a reload; second pair only, millions a second | 0.55 | 0.97 |
+| Pulses of 200,000 inserts and deletes a second, p50 / p99 in ms | 11 / 33, 17 / 60, 7.0 / 30 | 9.5 / 30, 52 / 143, 6.2 / 18 |
+| A leaf's agent at 50,000 a second; third pair only | 13.0% of a core | 11.9% |
+
+**All three aims are still missed:** the rate, 10 ms for pulses, and 7% for a leaf. A p99 of seconds is the benchmark's own writer falling behind its schedule.
+
+### Why readers lower the rate
+
+It is their work, and not their number. In the quietest pair, 26 readers cost as much as 4,096 did. Every serving thread slows, even the benchmark's writer, which shares no memory with the table:
+alone it offers 1.5 million a second, and beside 26 readers it offered 1.07 and 1.2 million on a whole core, with none refused in the first of those. So the readers take something that all cores share. That may be the last cache
+and the memory, or the other halves of the serving cores; the virtual machine has no counters that could tell. The often quoted 707,000 also came just after a reload, and before the gains of the first section.
+
+So beside busy readers, one writing thread of this benchmark cannot reliably offer the aim. The applier's time there is mostly waiting for memory: a third is in its prefetches and first touches.
+
+### What is left
+
+- A new block of 256 bytes is four cold lines, of which a rule uses one. Not clearing the other three would save up to an eighth of the applier's time.
+- In a pulse the applier is busy for over half the time, and each edit takes the phase and the ring from every reader. [One epoch for several edits](applying-replacements.md#in-stages) would end that.
+- Applying is only two fifths of a leaf's time, at about 1 µs a change, since each batch finds the caches cold. The rest is for each batch: waking, TLS, decoding and the report.
