@@ -113,7 +113,11 @@ struct StoredRule {
   }
   void renew(Lifetime visible, bool same_match) {
     visible = visible.detailed_if(lifetime().detailed());
-    if (!same_match) return void(new (this) StoredRule(Rule(rule), visible));
+    if (!same_match) {
+      const Rule altered = rule;  // Copied first: the new-expression ends this object's life.
+      new (this) StoredRule(altered, visible);
+      return;
+    }
     set_maker(0);
     life.store(visible, std::memory_order_relaxed);
   }
