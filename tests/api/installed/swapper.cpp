@@ -88,7 +88,7 @@ void swap_pointers(const rcu_flavor_struct& rcu, bool early) {
 }
 
 // Blocks of the domain's heap, which are used again. Every other one is overwritten by a handler first.
-bool swap_slots(bool busy, bool early) {
+bool swap_slots(bool busy) {
   using namespace gracetree;
   const Domain shared = Domain::anonymous({.heap_bytes = 64 << 20});
   Slot& slot = shared.root("value");
@@ -110,13 +110,7 @@ bool swap_slots(bool busy, bool early) {
   };
   const std::jthread one(read);
   const std::jthread two(read);
-  for (long value = 1; early && sum < kSwaps * kSwaps; ++value) {
-    const Ref old = slot.load();
-    ok = writer.replace(slot, writer.make<long>(value), {.keep_old = true}) == Status::ok && ok;
-    *shared.get<long>(old) = 0;
-    rest(200);
-  }
-  for (long value = 1; !early && value <= kSwaps; ++value) {
+  for (long value = 1; value <= kSwaps; ++value) {
     const Change change{.disposal = {.kind = value % 2 == 0 ? kind : Kind::heap}};
     ok = writer.replace(slot, writer.make<long>(value), change) == Status::ok && ok;
     if (value % 3 == 0) writer.collect();
@@ -125,12 +119,42 @@ bool swap_slots(bool busy, bool early) {
   return writer.barrier() == Status::ok && ok && handled[kSwaps - 1] == 1;
 }
 
+// The reader stays in its section until the block is overwritten. Relaxed steps order nothing for the
+// sanitizer.
+bool overwrite_a_slot_early(bool busy) {
+  using namespace gracetree;
+  const Domain shared = Domain::anonymous({.heap_bytes = 64 << 20});
+  Slot& slot = shared.root("value");
+  Processor writer(shared, "writer");
+  bool ok = writer.replace(slot, writer.make<long>(1)) == Status::ok;
+  enum Step { kBegun, kRead, kOverwritten };
+  std::atomic<Step> step = kBegun;
+  const auto await = [&](Step wanted) {
+    while (step.load(std::memory_order_relaxed) != wanted) rest(20);
+  };
+  const std::jthread holder([&] {
+    Processor reader(shared, "reader");
+    busy ? reader.busy() : reader.lock();
+    sum.fetch_add(*reader.read<long>(slot), std::memory_order_relaxed);
+    step.store(kRead, std::memory_order_relaxed);
+    await(kOverwritten);
+    busy ? reader.quiescent() : reader.unlock();
+  });
+  await(kRead);
+  const Ref old = slot.load();
+  ok = writer.replace(slot, writer.make<long>(2), {.keep_old = true}) == Status::ok && ok;
+  *shared.get<long>(old) = 0;
+  step.store(kOverwritten, std::memory_order_relaxed);
+  return ok;
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
   const std::string_view name = arguments[1];
   const bool early = count > 2;
-  if (name.starts_with("slots")) return swap_slots(name == "slots-busy", early) ? 0 : 1;
+  if (name.starts_with("slots"))
+    return (early ? overwrite_a_slot_early : swap_slots)(name == "slots-busy") ? 0 : 1;
   if (name == "standard") {
     swap_pointers(standard(), early);
   } else if (name == "c") {
