@@ -47,6 +47,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Whole changes, growth and paused writers](classifier-changes.md)
 - [A large table whose matches keep changing](classifier-churn.md)
 - [Decision trees that are edited in place](classifier-forest.md)
+- [Lookups: one wait for each step, and a sieve for block lists](lookups-second-pass.md)
 - [Loading a large real policy](loading-policies.md)
 - [The classifier's index: one block a rule, and no locks](classifier-index.md)
 - [Batched lookups: page walks and instructions add up](classifier-lookups.md)

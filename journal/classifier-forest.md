@@ -45,6 +45,8 @@ Single runs:
 
 ## Misses
 
+[A second pass](lookups-second-pass.md#each-target) has since closed most of these.
+
 - **Changes cost 10 to 30%,** and up to 45% on ipc1_10k, against an aim of 10. A writer that only spins costs 0 to 6%. The likely cause is the lines that each edit takes from the reader's cache.
 - **The block list** has few tuples, and hashing reads fewer lines than a tree does. So it has since been left to hashing. After 2 million changes, one run each gave 12.6 for 0.5.0, 15.2 with trees and 17.0 without.
   The target came from a figure of 3.8 for 0.5.0, which that run did not repeat. Both now search the same six tuples.
