@@ -27,3 +27,4 @@ a change takes 12 ms and nothing stands out. So:
 | Does each procedure refuse nothing with a fault in its middle, when members share no kernel or disk? | The same | |
 | Do 100 newcomers at most double p99 at 50,000 a second? Four cores carry that many only at 1,000 | 110 | The same run before and after |
 | With hosts dead, cut off and slow for five minutes, and then the root and a relay killed, what do the healthy hosts wait? | 110 | The same run's calm phase |
+| A leaf's agent costs as much as 0.5.0's, though applying is cheaper on one machine. Where does the gain go? | 11 | 0.5.0's profile on the same hosts |
