@@ -125,6 +125,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [The runner: keeping the harness out of the result](runner.md)
 - [Questions that only separate machines can answer](fleet-questions.md)
 - [The new path and `reclaim = "host"` on 110 machines](fleet-with-the-new-path.md)
+- [Growing, failing and profiling a fleet, on 11 to 110 machines](fleet-second-profile.md)
 
 ## Checking
 

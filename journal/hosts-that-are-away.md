@@ -64,6 +64,18 @@ One run of each, with 100,000 rules and 50,000 replacements a second:
 Even if only the log's part is counted against the whole time, that is 14 times the live rate, where the aim is three. Nothing needed to change.
 While they were away, 321,000 changes failed in 13 s in which etcd reported a slow disk and lost its quorum. Tests were then running on the same cores and disk.
 
+### Thirty minutes
+
+| Run | Result |
+|---|---|
+| Four hosts away, on the shared disk | Stopped after 21 minutes. **165,922 failed** in two stretches of a few seconds, in which etcd lost its quorum. Its log blamed the disk, on which other work was compiling |
+| The same with the members' data in a tmpfs | None of 92.5 million failed. The healthy wait paused for 1.62 s. The p99 of the median 10 s was 55 ms, against 46 to 59 in force before the faults |
+| One site of three cut off, in a tmpfs | None of 92.5 million failed. The pause was 1.64 s, and that p99 53 ms, against 53 to 69 |
+
+The last two ran at once, on the same four cores. For six minutes three simulators ran there too, by mistake: a low priority counts only within a session's group. The p99 of 10 s then
+reached 1.0 s, and agents' memory rose by up to 150 MiB. Over the last ten minutes it was level: 118 to 133 MiB private on a healthy host, 354 on the stalled one, and 140 to 245 on a coordinator, whose
+disk held 420 to 820. A load and a rollback worked, all hosts had caught up 1.7 s after the repair, and no reader had a wrong answer.
+
 ## Left open
 
 - A host whose link cannot carry a checkpoint before the next replaces it keeps its old table until the link is mended.
