@@ -62,7 +62,30 @@ Writing the next segment took 20 to 70 ms every 2 s, which is over 1% of the tim
 ## Three coordinators
 
 With four hosts, a commit took 1.6 ms and the store idled for 0.43 ms after each, mostly while the batch went to the hosts. The client's gap was 1.1 ms. The next commit now starts before those sends, and the gap is 0.5 ms.
-Half a commit, a whole one, 1.1 ms of hops and half the gap remain, which is 3.8 ms against an aim of 3.0.
+Half a commit, a whole one, 1.1 ms of hops and half the gap remain, which adds up to 3.8 ms against an aim of 3.0.
+
+## Results
+
+a3eb4222 and d570152, which has other changes too, ran in turn on 32 virtual cores, in phases of 1 to 3 s. The third run of the new code was cut for time. No answer was wrong. Pairs are p50 / p99 in ms until in force.
+
+| | Before | After | Floor, once |
+|---|---|---|---|
+| Seconds that cores waited | 0.2, 0.2, 2.9 | 5.8, 1.0 | |
+| 12 GB and 4,096 readers, 50,000 a second | 1.28 / 3.5, 1.33 / 6.9, 2.1 / 8.4 | 5.0 / 15, 1.72 / 7.3 | 0.55 / 3.1 |
+| The same, a few seconds later | 1.41 / 5.4, 1.36 / 8.4, 2.0 / 10.6 | 3.0 / 12.5, 1.41 / 4.7 | |
+| Coordinator + host, % of a core | 61 + 56, 62 + 54, 56 + 49 | 50 + 51, 58 + 60 | |
+| M reads/s | 547, 537, 464 | 452, 474 | 483 |
+| 200 a second | 1.41 / 6.3, 1.30 / 2.7, 1.50 / 5.7 | 1.76 / 12, 1.44 / 3.6 | 0.69 / 2.5 |
+| A writer that waits, % of bare flushes | 29, 29, 31 | 22, 27 | |
+| Four hosts and a million rules, 50,000 a second | 5.7 / 10.9, 5.3 / 10.2, 6.9 / 14.7 | 5.3 / 10.9, 4.7 / 9.3 | |
+| A million rules, with a busy loop on each serving core, 50,000 a second | 8.7 / 13, 8.5 / 15, 8.7 / 16 | 2.4 / 9.3, 2.3 / 9.8 | |
+| The same at 200 a second | 7.0 / 15, 7.1 / 16, 4.0 / 12 | 1.9 / 6.9, 2.2 / 10 | |
+
+On busy cores the median is 3.7 times lower. **On cores of their own no gain is shown, and the new runs were the worse.** Times follow the hypervisor's waits, which fell mostly on the new code, but these runs cannot rule out a loss,
+in latency or in reads. Four hosts gained less than the stages promised.
+
+On busy cores with a million rules, `rules apply --wait` took 0.72 and 0.76 s for a million edits, and 0.7 ms for one at a time. The C client made 2.1 million a second. Those are as before. `rules replace --wait` took 15 to 17 ms,
+of which 9 are the program's start.
 
 ## Not built
 
