@@ -37,7 +37,10 @@ Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::st
 Requests::Reply Requests::call_on(Stream& stream, Service service, std::string_view request,
                                   Deadline deadline) {
   stream.send(static_cast<std::uint8_t>(Channel::kRequest), pack(random_id(), service), request, deadline);
-  std::string_view reply = stream.receive(deadline).body;
+  Frame frame = stream.receive(deadline);
+  // An agent also tells each of its peers of revocations, at any time.
+  while (static_cast<Channel>(frame.type) != Channel::kReply) frame = stream.receive(deadline);
+  std::string_view reply = frame.body;
   take<std::uint64_t>(reply);
   return take<std::uint8_t>(reply) != 0 ? Reply(reply) : std::nullopt;
 }

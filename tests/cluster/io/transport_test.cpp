@@ -7,6 +7,7 @@
 #include <random>
 
 #include "cluster/config/certificates.hpp"
+#include "cluster/io/requests.hpp"
 #include "cluster/support.hpp"
 
 namespace gracetree::cluster {
@@ -283,6 +284,20 @@ TEST_F(Links, EndAWaitingStreamWhenItsAuthorityIsDropped) {
   for (int step = 0; step < 3; ++step) advance_authority(config_);
   ASSERT_TRUE(run_until([&] { return waiting.wait_for(0s) == std::future_status::ready; }));
   EXPECT_THAT([&] { waiting.get(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("former authority")));
+}
+
+TEST_F(Links, ACallOnAStreamDoesNotTakeARevocationForItsReply) {
+  End& server = open(0, config_);
+  server.transport.revoke("host0",
+                          std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  auto reply = std::async(std::launch::async, [&] {
+    return Requests::call_on(*dial_stream(1, 0, StreamKind::kOperator), Service::kRoster, "question", soon());
+  });
+  const auto has_returned = [&] { return reply.wait_for(0s) == std::future_status::ready; };
+  ASSERT_TRUE(run_until([&] { return !server.received.empty() || has_returned(); }));
+  server.transport.send(1, Channel::kReply, pack(std::uint64_t{}, std::uint8_t{1}), "answer");
+  ASSERT_TRUE(run_until(has_returned));
+  EXPECT_EQ(reply.get(), "answer");
 }
 
 TEST_F(Links, AHostWithNoLinkStillHearsOfARevocation) {
