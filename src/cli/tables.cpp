@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "classifier/cluster/client/listing.hpp"
 #include "classifier/text/fields.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
@@ -15,6 +16,7 @@ using namespace classifier;
 struct Arguments : RulesOptions {
   std::string name;
   bool json = false;
+  bool local = false;
 };
 
 void create(const Arguments& arguments) {
@@ -29,10 +31,18 @@ void erase(const Arguments& arguments) {
                  "delete table " + classifier::quoted(arguments.name), "deleted table " + arguments.name);
 }
 
-void list(const Arguments& arguments) {
+std::vector<TableInfo> tables_of(const Arguments& arguments) {
+  if (arguments.local) {
+    const cluster::Config config = arguments.cluster.config();
+    return list_tables(open_local_replica(config, config.members[arguments.cluster.member(config)]));
+  }
   RulesSession session(arguments);
+  return or_broken([&] { return session.service().tables(); });
+}
+
+void list(const Arguments& arguments) {
   auto all = nlohmann::ordered_json::array();
-  for (const TableInfo& table : or_broken([&] { return session.service().tables(); })) {
+  for (const TableInfo& table : tables_of(arguments)) {
     all.push_back({{"name", table.name},
                    {"rules", table.rules},
                    {"revision", table.revision},
@@ -59,8 +69,11 @@ const CommandRegistration registration([](CLI::App& app) {
   runs(arguments->add_change(tables, "delete", "Remove a table and all its rules, for good"), erase)
       ->add_option("NAME", arguments->name, "Any table but main")
       ->required();
-  runs(arguments->add_query(tables, "list", "Print each table's name, rules and revision"), list)
-      ->add_flag("--json", arguments->json, "Print JSON");
+  CLI::App* const listing =
+      runs(arguments->add_query(tables, "list", "Print each table's name, rules and revision"), list);
+  listing->add_flag("--json", arguments->json, "Print JSON");
+  listing->add_flag("--local", arguments->local, "Read the host's tables as they are, with no root")
+      ->excludes("--server");
 });
 
 }  // namespace

@@ -78,7 +78,7 @@ class LocalService final : public HostService {
     return listing.revision;
   }
   std::vector<TableInfo> tables() override {
-    catch_up("");
+    catch_up(" (--local lists its tables as they are)");
     return list_tables(
         Domain::open(client_.table().domain().name(), {.create = false, .housekeeping = false}));
   }

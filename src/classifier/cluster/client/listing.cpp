@@ -204,9 +204,8 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
   return std::move(*listing);
 }
 
-RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
-                                     std::chrono::milliseconds timeout, std::string_view name) {
-  const Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
+Domain open_local_replica(const cluster::Config& config, const cluster::Member& member) {
+  Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
   // An earlier release named the cluster and the member only in the agent's own state.
   const ResumeState* const resume = ResumeState::find(domain);
   const std::optional<Owner> owner = domain.owner();
@@ -214,6 +213,12 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
     throw Error(fmt::format("domain {} is not that of {} in this cluster, so its rules are not listed",
                             member.domain, member.name));
   }
+  return domain;
+}
+
+RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
+                                     std::chrono::milliseconds timeout, std::string_view name) {
+  const Domain domain = open_local_replica(config, member);
   if (compact::Header* header = find_compact_table(domain, name))
     return compact::list_rules(domain, *header, std::min(timeout, cluster::Client::kForever));
   const auto table = Table::open(domain, name);

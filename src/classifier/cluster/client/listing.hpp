@@ -13,8 +13,10 @@ namespace gracetree::classifier {
 RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds timeout,
                                Admission admission = Admission::members_only);
 
-// The same for a member on this machine, whether or not its agent runs. Throws Error if the domain is
-// another's.
+// The domain of a member on this machine, whether or not its agent runs. Throws Error if it is another's.
+Domain open_local_replica(const cluster::Config& config, const cluster::Member& member);
+
+// As list_rules(), for a table of that domain.
 RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
                                      std::chrono::milliseconds timeout, std::string_view name);
 
