@@ -23,7 +23,7 @@ class Client:
                  timeout: float = 10) -> None:
         if not servers or not table:
             raise ValueError("a client needs a server and a table")
-        addresses = servers.split(",") if isinstance(servers, str) else servers
+        addresses = [each.strip() for each in servers.split(",")] if isinstance(servers, str) else servers
         self._link = Link(addresses, Path(credentials), table, author, timeout)
 
     def close(self) -> None:
@@ -41,12 +41,16 @@ class Client:
 
     def apply(self, changes: Iterable[str | Sequence[str]]) -> list[Receipt]:
         """Makes many changes in order, without waiting for each. A change is one edit, or a list of them."""
-        return self._apply([{"edits": [each] if isinstance(each, str) else each} for each in changes])
+        listed = list(changes)
+        if isinstance(changes, str) or any(isinstance(each, str) and each.strip().lower() == "begin" for each in listed):
+            raise ValueError("give a list of changes, with the edits of one change as a list and not after `begin`")
+        return self._apply([{"edits": [each] if isinstance(each, str) else each} for each in listed])
 
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
         """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
-        text = (rules if isinstance(rules, str) else "\n".join(rules)).encode() + b"\n"
+        lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in rules)
+        text = "\n".join(lines).encode() + b"\n"
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
 
         def attempt(scope: dict[str, Any]) -> list[Any]:

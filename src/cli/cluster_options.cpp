@@ -63,7 +63,8 @@ cluster::MemberIndex ClusterOptions::member(const cluster::Config& config) const
   if (!host.empty()) return config.index_of(host);
   const auto running = cluster::running_members(config);
   if (running.empty()) {
-    throw cluster::Error("no agent of " + file + " runs on this machine; start one with `gracetree up`");
+    throw cluster::Error("no agent of " + file +
+                         " runs on this machine; run this on a member, or start one with `gracetree up`");
   }
   return running.size() == 1 ? running.front() : fittest(config, running);
 }

@@ -264,6 +264,15 @@ class Python(Fleet):
         self.assertEqual(policy.tables(), [gracetree.Table("main", 3, 1), gracetree.Table("ddos", 3, 0)])
         self.assertTrue(policy.create_table("more"))
 
+    def test_a_newcomers_slips_are_named_and_change_nothing(self):
+        spaced = "127.0.0.1:1, " + self.addresses.split(",")[0]
+        self.assertRegex(run("rules", "revision", "--server", spaced, "--credentials", "boss"), "^exit 2: .*no space")
+        client = self.enterContext(gracetree.Client(spaced, "boss", timeout=60))
+        self.assertRegex(client.load(["1 any\n", "2 any\r\n", "bad\n"]).reason, "^rules:3:")
+        self.assertRaises(ValueError, client.apply, ["begin", "insert 1 any", "bad", "commit"])
+        self.assertRaises(ValueError, client.apply, "insert 1 any")
+        self.assertEqual(client.list_rules(), gracetree.Listing(0, []))
+
     def test_the_package_installs_and_has_the_published_api(self):
         shutil.copytree(SOURCE / "python", "package")
         subprocess.check_call([sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-deps",

@@ -18,6 +18,7 @@ struct RemoteApi {
 RemoteApi remote_api();
 
 inline std::string check_endpoint(const std::string& text) {
+  if (text.find_first_of(" /") != std::string::npos) return "give ADDRESS:PORT, with no space or slash";
   const std::size_t colon = text.rfind(':');
   std::uint16_t port = 0;
   const auto [end, error] = std::from_chars(&text[colon + 1], text.data() + text.size(), port);

@@ -94,7 +94,8 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
   const struct stat status = file_.examine(path);
   const bool shared = (status.st_mode & S_IRWXG) != 0 || status.st_uid != geteuid();
   if ((status.st_mode & S_IRWXO) != 0 || (shared && !options.group_access)) {
-    throw Error(path.string() + " is not private to this user, so others could free its live memory");
+    throw Error(path.string() + " is not private to this user, so others could free its live memory" +
+                (status.st_uid != geteuid() ? "; run this as the file's owner" : ""));
   }
   const Shape shape = read_shape(path);
   map(shape);
