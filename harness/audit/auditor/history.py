@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
-from itertools import combinations, product
+from itertools import combinations, pairwise, product
 from pathlib import Path
 from typing import Any
 
@@ -116,6 +116,21 @@ class Timeline:
 
     def holds(self, revision: int, rules: dict[int, Rule]) -> bool:
         return all(self.rule_at(revision, number) == rules.get(number) for number in self._past) and rules.keys() <= self._past.keys()
+
+    def slack(self, revision: int) -> int:
+        """By how much the deadlines that this table's load gave may be later than the replay has them."""
+        stamp = self.rule_at(revision, STAMP)
+        if not stamp or stamp.action in self._logged:
+            return 0
+        load = self._loads[stamp.action]
+        return max(self.times[load] - self.causes[load].call["wall"][0], 0)
+
+    def switched_in(self) -> Iterator[tuple[int, int, range]]:
+        """Each rule with a deadline that a load or a rollback put in: its number, when it is surely due, and the revisions that have it."""
+        for number, past in self._past.items():
+            for (first, rule), (end, _) in pairwise([*past, (self.last + 1, None)]):
+                if rule and rule.until is not None and self.entries[first]["kind"] in ("load", "rollback"):
+                    yield number, max(rule.until + self.slack(first), self.times[first]), range(first, end)
 
     def _find_causes(self) -> None:
         sent = {(request.call["author"], request.kind, *request.lines[:request.kind == "edits"]): request for request in self.requests}

@@ -21,6 +21,7 @@ from .words import read_edit, read_rules
 PACKET_BYTES = 100  # as in clients/forwarder_main.cpp
 CAUSES = {"the table already has this rule": Rejection.EXISTS, "there is no such rule": Rejection.ABSENT}
 EXPIRY_MS = 1000
+ON_ITS_WAY_MS = 100  # an expiry that is logged this soon after a deadline may have been made before it
 CLOCK_MS = 5  # how well the wall clock and the monotonic one are known to agree
 
 
@@ -175,13 +176,21 @@ class HistoryJudge(Judge):
                             lambda: f"{request}, which was {request.lines[:5]}, was printed as {str(entry)[:600]}")
 
     def check_expiry(self) -> None:
-        """A rule expires no earlier than the deadline that it has then. In the calm at the end, none is a second overdue."""
+        """A rule expires no earlier than the deadline that it has then. In the calm at the end, none is a second overdue.
+        Nor does one from a load or a rollback stay overdue through a second of its table's expiries, in which a lost one is sent again."""
         for table, timeline in self.timelines.items():
             for revision, time in enumerate(timeline.times[1:], 1):
                 for edit in timeline.edits_of(revision) if timeline.entries[revision]["kind"] == "expiry" else []:
                     rule = timeline.rule_at(revision - 1, edit.number)
                     self.expect(rule and rule.until is not None and rule.until <= time and edit.verb == "delete",
                                 lambda: f"revision {revision} of {table} expired rule {edit.number} at {time}, but it was {rule}")
+            expiries = [revision for revision in range(1, timeline.last + 1) if timeline.entries[revision]["kind"] == "expiry"]
+            for number, due, revisions in timeline.switched_in():
+                beside = expiries[bisect_left(expiries, revisions.start):bisect_left(expiries, revisions.stop)]
+                passed = [timeline.times[revision] for revision in beside if timeline.times[revision] > due + ON_ITS_WAY_MS]
+                self.expect(not passed or passed[-1] - passed[0] <= EXPIRY_MS,
+                            lambda: f"rule {number} of {table}, from revision {revisions.start}, was due at {due}, "
+                                    f"but the expiries from {passed[0]} to {passed[-1]} left it")
         for call in self.evidence.answered("rules", "list"):
             for line in read_rules(call["output"]) if "final" in call else []:
                 self.expect(line.stated.get("until", NEVER) > call["wall"][0] - EXPIRY_MS,

@@ -91,6 +91,14 @@ class Rollback(unittest.TestCase):
             story.expire(2240, 15)
             self.assertEqual(story.breached(), breached)
 
+    def test_a_rule_that_expired_during_its_build_is_not_forgotten(self):
+        for last_expiry, breached in ((3300, []), (3400, ["expiry"])):
+            story = Story()
+            story.list(2210, 13, 15, 17)
+            story.expire(2350, 13)
+            story.expire(last_expiry, 17)
+            self.assertEqual(story.breached(), breached)
+
     def test_an_action_that_a_later_load_keeps_settles_it(self):
         for action, breached in ((0, []), (7, []), (8, ["whole"])):
             story = Story()
