@@ -245,6 +245,21 @@ TEST(Room, ForTwoTablesIsEnoughToRepeatAnAdvance) {
   behind.expect_no_leak();
 }
 
+TEST(Room, ForCountersIsKeptByATableThatAnAdvanceLeavesAsItIs) {
+  Member ahead;
+  ASSERT_TRUE(ahead.edit("insert 1 dport 1 counter").took_effect());
+  ASSERT_TRUE(ahead.edit("insert 2 dport 2 counter expires-in 1h").took_effect());
+  Member behind;
+  behind.restore(ahead.snapshot());
+  advance(behind, ahead.snapshot(), ++ahead.position);
+  behind.position = ahead.position;
+  for (const char* edit : {"delete 1", "replace 2 no-counter until never"}) {
+    EXPECT_TRUE(ahead.edit(edit).took_effect()) << edit;
+    EXPECT_TRUE(behind.edit(edit).took_effect()) << edit;
+  }
+  EXPECT_EQ(behind.snapshot(), ahead.snapshot());
+}
+
 TEST(Room, ForEmptyTablesIsEnoughToRestoreThem) {
   SizedMember ahead(64 * kMiB);
   while (

@@ -28,8 +28,8 @@ void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
   // The room has nothing for a named table that was never changed, nor for a second copy of every table.
   const std::uint64_t revision = image.totals().revision;
   if (revision == totals().revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
-    while (!image.next().blocks.empty()) continue;
-    image.take_deadlines();  // No piece was decoded.
+    // Only decoding counts the notes, by which later changes are judged.
+    for (ImagePiece piece = image.next(); !piece.blocks.empty(); piece = image.next()) piece.decode();
   } else {
     if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
     const std::shared_ptr<StagedRules> next = store_->stage();
