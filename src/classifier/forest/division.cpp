@@ -74,22 +74,43 @@ bool needs_trees(const Index& index) {
   return index.sifts() || index.has_wide_rules() || index.header->has_crowd.load();
 }
 
+// A sieve's cell, and which of the two addresses picks it.
+using SidedCell = std::uint64_t;
+
+// The sieve passes every packet for a network that has many rules, such as one under attack, and those rules
+// lie in many tuples. So a tuple is worth hashing only if most of its rules have their cells to themselves.
+bool is_scattered(const Tuple& tuple, std::span<const SidedCell> cells,
+                  std::span<const SidedCell> all_sorted) {
+  // In a very long list the sample may have just one of a network's port rules.
+  const std::size_t least = tuple.bits() > tuple.source + tuple.destination ? 8 : 1;
+  std::size_t alone = 0;
+  for (const SidedCell cell : cells) {
+    const auto [first, end] = std::equal_range(all_sorted.begin(), all_sorted.end(), cell);
+    alone += end - first == 1 ? 1 : 0;
+  }
+  return alone >= least && alone * 2 >= cells.size();
+}
+
 // Up to `most` tuples that have nearly all the rules, spread over many of a sieve's cells; or none.
 std::vector<unsigned> tuples_of_prefixes(const Index& index, std::uint64_t rules, unsigned bits,
                                          std::size_t most) {
-  std::array<std::vector<std::uint32_t>, kMaxTuples> cells;
+  std::array<std::vector<SidedCell>, kMaxTuples> cells;
+  std::vector<SidedCell> all;
   std::size_t sampled = 0, spread = 0;
   for_each_sampled(index, rules, [&](unsigned tuple, const RuleKey& key) {
     ++sampled;
     if (tuple == kWideTuple || !can_be_sifted(tuple_at(index, tuple))) return;
-    cells[tuple].push_back((tuple_at(index, tuple).source != 0 ? key.match.source : key.match.destination) >>
-                           (32 - bits));
+    const bool by_source = tuple_at(index, tuple).source != 0;
+    const SidedCell cell = (by_source ? key.match.source : key.match.destination) >> (32 - bits);
+    cells[tuple].push_back(all.emplace_back(2 * cell + (by_source ? 1 : 0)));
   });
+  std::ranges::sort(all);
   std::vector<unsigned> tuples;
   for (unsigned tuple = 0; tuple < kMaxTuples; ++tuple) {
+    if (!is_scattered(tuple_at(index, tuple), cells[tuple], all)) continue;
     std::ranges::sort(cells[tuple]);
     cells[tuple].erase(std::unique(cells[tuple].begin(), cells[tuple].end()), cells[tuple].end());
-    if (!cells[tuple].empty()) tuples.push_back(tuple);
+    tuples.push_back(tuple);
   }
   std::ranges::stable_sort(tuples, std::greater{}, [&](unsigned tuple) { return cells[tuple].size(); });
   tuples.resize(std::min(tuples.size(), most));

@@ -351,6 +351,27 @@ TEST_F(SiftedForest, PrefixesAreHashedBehindASieveAndOtherRulesGetTrees) {
   }
 }
 
+// Packets for the network all pass its cell of the sieve, and would search each of its tuples that is hashed.
+TEST_F(SiftedForest, PortRulesOfOneNetworkBehindABlockListGetTrees) {
+  most_rules_undivided = 1000;
+  std::vector<NewRule> rules;
+  for (std::uint32_t i = 1; i <= 10'000; ++i)
+    rules.push_back({sealed_rule({i, {.source = i << 18, .source_length = 32}})});
+  const auto range = [](int i) {
+    return PortRange{static_cast<std::uint16_t>(i * 3999), static_cast<std::uint16_t>((i + 1) * 3999 - 1)};
+  };
+  for (std::uint16_t i = 0; i < 256; ++i)
+    rules.push_back(
+        {sealed_rule({i + 20'000U, {0, 0xCB00'7100, range(i / 16), range(i % 16), 0, 24, 17, 0xFF}})});
+  TableBuilder builder(table_, rules.size());
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(is_served());
+  EXPECT_NE(forest().division.sieve().by_source, 0);
+  EXPECT_EQ(forest().division.sieve().by_destination, 0);
+  expect_scan(1000);
+}
+
 TEST_F(SiftedForest, ALongBlockListSparesMostPacketsItsTuples) {
   std::vector<NewRule> rules{{sealed_rule({kMaxRuleNumber, {}})}};
   const auto prefix = [](std::uint32_t i) {
