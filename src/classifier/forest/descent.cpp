@@ -52,7 +52,7 @@ struct Portable {
     return lanes;
   }
 
-  template <std::size_t kWords>
+  template <std::size_t kTested, std::size_t kWords>
   static bool may_hold(const Leaf<kWords>& leaf, const Key<kWords>& key) {
     return lanes(leaf, key) != 0;
   }
@@ -106,21 +106,21 @@ struct Avx2 {
     return keys;
   }
 
-  // Zero in each lane whose prefixes hold the key's addresses.
-  template <std::size_t kWords>
+  // Zero in each lane whose prefixes hold the first kTested pieces of the key's addresses.
+  template <std::size_t kTested, std::size_t kWords>
   [[gnu::target("avx2")]] static __m256i stray_address_bits(const Leaf<kWords>& leaf,
                                                             const Key<kWords>& key) {
     __m256i bits{};
-    for (std::size_t piece = 0; piece < Leaf<kWords>::kPieces; ++piece) {
+    for (std::size_t piece = 0; piece < kTested; ++piece) {
       bits |= _mm256_srlv_epi32(in_every_lane(&key, piece) ^ load(&leaf.addresses[piece]),
                                 _mm256_cvtepu8_epi32(_mm_loadu_si64(&leaf.free_bits[piece])));
     }
     return bits;
   }
 
-  template <std::size_t kWords>
+  template <std::size_t kTested, std::size_t kWords>
   [[gnu::target("avx2")]] static bool may_hold(const Leaf<kWords>& leaf, const Key<kWords>& key) {
-    return top_bits(_mm256_cmpeq_epi32(stray_address_bits(leaf, key), __m256i{})) != 0;
+    return top_bits(_mm256_cmpeq_epi32(stray_address_bits<kTested>(leaf, key), __m256i{})) != 0;
   }
 
   // All ones in each lane that holds the key.
@@ -133,7 +133,8 @@ struct Avx2 {
         _mm256_shuffle_epi8(in_every_lane(&key, kPieces + 1), _mm256_set1_epi32(0x02'0100)) ^
         _mm256_set1_epi32(~0xFF'FFFF);
     const __m256i differences = _mm256_subs_epu16(ports, load(&leaf.port_widths)) |
-                                (signs & load(&leaf.forbidden_signs)) | stray_address_bits(leaf, key);
+                                (signs & load(&leaf.forbidden_signs)) |
+                                stray_address_bits<kPieces>(leaf, key);
     return _mm256_cmpeq_epi32(differences, __m256i{});
   }
 
@@ -191,7 +192,8 @@ class Descent {
         slots_(slots),
         keys_(keys),
         found_(found),
-        is_divided_(!forest.division.hashed().empty()) {}
+        is_divided_(!forest.division.hashed().empty()),
+        lists_sources_(forest.lists_ipv6_sources) {}
 
   // The first tree settles most keys, and goes alone. The others go a few at a time.
   void run(const Forest::Roots& roots) const {
@@ -208,6 +210,7 @@ class Descent {
       }
       if (count == 0) break;
       descend(std::span(walks).first(count));
+      for (Walk& walk : std::span(walks).first(tests_sources_first() ? count : 0)) test_sources(walk);
       for (const Walk& walk : std::span(walks).first(count)) test_leaves(walk);
     }
     alignas(64) PerKey worst;
@@ -217,13 +220,18 @@ class Descent {
 
  private:
   static constexpr std::size_t kTreesAtOnce = 4;
+  static constexpr std::size_t kPieces = Leaf<kWords>::kPieces;
 
   // The keys' places in one tree.
   struct alignas(64) Walk {
     PerKey targets, bounds;
     PerKey edges;  // the offsets of those that the keys `at_edges` are to read
     KeySet at_edges, at_leaves;
+    bool is_one_leaf;
   };
+
+  // Most packets match nothing in a block list, and half of a leaf's lines are enough to tell.
+  bool tests_sources_first() const { return kLarge && kWords == kIpv6Words && lists_sources_; }
 
   SharedEdge& edge_for(std::size_t key, const Node<kWords>& masks, Node<kWords>& node) const {
     return node.children()[masks.template child_for<Machine::extract>(keys_[key])];
@@ -249,6 +257,7 @@ class Descent {
     fill(walk.targets, root.target);
     walk.at_leaves = root.is_leaf() ? keys : 0;
     walk.at_edges = root.is_leaf() ? 0 : keys;
+    walk.is_one_leaf = root.is_leaf();
     if (root.is_leaf()) return true;
     Node<kWords>& node = memory_.node(root.target);
     const Node<kWords> masks = node;  // a copy, which stays in registers
@@ -264,8 +273,10 @@ class Descent {
           read(*reinterpret_cast<const SharedEdge*>(memory_.base + walk.edges[key]), key, walk);
         });
         const KeySet going_on = walk.at_edges & Machine::at_most(walk.bounds, found_.scores);
-        for_each_key(kLarge ? going_on : 0,
-                     [&](std::size_t key) { prefetch_leaf(memory_, walk.targets[key]); });
+        for_each_key(kLarge ? going_on : 0, [&](std::size_t key) {
+          tests_sources_first() ? prefetch_sources(memory_, walk.targets[key])
+                                : prefetch_leaf(memory_, walk.targets[key]);
+        });
         walk.at_leaves |= going_on & Machine::odd(walk.targets);
         at_nodes |= walk.at_edges = going_on & ~walk.at_leaves;
       }
@@ -280,18 +291,26 @@ class Descent {
   }
 
   // A third of the whole test, which turns away most keys that match nothing.
+  template <std::size_t kTested>
   KeySet with_addresses_held(const Walk& walk) const {
     KeySet keys = 0;
     for_each_key(walk.at_leaves, [&](std::size_t key) {
       const Leaf<kWords>& leaf = memory_.leaf(walk.targets[key]);
-      const std::uint32_t reasons = leaf.next.load().target | (Machine::may_hold(leaf, keys_[key]) ? 1 : 0);
+      const std::uint32_t reasons =
+          leaf.next.load().target | (Machine::template may_hold<kTested>(leaf, keys_[key]) ? 1 : 0);
       keys |= (reasons != 0 ? 1U : 0U) << key;
     });
     return keys;
   }
 
+  void test_sources(Walk& walk) const {
+    if (walk.is_one_leaf) return;  // such as a default rule's, which is in the cache
+    walk.at_leaves = with_addresses_held<kPieces / 2>(walk);
+    for_each_key(walk.at_leaves, [&](std::size_t key) { prefetch_leaf(memory_, walk.targets[key]); });
+  }
+
   void test_leaves(const Walk& walk) const {
-    const KeySet keys = is_divided_ ? with_addresses_held(walk) : walk.at_leaves;
+    const KeySet keys = is_divided_ ? with_addresses_held<kPieces>(walk) : walk.at_leaves;
     if (keys == 0) return;
     Candidates own;
     fill(own.scores, kNoScore);
@@ -320,6 +339,7 @@ class Descent {
   const std::span<const Key<kWords>> keys_;
   Candidates& found_;
   const bool is_divided_;  // most packets are then for hashed rules, and match no entry
+  const bool lists_sources_;
 };
 
 // Calls `test(leaf's target)` for each tree in which the key may do as well as `limit`, which that may lower.

@@ -70,6 +70,13 @@ Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned th
   return result;
 }
 
+// Whether nearly all the entries have a source and no destination, as in a block list.
+bool are_sources(std::span<const Entry<kIpv6Words>> entries) {
+  const auto sources = static_cast<std::size_t>(std::ranges::count_if(
+      entries, [](const auto& entry) { return entry.fixed.mask[0] != 0 && entry.fixed.mask[2] == 0; }));
+  return sources * 10 > entries.size() * 9;
+}
+
 }  // namespace
 
 void ForestDraft::reserve(std::uint64_t rules) {
@@ -160,6 +167,7 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   forest.capacity = capacity;
   // Most lookups in a divided forest read only half of a leaf, and no slot.
   forest.is_large = used - cells_.size() > (is_divided() ? 4 : 1) * kCachedBytes;
+  forest.lists_ipv6_sources = are_sources(std::get<Family<kIpv6Words>>(families_).by_score);
   forest.planned_rules = rules_;
   return forest;
 }

@@ -83,7 +83,8 @@ struct alignas(64) Forest {
   Ref log;                     // the table's LinkLog
   std::uint64_t index_id = 0;  // in any other index the positions are wrong, and rules are found by number
 
-  bool is_large = false;  // for a core's own cache
+  bool is_large = false;            // for a core's own cache
+  bool lists_ipv6_sources = false;  // as planned; answers do not depend on it
 
   host::Word missing = kLost;  // 0, or the count of the log that `applied` must reach before lookups may come
   Division division;           // never changes

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstddef>
 
 #include "classifier/forest/entry.hpp"
 #include "host/os/atomics.hpp"
@@ -164,6 +165,16 @@ template <std::size_t kWords>
 void prefetch_leaf(TreeMemory<kWords> memory, std::uint32_t target) {
   for (std::size_t line = 0; line < sizeof(Leaf<kWords>); line += 64)
     prefetch_line(memory.base + target + line);
+}
+
+// Only the lines that tell whether a leaf, or one that follows it, may hold a key's source.
+template <std::size_t kWords>
+void prefetch_sources(TreeMemory<kWords> memory, std::uint32_t target) {
+  const std::byte* const leaf = memory.base + target;
+  for (std::size_t line = 0; line < sizeof(Leaf<kWords>::addresses) / 2; line += 64)
+    prefetch_line(leaf + line);
+  prefetch_line(leaf + offsetof(Leaf<kWords>, free_bits));
+  prefetch_line(leaf + offsetof(Leaf<kWords>, next));
 }
 
 }  // namespace gracetree::classifier

@@ -311,6 +311,28 @@ TEST_F(OneForest, ScoresHoldNarrownessOnlyWhereTiesAreManyOrLarge) {
   }
 }
 
+TEST_F(OneForest, AnIpv6BlockListAgreesWithAScanThoughSourcesAreTestedFirst) {
+  Policy others(Kind::kIpv6, 7);
+  std::vector<NewRule> rules;
+  for (std::uint32_t i = 1; i <= 8000; ++i) {
+    // Many share their first half, and some their whole source, so that leaves lead on.
+    const Prefix source{{mix(i % 3000), mix(i)}, std::array<std::uint8_t, 4>{48, 64, 100, 128}[mix(i) % 4]};
+    WideMatch wide{.family = Family::kIpv6, .source = i % 200 != 0 ? source : Prefix{{mix(1), 0}, 64}};
+    const auto [match, details] = i % 50 != 1 ? pack(wide) : others.match();
+    rules.push_back({sealed_rule({i % 50 != 1 ? i : 10'000 + i, match}), kMinRuleBytes, details});
+  }
+  TableBuilder builder(table_, rules.size());
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(forest().is_large && forest().lists_ipv6_sources);
+  for (int round = 0; round < 4; ++round) {
+    vectors_in_use = round % 2 == 0 ? widest_ : Vectors::kBaseline;
+    ASSERT_TRUE(is_served());
+    for (const std::size_t count : {3, 200}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
+    for (int left = 30; left > 0; --left) ASSERT_TRUE(writer_.apply(others.insertion(10'000)));
+  }
+}
+
 class DividedForest : public ForestFixture {
  protected:
   DividedForest() : ForestFixture(Kind::kFlows) { most_rules_undivided = 125; }
