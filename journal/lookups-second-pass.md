@@ -63,12 +63,12 @@ The rows marked * are from the busy machine.
 | Twice `rte_acl`, under changes | Five of seven. **Missed** on acl1_1k and ipc1_1k, at 1.45. dts_acl1v4_10k had 2.39, 2.16 and 1.90 | It returns a number, where a lookup checks the rule and confirms the moment, in 65 of its 210 instructions. * `rte_acl` is up to four times as fast on the busy machine, where only fw5_10k reached 2 before the last 15% were gained |
 | 80% of a fresh load after 10 million moves | * fw1_100k 0.96, acl1_100k 1.0, the block list 1.05, ipc1_10k **0.74**; and 1.0 after 3 million | Not found. The driver stopped its compiler with the changes, so the trees may have been due for a plan. Between plans, the served acl1_100k had **0.72** |
 | The generated table is no slower | 43 million rules of 64 bytes: 19.8, 20.4, 19.8, against 19.9, 21.0, 19.5 | |
-| A policy ahead of it costs 1.5 times | * Ahead of 4 million rules, 1.3 to 1.53 with uniform traffic; **1.7 to 2.0** with 20,000 flows. **Not shown at full size** | Each packet pays for both structures. The policy was fw1_10k less its rules with under 16 bits of addresses. With 43 million the rate was **2.7 to 3.0**: the driver's rules filled 99% of a heap of 4 GiB, and a forest needs a quarter free. By that sum it had none; the run was not repeated |
-| 10 million for an attacked network | `attacked:1000000`: 10.0, 19.3, **7.9**. * The case with 174,000 prefixes: 19.8 | See the next row |
-| Loading twice gives the same speed | **Missed** for that set. Other sets showed no such split | Not confirmed: the division may hash a tuple of the victim's rules, which all share one cell of the sieve, when the load's threads leave fewer than eight other tuples. `tuples_of_prefixes()` judges the spread of all tuples together, and should judge each |
+| A policy ahead of it costs 1.5 times | * Ahead of 43 million rules, 1.45, 1.47 and 1.39. Ahead of 4 million, 1.3 to 1.53 with uniform traffic, and **1.7 to 2.0** with 20,000 flows | Each packet pays for both structures. The policy was fw1_10k less its rules with under 16 bits of addresses. [An earlier run](#three-gaps-looked-at-again) had no room for a forest |
+| 10 million for an attacked network | * `attacked:1000000`: 21.3, 21.6, 19.6. The case with 174,000 prefixes: 19.8 | It was 10.0, 19.3 and 7.9, through [a bug](bugs/attacked-networks-rules-hashed-behind-the-sieve.md) |
+| Loading twice gives the same speed | * Six loads of that set, taking turns, were within 5% | The tuples still depend on the order of a load's threads |
 | 1 million for `nested:10000` | 3.2, 3.3, 2.9 | |
 | The three cases of cliffs | * All pass | |
-| IPv6 at half the IPv4 rate | ipc1_10k 0.63, `policy:1000000` 0.59; a block list **0.35** | The sieve is for IPv4. An IPv6 list has trees, whose leaves are eight lines |
+| IPv6 at half the IPv4 rate | ipc1_10k 0.63, `policy:1000000` 0.59; * a block list 0.72, 0.72 and 0.68 | The list had 0.35 before [its sources were tested first](#three-gaps-looked-at-again) |
 | IPv6 beats `rte_acl` | 1.8 and 4.6 times. * 0.85 on dts_acl1v6_1k, before the last gains | |
 | Huge pages for a table that grew | * 1.04 of a loaded table's rate with 4 million rules, and 1.00 for fw1_100k | |
 | The served table | * Under changes through an agent: ipc1_10k 28.8, acl1_100k 28.7, fw1_100k 12.6, ipc1_1m 8.2 and the block list 23.4. A fresh table of one's own had 36.1, 39.2, 15.7, 8.5 and 21.3 | These runs lacked the leaves' prefetches |
@@ -83,3 +83,26 @@ The rows marked * are from the busy machine.
 
 **Edits of large policies still take 1.4 to 1.5 times as long** as in 0.5.0, which had no trees there to edit, and 1.2 times in a block list. Small sets take 0.5 to 0.95.
 On the busy machine acl2_100k took 1.5 to 1.9 times, and 300,000 ranges on one address pair 2.6: such a rule lies in many cells, and is tried in every tree.
+
+## Three gaps, looked at again
+
+The machine was busy. Variants took turns on one core in slices of 10 to 15 ms, by CPU time, with no changes under way. One gap was [a bug](bugs/attacked-networks-rules-hashed-behind-the-sieve.md).
+
+**A policy ahead of 43 million rules** had run at 2.7 to 3.0 million a second. That driver's table took 4,060 MiB of a heap of 4,096, which is far past the room, and it got no forest. Run again so, it had 3.1.
+With the manual's sizing, which is the data, the cap and a quarter, or 6,400 MiB, all five loads had a forest. Three of them ran at 11.9, 11.5 and 12.5 beside 16.8 for the generated table alone.
+The forest uses 2 MB of the 86 that it reserves for edits. No code changed. The served table was not run at this size.
+
+**An IPv6 block list** reads one leaf of eight lines for each packet, and nine packets in ten match nothing there. Four of the lines have the sources, their lengths and the link to the next leaf.
+If nine in ten of a plan's IPv6 entries have a source and no destination, a burst now fetches and tests those first.
+
+| Set | New rate over the old |
+|---|---|
+| `ipv6:blocklist:1000000` | 1.41 to 1.53, which is from 0.43 of the IPv4 rate to 0.65 in that run |
+| `ipv6:attacked:1000000` | 1.25 to 1.38 |
+| `ipv6:blocklist:20000` | 1.06 to 1.11 |
+| Those three, when every packet is from a listed source | 1.00 to 1.01 |
+| `policy:1000000` and ipc1_10k in both families, fw1_1k, acl1_1k, the IPv4 block list, and a policy ahead of 4 million rules | 0.94 to 1.06, with the bug's fix too |
+
+The quiet machine had 0.35 where the busy one had 0.43, so there the ratio may be only just over a half. Lists of destinations are left as they were, since most packets match something in a table of routes.
+
+**Seen and left.** Ahead of only 300,000 generated rules, the policy's largest tuple is near the 64th of the table that gets a tuple hashed. One of two loads hashed it, and ran at 15 million against 24, though not in turns.
