@@ -1,6 +1,7 @@
 """The runs that check the classifier's answers, against a search of every rule in turn."""
 import itertools
 import json
+import re
 import shutil
 import time
 from collections import namedtuple
@@ -103,8 +104,12 @@ def judge(folder):
 
 
 def start_with_small_checkpoints(system, *options):
+    """For an earlier release, whose settings are only in the cluster file."""
     system.up(*options)
-    system.require("settings", "set", "checkpoint_bytes", "100000")
+    system.require("down")
+    settings = re.sub(r"(?m)^checkpoint_bytes.*\n", "", system.path.read_text())
+    system.path.write_text("checkpoint_bytes = 100000\n" + settings)
+    system.up()
 
 
 def loads(stage):
@@ -113,7 +118,8 @@ def loads(stage):
     for index, path in enumerate(desk.sets):
         desk.log("classify", stage.command("classify", path, desk.trace), [index])
     with System(stage) as system, ThreadPoolExecutor(1) as pool:
-        start_with_small_checkpoints(system, "--hosts", 2)
+        system.up("--hosts", 2)
+        system.require("settings", "set", "checkpoint_bytes", "100000")
         desk.load(system, 0)
 
         def keep_loading():
