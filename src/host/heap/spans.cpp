@@ -268,7 +268,7 @@ bool Heap::reserve(std::size_t bytes) const {
   for (const std::span<std::byte> range : slices) {
     const std::size_t offset = segment_.offset_of(range.data());
     const std::size_t before = offset % kSpanBytes;
-    const bool completes = before + range.size() >= kSpanBytes &&
+    const bool completes = states_.first_slices_meet() && before + range.size() >= kSpanBytes &&
                            offset - before >= segment_.offset_of(segment_.block_states.data());
     runs.push_back(completes ? std::span(range.data() - before, before + range.size()) : range);
   }

@@ -28,6 +28,7 @@ class SideTable {
   std::span<std::byte> first_slice(std::uint32_t span) const noexcept {
     return {reinterpret_cast<std::byte*>(&(*this)[{span, 0}]), kSliceBlocks * sizeof(Word)};
   }
+  bool first_slices_meet() const noexcept { return span_stride_ == kSliceBlocks; }
 
  private:
   Word* words_;

@@ -211,5 +211,28 @@ INSTANTIATE_TEST_SUITE_P(Upgrade, ReleasedSegment,
                                            Release{"20f0a64", 3}, Release{"77715f5", 3}),
                          [](const auto& release) { return release.param.first; });
 
+// The side table begins at another offset in each shape. Here every other span's first slice ends a huge
+// page.
+TEST(UpgradedSegment, AReserveTakesOnlyTheFirstSlicesOfItsSideTable) {
+  constexpr std::size_t kReserved = 16 << 20;
+  for (unsigned processors = 1; processors <= 1024; ++processors) {
+    const ScratchName name;
+    const Options options{.heap_bytes = 2 * kReserved, .max_processors = processors, .housekeeping = false};
+    const Domain made = Domain::open(name.get(), options);
+    const host::Segment& segment = host::Attachment::of(made).tracker.segment;
+    const std::size_t end = segment.offset_of(&segment.block_states[host::SideTable::kSliceBlocks]);
+    if (end % (host::kMaxSpanBlocks * sizeof(host::Word)) != 0) continue;
+    segment.header->shape.version = 3;
+    const Domain upgraded = Domain::open(name.get(), options);
+    const std::uint64_t before = resident_bytes(name.get());
+    upgraded.reserve(kReserved);
+    const std::uint64_t taken = resident_bytes(name.get()) - before;
+    EXPECT_GE(taken, kReserved);
+    EXPECT_LE(taken, kReserved + kReserved / 16);
+    return;
+  }
+  FAIL() << "no shape has such a side table";
+}
+
 }  // namespace
 }  // namespace gracetree::test
