@@ -386,10 +386,9 @@ TEST_F(Counting, GoesOnBehindAStalledReaderWhoseLatePacketsReachNoOtherRule) {
 
 TEST_F(Counting, GivesBackItsMemoryWithItsRoom) {
   const auto bytes_held = [this] {
-    for (int step = 0; step < 2; ++step) {
-      EXPECT_EQ(member_.domain.synchronize(), Status::ok);
-      member_.replica->release(Position{member_.position});
-    }
+    // An agent releases a position once, after its grace period.
+    EXPECT_EQ(member_.domain.synchronize(), Status::ok);
+    member_.replica->release(Position{member_.position});
     EXPECT_EQ(member_.domain.barrier(), Status::ok);
     return member_.domain.heap_usage().block_bytes;
   };
