@@ -365,10 +365,24 @@ TEST_F(Counting, GoesOnBehindAStalledReaderWhoseLatePacketsReachNoOtherRule) {
     member_.table.count({&answer, 1}, std::array{1U});
   });
   has_answer.wait();
-  const std::uint32_t rules = CounterSet::find(member_.domain)->columns;
-  const std::uint32_t rounds = 2 + (rules + kCountersForPage - 1) / kCountersForPage;
-  for (std::uint32_t round = 1; round <= rounds; ++round)
-    EXPECT_TRUE(member_.load(counted_rules(1 + round * rules, rules)).took_effect());
+  // The room allows one page. A machine with few cores needs many rounds to use it up, and the reader would
+  // hold a whole table for each load, so those rounds are edits.
+  const std::uint32_t columns = CounterSet::find(member_.domain)->columns;
+  const std::uint32_t rules = std::min(columns, kCountersForPage);
+  const std::uint32_t rounds = 2 + columns / rules;
+  EXPECT_TRUE(member_.load(counted_rules(1 + rules, rules)).took_effect());
+  const Details counted(Notes{.counter = true});
+  for (std::uint32_t round = 2; round <= rounds; ++round) {
+    std::vector<RuleEdit> edits;
+    for (std::uint32_t number = 1 + round * rules; number <= (round + 1) * rules; ++number) {
+      edits.push_back({Operation::kErase, number - rules});
+      edits.push_back({.operation = Operation::kInsert,
+                       .number = number,
+                       .match = host_match(number),
+                       .details = counted});
+    }
+    EXPECT_TRUE(member_.change(edits).took_effect());
+  }
   const std::uint32_t first = 1 + rounds * rules;
   EXPECT_FALSE(place_of(first).is_column()) << "the reader holds them all";
   send(first, 3);
