@@ -315,9 +315,11 @@ TEST_F(OneForest, AnIpv6BlockListAgreesWithAScanThoughSourcesAreTestedFirst) {
   Policy others(Kind::kIpv6, 7);
   std::vector<NewRule> rules;
   for (std::uint32_t i = 1; i <= 8000; ++i) {
-    // Many share their first half, and some their whole source, so that leaves lead on.
-    const Prefix source{{mix(i % 3000), mix(i)}, std::array<std::uint8_t, 4>{48, 64, 100, 128}[mix(i) % 4]};
-    WideMatch wide{.family = Family::kIpv6, .source = i % 200 != 0 ? source : Prefix{{mix(1), 0}, 64}};
+    // Ten rules of one host fill a leaf, so the rule for its network is in the leaf that follows.
+    const Prefix source = i <= 4000
+                              ? Prefix{{mix(i / 11), 7}, static_cast<std::uint8_t>(i % 11 != 10 ? 128 : 64)}
+                              : Prefix{{mix(i), mix(i)}, static_cast<std::uint8_t>(48 + i % 81)};
+    const WideMatch wide{.family = Family::kIpv6, .source = source};
     const auto [match, details] = i % 50 != 1 ? pack(wide) : others.match();
     rules.push_back({sealed_rule({i % 50 != 1 ? i : 10'000 + i, match}), kMinRuleBytes, details});
   }
