@@ -7,4 +7,4 @@
 **Fix.** The copy starts empty and names the old column in the heap, and a count is the sum of both. After a grace period the agent stores the old sum beside the copy, and then clears that name. Each step can be repeated, and none changes the count.
 This takes two more rows in a page, and `Table::count` does no more work.
 
-**Test.** `Crash.CountersStayExactThroughAKillWhileTheyMove`.
+**Test.** `Crash.APacketThatIsCountedAfterAMoveAndAKillIsKept`. It fails if a successor frees the old column at once, which the random kills of `Crash.CountersStayExactThroughKillsWhileTheyMove` do not notice.

@@ -213,54 +213,114 @@ void expect_tables_to_outlast_kills(bool compact) {
 TEST(Crash, TablesCountersAndHistoryOutlastKillsOnAHost) { expect_tables_to_outlast_kills(false); }
 TEST(Crash, TablesOutlastKillsOnACoordinator) { expect_tables_to_outlast_kills(true); }
 
+// Rules with counters, in a domain whose agents are other processes.
+class CountedRules {
+ public:
+  explicit CountedRules(std::uint32_t rules) {
+    await_exit(start_agent([rules](const Domain& own) {
+      Member member(own);
+      for (std::uint32_t number = 1; number <= rules; ++number)
+        member.edit("insert " + std::to_string(number) + " src 0.0.0." + std::to_string(number) + " counter");
+    }));
+  }
+  ~CountedRules() { Domain::remove(name_); }
+
+  pid_t start_agent(const std::function<void(const Domain&)>& work) const {
+    const pid_t agent = fork();
+    if (agent != 0) return agent;
+    work(Domain::open(name_, small_options()));
+    _exit(0);
+  }
+  static void await_exit(pid_t agent) { EXPECT_EQ(status_of(agent, 0), 0); }
+  static bool has_stopped(pid_t agent) { return WIFSTOPPED(status_of(agent, WUNTRACED)); }
+  static void kill_agent(pid_t agent) {
+    kill(agent, SIGKILL);
+    const int status = status_of(agent, 0);
+    EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "status " << status;
+  }
+
+  const Domain& domain() const { return domain_; }
+  CounterPlace place_of_first() const {
+    return CounterSet::find(domain_)->index.find(CounterName::hash_of(kMainTable, {1, host_match(1)}));
+  }
+
+ private:
+  static int status_of(pid_t agent, int options) {
+    int status = 0;
+    waitpid(agent, &status, options);
+    return status;
+  }
+  static Options without_threads() {
+    Options options = small_options();
+    options.housekeeping = false;
+    return options;
+  }
+
+  const std::string name_ = "counters-crash-" + std::to_string(getpid());
+  const Domain domain_ = Domain::open(name_, without_threads());
+};
+
 // Counts a packet for each rule, while the agent moves their counters to and fro and is killed.
 TEST(Crash, CountersStayExactThroughKillsWhileTheyMove) {
   constexpr std::uint32_t kRules = 64, kKills = 30;
-  const std::string name = "counters-crash-" + std::to_string(getpid());
-  Options without_threads = small_options();
-  without_threads.housekeeping = false;
-  const Domain domain = Domain::open(name, without_threads);
-  const auto as_agent = [&](auto work) {
-    const pid_t agent = fork();
-    if (agent != 0) return agent;
-    work(Domain::open(name, small_options()));
-    _exit(0);
-  };
-  waitpid(as_agent([](const Domain& own) {
-            Member member(own);
-            for (std::uint32_t number = 1; number <= kRules; ++number)
-              member.edit("insert " + std::to_string(number) + " src 0.0.0." + std::to_string(number) +
-                          " counter");
-          }),
-          nullptr, 0);
-  const Table table = Table::create(domain);
-  Processor self(domain, "forwarder");
+  const CountedRules rules(kRules);
+  const Table table = Table::create(rules.domain());
+  Processor self(rules.domain(), "forwarder");
   std::uint64_t sent = 0;
   for (std::uint32_t kills = 0; kills < kKills; ++kills) {
-    const pid_t agent = as_agent([](const Domain& own) {
+    const pid_t agent = rules.start_agent([](const Domain& own) {
       CounterKeeper keeper(own);
       raise(SIGSTOP);
       for (std::uint32_t round = 0;; ++round, (void)own.synchronize())
         keeper.allow(round % 3 == 0 ? kRules : 0);
     });
-    waitpid(agent, nullptr, WUNTRACED);
+    ASSERT_TRUE(CountedRules::has_stopped(agent));
+    const CounterPlace first_place = rules.place_of_first();
     kill(agent, SIGCONT);
     const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(10'000 + 137 * kills);
-    for (; std::chrono::steady_clock::now() < end; ++sent) {
+    for (bool moved = false; !moved || std::chrono::steady_clock::now() < end; ++sent) {
       const Guard section(self);
+      moved = moved || rules.place_of_first() != first_place;
       for (std::uint32_t number = 1; number <= kRules; ++number) {
         const Rule* const rule = table.lookup(Packet{number});
         table.count({&rule, 1}, std::array{number});
       }
     }
-    kill(agent, SIGKILL);
-    waitpid(agent, nullptr, 0);
-    const std::vector<RuleCount> counts = local_counts(domain, kMainTable);
+    CountedRules::kill_agent(agent);
+    const std::vector<RuleCount> counts = local_counts(rules.domain(), kMainTable);
     EXPECT_EQ(counts.size(), kRules);
     for (const auto& [key, packets, bytes] : counts)
       EXPECT_EQ(std::pair(packets, bytes), std::pair(sent, sent * key.number));
   }
-  Domain::remove(name);
+}
+
+// A forwarder has found a column, and adds to it only once two agents have moved the counter and been killed.
+TEST(Crash, APacketThatIsCountedAfterAMoveAndAKillIsKept) {
+  const CountedRules rules(1);
+  const Domain& domain = rules.domain();
+  const CounterSet& set = *CounterSet::find(domain);
+  {
+    Processor self(domain, "forwarder");
+    const Guard section(self);
+    ASSERT_TRUE(rules.place_of_first().is_column());
+    CounterCell& cell = *set.cell(domain, rules.place_of_first().number(), 0);
+    for (int agents = 0; agents < 2; ++agents) {
+      const pid_t agent = rules.start_agent([](const Domain& own) {
+        CounterKeeper(own).allow(0);
+        raise(SIGSTOP);
+      });
+      ASSERT_TRUE(CountedRules::has_stopped(agent));
+      CountedRules::kill_agent(agent);
+      EXPECT_FALSE(rules.place_of_first().is_column());
+    }
+    ++cell.packets;
+  }
+  EXPECT_EQ(local_counts(domain, kMainTable).at(0).packets, 1U);
+  CountedRules::await_exit(rules.start_agent([&set](const Domain& own) {
+    CounterKeeper successor(own);
+    for (successor.allow(0); set.column_pages[0].load();) successor.pack();
+  }));
+  EXPECT_EQ(local_counts(domain, kMainTable).at(0).packets, 1U);
 }
 
 }  // namespace
