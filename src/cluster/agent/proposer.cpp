@@ -21,10 +21,11 @@ void Proposer::poll() {
   });
 }
 
-void Proposer::log(const Proposal& proposal) {
-  machine_.propose(
+bool Proposer::log(const Proposal& proposal) {
+  const bool queued = machine_.propose(
       {.update = proposal.update, .retired_bytes = proposal.retired_bytes, .steps = proposal.steps});
   context_.poll_soon();
+  return queued;
 }
 
 void Proposer::poll_after(std::chrono::milliseconds wait) {

@@ -10,14 +10,14 @@ class Proposer {
  public:
   Proposer(Context& context, const Replica& replica, Applier& applier, protocol::Coordinator& machine)
       : context_(context), replica_(replica), applier_(applier), machine_(machine) {
-    applier.on_proposal([this](const Proposal& proposal) { log(proposal); });
+    applier.on_proposal([this](const Proposal& proposal) { return log(proposal); });
   }
 
   /// To be called when the applier has moved, and with each tick.
   void poll();
 
  private:
-  void log(const Proposal& proposal);
+  bool log(const Proposal& proposal);
   void poll_after(std::chrono::milliseconds wait);
 
   Context& context_;

@@ -88,6 +88,23 @@ TEST_F(Checkpoints, TheRootProposesWhileItStoresTheStateFromBeforeALoad) {
   EXPECT_TRUE(rig.all_hold("loaded\nping\npong\n"));
 }
 
+TEST_F(Checkpoints, NoProposalIsLostWhileTheRootStoresTheStateFromBeforeALoad) {
+  constexpr int kPings = 10;
+  LoadingRig rig(1, 1);
+  rig.start_all();
+  rig.replica(0).holds_image = true;
+  EXPECT_TRUE(rig.load("loaded\n"));
+  Client client(rig.config, rig.host(0), {.timeout = 60s, .wait_for_room = true});
+  const std::uint64_t epoch = client.status().epoch;
+  for (int ping = 0; ping < kPings; ++ping) client.submit({.update = "loud ping"}, [](Receipt) {});
+  // A root that steps down, as when its disk stalls, loses what it has queued.
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::count(rig.replica(rig.host(0)).updates(), "pong") == kPings ||
+           client.status().epoch != epoch;
+  }));
+  rig.replica(0).holds_image = false;
+}
+
 TEST_F(Checkpoints, TheOnlyCoordinatorReplacesACheckpointThatWasDamagedWhileItRan) {
   LoadingRig rig(1, 1);
   fill(rig);

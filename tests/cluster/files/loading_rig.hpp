@@ -1,6 +1,7 @@
 // A cluster whose replicas take files, and can be made to fail.
 #pragma once
 
+#include <queue>
 #include <sstream>
 
 #include "cluster/files/support.hpp"
@@ -42,16 +43,21 @@ class LoadingReplica : public ListReplica {
     };
   }
 
-  /// Its lookout answers each waiting record "ping" with a record "pong".
+  /// Its lookout answers each waiting record "ping" with a record "pong". For a "loud ping", a record
+  /// that changes nothing fills the root's run first.
   std::unique_ptr<Lookout> post_lookout(const StagedFile& /*file*/) override {
     struct Answering final : Lookout {
-      void foresee(const Record& record) override { owed += record.update == "ping" ? 1 : 0; }
-      std::optional<Proposal> propose(LogTime /*now*/) override {
-        if (owed == 0) return std::nullopt;
-        --owed;
-        return Proposal{"pong"};
+      void foresee(const Record& record) override {
+        if (record.update == "loud ping") owed.push({std::string(1 << 20, '#')});
+        if (record.update.ends_with("ping")) owed.push({"pong"});
       }
-      int owed = 0;
+      std::optional<Proposal> propose(LogTime /*now*/) override {
+        if (owed.empty()) return std::nullopt;
+        Proposal next = std::move(owed.front());
+        owed.pop();
+        return next;
+      }
+      std::queue<Proposal> owed;
     };
     return std::make_unique<Answering>();
   }

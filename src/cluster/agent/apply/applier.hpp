@@ -60,8 +60,8 @@ class Applier {
   void note_following() { has_left_ = false; }
   /// As Replica::propose.
   void propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished);
-  /// `log` is given what the replica's Lookout proposes.
-  void on_proposal(std::function<void(const Proposal&)> log) { lookout_.on_proposal = std::move(log); }
+  /// `log` is given what the replica's Lookout proposes, and again later if it returns false.
+  void on_proposal(std::function<bool(const Proposal&)> log) { lookout_.on_proposal = std::move(log); }
   /// `finished` is told what it cost, whether or not it worked.
   void write_checkpoint(std::function<void(protocol::Duration)> finished);
   /// Takes another coordinator's rollback image for its own, if that is still of the last load.

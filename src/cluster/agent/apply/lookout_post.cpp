@@ -40,11 +40,23 @@ std::jthread LookoutPost::run(std::unique_ptr<Lookout> lookout) try {
   return {};
 }
 
+std::future<std::optional<Proposal>> LookoutPost::offer(Proposal proposal) {
+  std::promise<std::optional<Proposal>> answer;
+  auto refused = answer.get_future();
+  asio::post(context_.io, [this, proposal = std::move(proposal), answer = std::move(answer)]() mutable {
+    const bool taken = on_proposal && on_proposal(proposal);
+    answer.set_value(taken ? std::nullopt : std::optional(std::move(proposal)));
+  });
+  return refused;
+}
+
+// A lookout cannot tell what has taken effect, and so proposes nothing twice.
 void LookoutPost::watch(Lookout& lookout, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
   std::size_t next = 1;
+  std::future<std::optional<Proposal>> refused;
   for (auto pause = kGapBetweenProposals;
        !never.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });) {
     pause = 10 * kGapBetweenProposals;
@@ -59,10 +71,14 @@ void LookoutPost::watch(Lookout& lookout, const std::stop_token& stop) {
                          .origin = record.member});
       });
     }
-    auto proposal = lookout.propose(std::chrono::floor<LogTime::duration>(std::chrono::system_clock::now()));
-    if (!proposal) continue;
+    if (!refused.valid() || refused.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+      auto proposal = refused.valid() ? refused.get() : std::nullopt;
+      if (!proposal)
+        proposal = lookout.propose(std::chrono::floor<LogTime::duration>(std::chrono::system_clock::now()));
+      if (!proposal) continue;
+      refused = offer(std::move(*proposal));
+    }
     pause = kGapBetweenProposals;
-    asio::post(context_.io, [this, proposal = std::move(*proposal)] { emit(on_proposal, proposal); });
   }
 }
 

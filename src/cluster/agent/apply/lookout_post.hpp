@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "cluster/agent/context.hpp"
@@ -24,12 +25,14 @@ class LookoutPost {
   /// is the switch. It may give no thread.
   [[nodiscard]] std::jthread run(std::unique_ptr<Lookout> lookout);
 
-  /// Called on the event loop, and belongs to it.
-  std::function<void(const Proposal&)> on_proposal;
+  /// Called on the event loop, and belongs to it. False if the root cannot take the proposal yet.
+  std::function<bool(const Proposal&)> on_proposal;
 
  private:
   void watch(Lookout& lookout, const std::stop_token& stop);
   std::optional<protocol::Delivery> waiting(std::size_t index);
+  /// The result gives the proposal back if it was not taken.
+  std::future<std::optional<Proposal>> offer(Proposal proposal);
 
   Context& context_;
   std::mutex mutex_;

@@ -124,9 +124,7 @@ class CoordinatorMachine final : public Coordinator {
     return root_ != nullptr;
   }
 
-  void propose(const Record& record) override {
-    if (root_) root_->propose(record);
-  }
+  bool propose(const Record& record) override { return root_ && root_->propose(record); }
 
   [[nodiscard]] const Ledger* ledger() const override { return root_ ? &root_->committed() : nullptr; }
 

@@ -133,8 +133,9 @@ class Coordinator {
   /// the root. The fence is committed once the root's status no longer lists that member: repeat the call
   /// until then.
   virtual bool fence(Incarnation incarnation, FencedBy by) = 0;
-  /// Queues a record of the root's own. It may be lost, as it is if this coordinator is not the root.
-  virtual void propose(const Record& record) = 0;
+  /// Queues a record of the root's own. False if this is not the root, or too many such records wait. One
+  /// that was queued is lost if the root changes.
+  virtual bool propose(const Record& record) = 0;
   /// As of the last commit. Null if this is not the root.
   [[nodiscard]] virtual const Ledger* ledger() const = 0;
   /// Asks the root to log a control. Repeat the call until ledger() shows it.

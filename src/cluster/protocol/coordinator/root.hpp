@@ -36,7 +36,7 @@ class Root : private RootState {
     intake_.add(Remove{
         .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
   }
-  void propose(const Record& record) { intake_.add_own(record, store.head().owner); }
+  bool propose(const Record& record) { return intake_.add_own(record, store.head().owner); }
   void propose(Control control) { intake_.add(std::move(control)); }
   [[nodiscard]] const Ledger& committed() const { return ledger; }
   void save_sightings() { watch_.save_sightings(); }

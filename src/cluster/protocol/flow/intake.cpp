@@ -44,14 +44,15 @@ void Intake::add(Control control) {
     controls_.push_back(std::move(control));
 }
 
-void Intake::add_own(const Record& record, Address root) {
-  if (own_ && own_->size() >= kRunBytes) return;
+bool Intake::add_own(const Record& record, Address root) {
+  if (own_ && own_->size() >= kRunBytes) return false;
   bytes_ -= own_ ? own_->size() : 0;
   Run& run = own_ ? *own_ : own_.emplace();
   run.member = root;
   run.append(record);
   bytes_ += run.size();
   stuck_ = false;
+  return true;
 }
 
 bool Intake::reserve(Room& room, const Run& run, bool may_close) const {

@@ -26,7 +26,8 @@ class Intake {
   void add(Run&& run, Time now);
   void add(Control control);
   /// A record of the root's own, in a run with no session. It goes first, under the same caps.
-  void add_own(const Record& record, Address root);
+  /// False if that run is full.
+  bool add_own(const Record& record, Address root);
   /// Moves controls into the batch that follows the ledger, and runs that fit until it has `bytes` of them.
   /// Returns when the oldest of those arrived.
   std::optional<Time> take(BatchBody& batch, std::uint64_t bytes, Time now);
