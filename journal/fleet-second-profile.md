@@ -94,8 +94,8 @@ seven hosts; 96 and 79 while they caught up; and 48 to 140 afterwards. The media
 ## Hosts away
 
 The dead, the cut-off and the slow host were all relays. Their faults were made one after another, and the root named the hosts 0.7 and 0.8 s apart.
-So the healthy wait paused for 3.0 s in all. The slow host was then named silent again every 2 to 50 s, and never `slow-host`. It kept trying to fetch a checkpoint,
-which probably filled its 2 Mbit/s.
+So the healthy wait paused for 3.0 s in all. The slow host was then named silent again every 2 to 50 s, and never `slow-host`. The causes were found later, of
+[the pause](bugs/failures-add-up-to-one-healthy-wait.md) and of [the silence](bugs/host-on-a-slow-link-named-silent.md).
 
 ## The recorded history
 

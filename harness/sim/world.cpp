@@ -117,6 +117,15 @@ void World::transmit(Address from, Address to, Frame frame, Time departure) {
   events.at(arrival, std::move(deliver));
 }
 
+Duration World::queue_to(Address address) const {
+  Duration longest{};
+  for (const auto& sent : last_arrival_) {
+    if (const auto last = sent.find(address); last != sent.end())
+      longest = std::max(longest, last->second - now());
+  }
+  return longest;
+}
+
 void World::close_connections(Address peer) {
   for (const auto& [other, last] : last_arrival_[peer]) {
     if (other == peer || !passes(peer, other) || last + 10s < now()) continue;

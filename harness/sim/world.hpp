@@ -95,6 +95,8 @@ class World {
   void drain(Duration limit);
 
   void transmit(Address from, Address to, Frame frame, Time departure);
+  /// How long until all that is on its way to this machine has arrived.
+  [[nodiscard]] Duration queue_to(Address address) const;
   /// Tells `peer`'s connections that its process has gone.
   void close_connections(Address peer);
   void partition(const std::vector<Address>& side, Cut cut);

@@ -5,6 +5,8 @@ namespace {
 
 /// Ticks, not time, so that an agent that was paused does not blame its replica.
 constexpr unsigned kTicksUntilStuck = 15;
+/// A healthy host knows itself to have been current within half of this.
+constexpr std::chrono::seconds kStaleAfter{2};
 
 bool is_same_call(const Applier::Trouble& a, const Applier::Trouble& b) {
   return a.call != nullptr && a.call == b.call && a.position == b.position &&
@@ -88,6 +90,9 @@ void ReplicaRole::tick(protocol::Host* host) {
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
   if (applier_.marks().applied >= last_switch(*host->ledger())) drop_unfinished_file();
+  const std::optional<protocol::Time> current_at = host->current_at();
+  cache_->note_lag(host->ledger()->standing({resume_.incarnation}).slow || !current_at ||
+                   now() - *current_at > kStaleAfter);
   if (const auto& logged = host->ledger()->files().checkpoints(); !logged.empty())
     cache_->note_checkpoint(logged.back());
   files_.collect();

@@ -69,6 +69,7 @@ void Children::receive(Address from, ProgressAck report, Time now) {
     child->sent_offset = report.offset;
   }
   report.claim.made_at = report.claim.passed > child->report.claim.passed ? now : child->report.claim.made_at;
+  child->throttle.note_reported(report.offset, now);
   child->report = std::move(report);
   child->reported_at = now;
 }
@@ -103,8 +104,22 @@ Time Children::next_send(const Child& child) const {
   return bundled ? child.spoke_at + config_.heartbeat / 2 : kLongAgo;
 }
 
+void Children::note_standings(const Ledger& ledger) {
+  for (Child& child : children_)
+    child.throttle.apply(ledger.standing(child.incarnation).named(), child.report.window_end == 0);
+}
+
+// After a loss the child needs earlier batches, and these are read again.
+void Children::send_held(Child& child, Time now) {
+  for (; !child.held.empty() && !child.is_throttled(); child.held.pop_front()) {
+    const Batch& batch = *child.held.front();
+    if (batch.previous.batches == child.sent_batches) send_batch(child, batch.point, batch.frame, now);
+  }
+}
+
 void Children::stream(Time now) {
   for (Child& child : children_) {
+    send_held(child, now);
     if (child.sent_batches < log_.base().batches || now < next_send(child)) continue;
     while (child.sent_batches < log_.head().batches && child.has_room()) {
       const LogCache::Entry entry = log_.after(child.sent_batches);
@@ -116,16 +131,18 @@ void Children::stream(Time now) {
 std::vector<Child> Children::feed(std::span<const std::shared_ptr<const Batch>> batches, Time now) {
   std::vector<Child> differing;
   for (Child& child : children_) {
+    send_held(child, now);
     if (!child.has_room()) continue;
     for (const auto& batch : batches) {
-      if (batch->previous.batches != child.sent_batches) continue;
+      if (batch->previous.batches != child.sent_batches + child.held.size()) continue;
       if (child.unverified && *child.unverified != batch->previous) {
         differing.push_back(child);
         break;
       }
       child.unverified.reset();
-      send_batch(child, batch->point, batch->frame, now);
+      child.held.push_back(batch);
     }
+    send_held(child, now);
   }
   for (const Child& child : differing) forget(child.address);
   return differing;
@@ -162,6 +179,8 @@ void Children::poll(Turn& turn, Depth depth, Position head) {
   });
   stream(turn.now());
   for (Child& child : children_) {
+    if (child.report.window_end != 0)
+      child.throttle.note_sent(child.sent_offset, child.report.offset, turn.now());
     keep_alive(child, turn, depth, head);
     if (const Time next = next_send(child); next > turn.now()) turn.wake_by(next);
     if (child.findings != Findings{} && turn.due(child.findings_at + 2 * config_.link_timeout)) {

@@ -4,10 +4,12 @@
 // counts the members that claims cover, not the children that answer.
 #pragma once
 
+#include <deque>
 #include <span>
 #include <utility>
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/flow/throttle.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/log/log_cache.hpp"
 #include "cluster/protocol/turn.hpp"
@@ -29,10 +31,14 @@ struct Child {
 
   std::uint64_t sent_batches = 0;
   std::uint64_t sent_offset = 0;
+  Throttle throttle;
+  std::deque<std::shared_ptr<const Batch>>
+      held;  ///< Read from the store for it, and waiting for the throttle.
   Depth told_depth = 0;
   Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
-  [[nodiscard]] bool has_room() const { return sent_offset < report.window_end; }
+  [[nodiscard]] bool has_room() const { return sent_offset < report.window_end && !is_throttled(); }
+  [[nodiscard]] bool is_throttled() const { return !throttle.allows(sent_offset, report.offset); }
   [[nodiscard]] bool has_claim() const { return !unverified && !report.claim.cover.empty(); }
 };
 
@@ -52,6 +58,8 @@ class Children {
   void forget(Address address);
   void dismiss_if(const std::function<bool(const Child&)>& unwanted);
 
+  /// Throttles the children that the ledger names. To be called before each poll().
+  void note_standings(const Ledger& ledger);
   /// Sends what each child lacks and has room for, from the cache.
   void stream(Time now);
   /// Sends consecutive batches from the store to the children that need them next. Returns those whose logs
@@ -78,6 +86,7 @@ class Children {
   Child* find(Address address);
   [[nodiscard]] Time next_send(const Child& child) const;
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
+  void send_held(Child& child, Time now);
   [[nodiscard]] std::optional<Current> current_for(const Child& child) const;
   void keep_alive(Child& child, Turn& turn, Depth depth, Position head);
   void erase_if(const std::function<bool(const Child&)>& gone);

@@ -137,6 +137,25 @@ TEST_F(HostCaches, WhatAReplayHasFreedIsShownAsInForce) {
   EXPECT_LE(progress.in_force, progress.accepted);
 }
 
+TEST_F(HostCaches, AreNotRenewedWhileTheHostLags) {
+  rig_.start_all();
+  ASSERT_TRUE(rig_.joins(host_));
+  ASSERT_TRUE(rig_.all_hold(expected_));
+  replica().blocks = true;
+  write("unapplied", 1);
+  std::this_thread::sleep_for(2100ms);
+  const auto late = Client(rig_.config, rig_.host(0), {.timeout = 60s}).submit({.update = "late"});
+  const std::string name = fmt::format("{:020}", static_cast<std::uint64_t>(late.position));
+  const auto has_later = [&](const fs::path& in) {
+    return std::ranges::any_of(checkpoints_in(in), [&](const fs::path& path) { return path.stem() > name; });
+  };
+  write("second", 50);
+  EXPECT_TRUE(late && eventually([&] { return has_later(rig_.config.directory_of(0)); }));
+  EXPECT_FALSE(eventually([&] { return has_later(folder()); }, 2s));
+  replica().blocks = false;
+  EXPECT_TRUE(eventually([&] { return has_later(folder()); }));
+}
+
 TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
   for (const std::string& name : stretches()) {
     const fs::path path = folder() / "cached-log" / name;

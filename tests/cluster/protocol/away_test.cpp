@@ -166,6 +166,38 @@ TEST(ProtocolAway, TheHostsUnderARelayWithACrawlingLinkGoRoundIt) {
   EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
 }
 
+TEST(ProtocolAway, FailuresThatFollowEachOtherDoNotAddUpToOneWait) {
+  World world(with_small_caps(true));
+  world.start();
+  for (const std::uint32_t index : {1, 2, 3, 4})
+    world.events.after(index * 700ms, [&world, index] { world.host(2 * index).pause(); });
+  EXPECT_LT(longest_healthy_wait(world, 6s), 2s);
+  EXPECT_THAT(named(world, &MemberStatus::behind), UnorderedElementsAre("host2", "host4", "host6", "host8"));
+}
+
+TEST(ProtocolAway, ASlowLinkIsKeptBusyButItsQueueShortAlsoWithLogFromTheStore) {
+  sim::Setup setup = at_full_rate(true);
+  setup.hosts = 4;
+  setup.config.cache_bytes = 4 << 20;
+  World world(setup);
+  world.start();
+  Machine& slow = world.host(2);
+  slow.link_bytes_per_second = 250'000;
+  world.run_for(8s);
+  const std::uint64_t before = slow.replica().point.offset;
+  Duration longest{};
+  for (int step = 0; step < 120; ++step) {
+    world.run_for(100ms);
+    longest = std::max(longest, world.queue_to(slow.address()));
+  }
+  EXPECT_LT(longest, setup.config.link_timeout);
+  EXPECT_GT(slow.replica().point.offset - before, 12 * 200'000U);
+  EXPECT_GT(world.oracle.head().offset - slow.replica().point.offset, 2 * setup.config.cache_bytes);
+  EXPECT_THAT(alerts_of(world), ElementsAre("slow-host host2"));
+  slow.link_bytes_per_second = 0;
+  EXPECT_TRUE(world.frees_within(3s));
+}
+
 TEST(ProtocolAway, AHostThatIsBehindCannotVetoALoad) {
   World world(with_small_caps(true));
   world.start();

@@ -167,7 +167,10 @@ void HostCache::step(const News& news, const View& view) {
                 end.offset - base.point.offset <= std::max(2 * base.file.bytes, kLongLogBytes);
     if (is_usable) needed_after = std::min(needed_after, base.point.batches);
   }
-  if (!wanted_) choose_checkpoint(view, is_usable);
+  // On a link that cannot carry the log, a fetch would hold up the heartbeats until the host seemed silent.
+  const bool lags = lags_;
+  if (lags && wanted_ && !files_.store.is_whole(wanted_->checkpoint.file)) wanted_.reset();
+  if (!lags && !wanted_) choose_checkpoint(view, is_usable);
   if (wanted_) needed_after = std::min(needed_after, wanted_->checkpoint.point.batches);
   log_->drop_through(needed_after);
   if (wanted_) fetch_checkpoint();

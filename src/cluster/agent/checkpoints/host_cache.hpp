@@ -7,6 +7,7 @@
 // - It holds no switch. After a load it starts again from the next checkpoint.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "cluster/files/cached_log.hpp"
@@ -36,6 +37,8 @@ class HostCache {
   void append(const protocol::Delivery& batch);
   /// The log names this checkpoint as its newest.
   void note_checkpoint(const CheckpointFile& checkpoint);
+  /// Whether the host is falling behind the log. No checkpoint is fetched meanwhile.
+  void note_lag(bool lags) { lags_ = lags; }
   /// The replica was restored from this checkpoint, so keeping it costs no fetch.
   void note_restored(const CheckpointFile& checkpoint);
   /// What is on the disk is damaged, or of another history.
@@ -74,6 +77,8 @@ class HostCache {
   Context& context_;
   MemberFiles& files_;
   std::optional<Contents> found_;
+
+  std::atomic<bool> lags_ = false;
 
   std::mutex disk_mutex_;         // Guards log_.
   std::optional<CachedLog> log_;  // Empty if the cache cannot be used.

@@ -51,6 +51,28 @@ void LagWatch::list_behind() {
   }
 }
 
+// A silent member's claim is dropped before the member is named. Without this, a wait would last through each
+// further failure that began before the last was named, though that member had passed the position.
+void LagWatch::remember_claims() {
+  const auto note = [this](const Claim& claim) {
+    claim.cover.for_each_not_in({}, [&](MemberBit slot) {
+      if (slot >= passed_.size()) passed_.resize(slot + 1);
+      passed_[slot] = std::max(passed_[slot], claim.passed);
+      return true;
+    });
+  };
+  for (const Child& child : root_.children.all()) {
+    if (child.has_claim()) note(child.report.healthy_claim());
+  }
+  remembered_ = {.passed = root_.ledger.point().position};
+  root_.ledger.slots().for_each_not_in(excusable_, [this](MemberBit slot) {
+    if (slot >= passed_.size()) return true;
+    remembered_.cover.insert(slot);
+    remembered_.passed = std::min(remembered_.passed, passed_[slot]);
+    return true;
+  });
+}
+
 void LagWatch::measure(const Claim& all, const Progress& progress, Position complete, Turn& turn) {
   const Ledger& ledger = root_.ledger;
   report_.claim = all;
@@ -67,7 +89,7 @@ void LagWatch::measure(const Claim& all, const Progress& progress, Position comp
       excused.cover.insert(slot);
       return true;
     });
-    std::vector<const Claim*> claims{&excused};
+    std::vector<const Claim*> claims{&excused, &remembered_};
     for (const Child& child : root_.children.all()) {
       if (child.has_claim()) claims.push_back(&child.report.healthy_claim());
     }
@@ -82,6 +104,7 @@ std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
   if (now - polled_at_ < root_.config.heartbeat / 4) return {};
   const Duration elapsed = std::min(now - std::exchange(polled_at_, now), root_.config.heartbeat);
   std::erase_if(proposed_, [this](const auto& each) { return !root_.ledger.accepts(each.second); });
+  remember_claims();
   name_silent();
   name_late(now);
   name_slow(pacing.window, elapsed, now);

@@ -48,6 +48,7 @@ class LagWatch {
   void propose(const Member& member, bool Standing::*name, bool value);
   [[nodiscard]] std::size_t count_answering(bool Standing::*name) const;
   void list_behind();
+  void remember_claims();
   void name_silent();
   void name_late(Time now);
   void name_slow(std::uint64_t window, Duration elapsed, Time now);
@@ -67,6 +68,10 @@ class LagWatch {
   MemberSet excusable_;                ///< Behind, with no return proposed,
   std::size_t behind_ = 0;             ///< and how many are behind at all,
   std::optional<Position> listed_at_;  ///< as of this change of the ledger.
+
+  /// The most that a claim has said of each slot. As in a late claim, that is before a new holder's join.
+  std::vector<Position> passed_;
+  Claim remembered_;  ///< The least of those, among the members that are not excusable.
 
   std::map<Incarnation, Standing> proposed_;
   std::map<Incarnation, Time> late_since_;

@@ -125,6 +125,7 @@ void Root::note_commit(const Batch& batch, Time now) {
 void Root::poll(Turn& turn) {
   reception_.poll(turn.now());
   children.note_current(store.confirmed_at(), store.head().point.position);
+  children.note_standings(ledger);
   children.poll(turn, 0, log.head().position);
   poll_claims(turn);
   poll_standings(turn.now());

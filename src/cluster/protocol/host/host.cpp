@@ -82,6 +82,7 @@ Time HostMachine::poll(Time now) {
                       .history = ledger_ && in_step() ? ledger_->history() : History{}});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
+  if (ledger_) children_.note_standings(*ledger_);
   children_.poll(turn, finder_.depth(), known_head());
   const ParentSender::Pace pace = poll_reports(turn);
   if (ledger_) poll_requests(turn, *ledger_, pace);

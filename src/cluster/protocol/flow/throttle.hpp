@@ -1,0 +1,65 @@
+// Limits the log that is on its way to one child to about what its link carries in a moment.
+//
+// TCP would put seconds of log into a slow link's queue. The acknowledgements of the child's reports, and any
+// new handshake, wait there too, so a host that answers would seem silent. See
+// journal/bugs/host-on-a-slow-link-named-silent.md.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "cluster/protocol/config.hpp"
+
+namespace gracetree::protocol {
+
+class Throttle {
+ public:
+  /// Nothing is held back from a child unless the root has named it. `is_fresh` says that the link has
+  /// carried none of the log yet.
+  void apply(bool named, bool is_fresh) {
+    if (!named) {
+      allowance_.reset();
+    } else if (!allowance_) {
+      allowance_ = is_fresh ? kLeastBytes : kMostBytes;
+    }
+  }
+
+  /// It times one stretch of the log after another, from when it is sent until it is reported.
+  void note_sent(std::uint64_t sent, std::uint64_t reported, Time now) {
+    if (!timed_ && sent > reported) timed_ = {sent, sent - reported, now};
+  }
+
+  void note_reported(std::uint64_t reported, Time now) {
+    if (!timed_ || reported < timed_->end) return;
+    const Stretch stretch = *timed_;
+    timed_.reset();
+    const Duration took = now - stretch.sent_at;
+    quickest_ = std::min(quickest_, took);
+    if (!allowance_) return;
+    const bool queued = took > quickest_ + kLongestQueue;
+    allowance_ = std::clamp(queued ? std::min(*allowance_, stretch.bytes) / 2 : *allowance_ / 2 * 3,
+                            kLeastBytes, kMostBytes);
+  }
+
+  [[nodiscard]] bool allows(std::uint64_t sent, std::uint64_t reported) const {
+    return !allowance_ || sent < reported + *allowance_;
+  }
+
+ private:
+  static constexpr std::uint64_t kLeastBytes = 32 << 10;
+  static constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 30;
+  /// More than the heartbeat for which a report may wait.
+  static constexpr Duration kLongestQueue = std::chrono::milliseconds(150);
+
+  struct Stretch {
+    std::uint64_t end = 0;
+    std::uint64_t bytes = 0;
+    Time sent_at;
+  };
+
+  std::optional<std::uint64_t> allowance_;
+  std::optional<Stretch> timed_;
+  Duration quickest_ = std::chrono::hours(1);
+};
+
+}  // namespace gracetree::protocol
