@@ -23,3 +23,6 @@ a single large record would wait until it was refused.
 about all of the CPU that there is, so `synchronize` takes over 2 s and writers are still refused. Taking turns does not cure that.
 
 **Cost** A writer of only large records no longer has the next one at the root when a commit ends. Small records still wait for the large commit that is under way, which took 0.3 to 0.7 s there.
+
+**A wrong turn** At first a small backlog could wait 5 s behind large records. A second reader saw that this breaks the promised verdict within 1 s, so the wait is now 0.8 s.
+The audit's run on real machines had the longer wait.

@@ -12,8 +12,8 @@ using protocol::Refusal;
 constexpr auto kLateAnswer = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
-/// A small backlog behind large records is no overload, and is refused only if they seem stuck.
-constexpr auto kLongestWaitForLargeRuns = 5s;
+/// A small backlog behind large records is no overload, and waits as long as a verdict within 1 s allows.
+constexpr auto kLongestWaitForLargeRuns = 800ms;
 /// A record counts for no more than this in a backlog, since a single large one is no surge.
 constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
