@@ -115,6 +115,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Baselines](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Measurements after the redesign](measurements-after-the-redesign.md)
+- [The durable job after the second round of tuning](durable-job-after-tuning.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [Making the benchmark take the customer's path](customers-path.md)

@@ -14,7 +14,16 @@ The release build's tests keep a phase of their own, and no test runs beside a c
 
 ## What is left
 
-The aim of 20 minutes is not met. In a run beside other work, the release build's 1,790 tests took 269 s, the fault runs 107, and the cases 422, down from about 660.
-The tests of all four builds reserve about 860 s of the whole machine, so the stages that watch the clock need about 23 minutes whatever the cache holds.
-The cluster's tests reserve the most, at four cores each, and use few of them. Letting those share cores, as the light cases do, is the next step.
-We have not taken it, since each must first be sorted into those that check a deadline and those that only wait.
+The aim of 20 minutes is not met. A run takes 27, and the share of the 32 cores that was busy is from `/proc/stat`, with a little other work on the machine.
+
+| Phase | Seconds | Busy |
+|---|---|---|
+| Compiling, linting, packaging and the simulator | 320, or 250 with everything cached | 90% |
+| The release build's tests | 212 | 51% |
+| The sanitizers' tests | 562 | 57% |
+| The fault runs, etcd, alerts and examples | 145 | 27% |
+| The cases | 422, of which about 100 are two that must run alone | 37% |
+
+Twenty minutes would need the four testing phases to keep two thirds of the cores busy throughout, up from 47%. Their tests check bounds of 2 s and less, and come in bursts, so that would make them fail
+by chance more often. Tests that assumed too much about scheduling failed three whole runs as it is. We chose the slower run. The next step would be to sort the cluster's tests into those
+that check a deadline and those that only wait, and let only the latter share cores.
