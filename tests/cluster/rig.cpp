@@ -112,8 +112,11 @@ MemberIndex Rig::root() {
 bool Rig::joins(MemberIndex member) {
   return eventually([&] {
     const auto& agent = nodes_[member].agent;
-    const auto state = agent ? agent->status().state : "";
-    return state == "joined" || state == "root" || state == "standby";
+    if (!agent) return false;
+    const auto status = agent->status();
+    // On a crowded machine a host joins before its first look for its earlier incarnations has ended.
+    if (status.detail.find("still reading /proc/locks") != std::string::npos) return false;
+    return status.state == "joined" || status.state == "root" || status.state == "standby";
   });
 }
 

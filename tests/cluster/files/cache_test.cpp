@@ -242,6 +242,9 @@ class LostHistory : public HostCaches {
             .submit({.update = "#",
                      .retired_bytes = static_cast<std::uint32_t>(rig_.config.retired_limit_bytes / 4 * 3)}));
     for (int i = 0; i < 100; ++i) rig_.submit("#");
+    // The cache must say that these are freed. A host may join before its last life is proved gone.
+    const Position last = rig_[rig_.host(0)].agent->status().progress.accepted;
+    ASSERT_TRUE(eventually([&] { return replica().released.load() >= last; }));
     write_until_cached("lost");
   }
 
