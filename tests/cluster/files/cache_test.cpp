@@ -241,10 +241,11 @@ class LostHistory : public HostCaches {
         Client(rig_.config, rig_.host(0), {.timeout = 60s})
             .submit({.update = "#",
                      .retired_bytes = static_cast<std::uint32_t>(rig_.config.retired_limit_bytes / 4 * 3)}));
-    for (int i = 0; i < 100; ++i) rig_.submit("#");
+    for (int i = 0; i < 99; ++i) rig_.submit("#");
+    const auto last = Client(rig_.config, rig_.host(0), {.timeout = 60s}).submit({.update = "#"});
+    ASSERT_TRUE(last);
     // The cache must say that these are freed. A host may join before its last life is proved gone.
-    const Position last = rig_[rig_.host(0)].agent->status().progress.accepted;
-    ASSERT_TRUE(eventually([&] { return replica().released.load() >= last; }));
+    ASSERT_TRUE(eventually([&] { return replica().released.load() >= last.position; }));
     write_until_cached("lost");
   }
 
