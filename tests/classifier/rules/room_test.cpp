@@ -76,6 +76,7 @@ TEST(Room, BeginsCountingWithoutReadingTheRules) {
     ASSERT_TRUE(member.apply({insertion(number, number % 2 == 0 ? 1024 : kLarge)}).took_effect());
   ASSERT_EQ(SharedState::of(member.domain).sizes.footprint, 0);
 
+  member.replica.reset();  // Ends its compiler's thread, which may read any rule.
   void* const rule = const_cast<Rule*>(member.table.find({1, host_match(1)}));
   const auto page = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
   ASSERT_EQ(::mprotect(rule, page, PROT_NONE), 0);
