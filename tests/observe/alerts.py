@@ -92,7 +92,12 @@ class ClusterAlerts(Alerts):
         self.addCleanup(self.gracetree, "down", "--cluster", self.file, "--erase", check=False)
         self.gracetree("up", "--cluster", self.file, "--hosts", "2", "--heap", "128MiB", "--tls")
         self.gracetree("rules", "insert", "1", RULE, "--wait", *self.target)
-        self.before = self.scrape()
+        # An alert on a counter's rise needs the counter in the baseline, which lacks it if no root answered.
+        deadline = time.monotonic() + 60
+        while 'gracetree_cluster_reports_total{kind="breach"}' not in (before := self.scrape()):
+            self.assertLess(time.monotonic(), deadline, "the root's counters never came")
+            time.sleep(0.2)
+        self.before = before
 
     def status(self):
         return json.loads(self.gracetree("status", "--json", *self.target))
