@@ -18,3 +18,14 @@ poisoned page (Linux 6.6) needs `userfaultfd`, which sandboxes forbid; it was no
 
 **Cost.** `fork()` copies the page tables of a mapping with a guard, as it does those of private memory: 26 to 40 ms for each GiB of small pages that
 the process has touched, on a loaded machine, against 0.13 ms in all before. Huge pages add little, and `posix_spawn` copies nothing.
+
+That cost stays. A probe tried the one way around it that we know: `MADV_DONTFORK`, with a handler that maps the file again in the child. These are three
+forks each, with 2 GiB of small pages.
+
+| Mapping | The parent's time, ms | A child of `_Fork()` reads it |
+|---|---|---|
+| No guard | 0.09 to 0.21 | Yes |
+| A guard | 37 to 59 | Yes |
+| A guard, mapped again in the child | 0.15 to 0.26 | It crashes |
+
+A child that runs no handlers would crash on any pointer into the heap, and so would a program's handler that runs before ours. A slow fork is the lesser fault.
