@@ -22,8 +22,8 @@ Single runs of three hosts on busy cores, with 60,000-byte packets. Cells are th
 
 In four more runs at 50,000 with both, `slow-host` came after 1.1 s, or 2.05 s in the one whose cores were most overloaded.
 
-**Still open** Once the log is trimmed past the host, it needs a checkpoint, and nothing paces [files](load-crowds-out-heartbeats.md). With a log limit of 24 MiB, two runs named it silent two and three times from then on.
-In one of them the root changed hands just before, while other work overloaded its cores. That was not explained further.
+**Files** Once the log is trimmed past the host, it needs a checkpoint, and nothing paced files. With a log limit of 24 MiB, two runs named it silent two and three times from then on.
+In one of them the root changed hands just before, while other work overloaded its cores. That was not explained further. [Files are now paced too](../paced-files.md), which the case `checkpoint-on-a-slow-link-silences-its-host` checks.
 
 **Test** `ProtocolAway.ASlowLinkIsKeptBusyButItsQueueShortAlsoWithLogFromTheStore` and `HostCaches.AreNotRenewedWhileTheHostLags`. The simulator has no TCP, so it shows the queue and not the silence.
 

@@ -59,6 +59,7 @@ void FileServer::serve(MemberIndex to, Stream& stream) {
     return stop_.raised() || (context_.options.link_up && !context_.options.link_up(to));
   };
   stream.cancel_when(should_cancel);
+  stream.keep_queue_short();
   const auto receive = [&](FileFrame expected) {
     const Frame frame = stream.receive(Clock::now() + kPeerTimeout);
     if (static_cast<FileFrame>(frame.type) != expected) throw Malformed("a frame out of turn");

@@ -1,6 +1,9 @@
 #include "cluster/io/stream.hpp"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <asio/write.hpp>
 #include <thread>
@@ -14,6 +17,7 @@ using asio::ip::tcp;
 constexpr std::chrono::milliseconds kDoubtPeriod{50};
 /// Output leaves in pieces of this size, so that a large message needs no large buffer.
 constexpr std::size_t kPieceBytes = 64 << 10;
+constexpr const char* kCancelled = "no answer can come";
 constexpr const char* kDistrusted = "its certificate is revoked, or is of a former authority";
 
 template <typename Start>
@@ -35,7 +39,7 @@ void Stream::await(Deadline deadline, Start start) {
     io_.restart();
     io_.run();  // The handler refers to this call's variables.
     if (is_distrusted()) throw Error(kDistrusted);
-    throw Error(cancelled ? "no answer can come" : asio::error_code(asio::error::timed_out).message());
+    throw Error(cancelled ? kCancelled : asio::error_code(asio::error::timed_out).message());
   }
   if (*result) throw std::system_error(*result);
 }
@@ -139,9 +143,34 @@ void Stream::flush(Deadline deadline) {
     output_.clear();
     tls_->drain(output_);
   }
-  if (!output_.empty())
-    await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(output_), done); });
+  for (std::string_view rest = output_; !rest.empty();) {
+    const auto piece = rest.substr(0, window_ ? await_room(*window_, deadline) : rest.size());
+    await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(piece), done); });
+    if (window_) window_->note_sent(piece.size(), Deadline::clock::now());
+    rest.remove_prefix(piece.size());
+  }
   output_.clear();
+}
+
+// No event tells of an acknowledgement, so this polls.
+std::size_t Stream::await_room(SendWindow& window, Deadline deadline) {
+  using namespace std::chrono_literals;
+  for (auto pause = 20us;; pause = std::min(pause * 3 / 2, 5000us)) {
+    int unacknowledged = 0;
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (::ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged) != 0 ||
+        ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+      throw std::system_error(errno, std::generic_category());
+    const auto now = Deadline::clock::now();
+    window.observe(static_cast<std::uint64_t>(unacknowledged), info.tcpi_rtt * 1us, now);
+    if (const std::size_t piece = window.next_piece()) return piece;
+    if (info.tcpi_state == TCP_CLOSE) throw std::system_error(ECONNRESET, std::generic_category());
+    if (now >= deadline) throw std::system_error(ETIMEDOUT, std::generic_category());
+    if (is_distrusted()) throw Error(kDistrusted);
+    if (should_cancel_ && should_cancel_()) throw Error(kCancelled);
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 void Stream::read(std::string& input, Deadline deadline) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "cluster/io/frames.hpp"
+#include "cluster/io/send_window.hpp"
 #include "cluster/io/tls.hpp"
 
 namespace gracetree::cluster {
@@ -29,6 +30,8 @@ class Stream {
   void cancel_when(ShouldCancel should_cancel) { should_cancel_ = std::move(should_cancel); }
   /// From now on a call fails, even one that waits, once `trust` does not accept the peer's certificate.
   void keep_checking(const TlsSource& trust);
+  /// From now on it sends no faster than its link carries, so that other connections do not wait behind it.
+  void keep_queue_short() { window_.emplace(); }
 
   /// Sends one frame, whose body is `head` and then `tail`.
   void send(std::uint8_t type, std::string_view head, std::string_view tail, Deadline deadline);
@@ -50,6 +53,8 @@ class Stream {
   [[nodiscard]] std::vector<asio::ip::address> await_addresses(const std::string& name,
                                                                Deadline deadline) const;
   void flush(Deadline deadline);
+  /// Returns how many bytes may be sent.
+  std::size_t await_room(SendWindow& window, Deadline deadline);
   [[nodiscard]] bool is_distrusted();
 
   ShouldCancel should_cancel_;
@@ -58,6 +63,7 @@ class Stream {
   asio::io_context io_{1};
   asio::ip::tcp::socket socket_{io_};
   std::optional<TlsSession> tls_;
+  std::optional<SendWindow> window_;
   std::string output_;
   std::string early_;   // Came with the end of the handshake.
   std::string frames_;  // Received; the first taken_ bytes have been returned.
