@@ -12,7 +12,7 @@ records on the same host, and up to 6% on the other.
 1. A host has one large record on its way at a time, so its window stays open. Before the next, the records that other clients have waiting go first.
 2. After a large run, the root gives the other hosts' waiting runs a batch, and more while one of them has a backlog.
 3. Each of those two waits ends after 0.2 s, so that a flood of small records cannot starve a large one.
-4. A backlog of under 1 MiB behind a large record is not refused for 5 s. Without this, the large writer was refused in the others' place.
+4. A backlog of under 1 MiB behind a large record is not refused for 0.8 s. Without this, the large writer was refused in the others' place.
 
 **Test** `LargeRecords.LetOtherWritersGoBetweenThem` and `ProtocolLargeRuns.TheSecondLetsAnotherHostCatchUpButNotForLong`.
 
@@ -25,4 +25,4 @@ about all of the CPU that there is, so `synchronize` takes over 2 s and writers 
 **Cost** A writer of only large records no longer has the next one at the root when a commit ends. Small records still wait for the large commit that is under way, which took 0.3 to 0.7 s there.
 
 **A wrong turn** At first a small backlog could wait 5 s behind large records. A second reader saw that this breaks the promised verdict within 1 s, so the wait is now 0.8 s.
-The audit's run on real machines had the longer wait.
+The audit's run on real machines had the longer wait. `ProtocolLargeRecords.NoBacklogWaitsASecondBehindThem` checks the bound in simulated time.

@@ -12,8 +12,6 @@ using protocol::Refusal;
 constexpr auto kLateAnswer = 500ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
-/// A small backlog behind large records is no overload, and waits as long as a verdict within 1 s allows.
-constexpr auto kLongestWaitForLargeRuns = 800ms;
 /// A record counts for no more than this in a backlog, since a single large one is no surge.
 constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -104,8 +102,8 @@ void Submissions::poll() {
   }
   turns_.insert(turns_.end(), held.begin(), held.end());
   // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
-  if (host != nullptr && !turns_.empty() && !host->status().rooted) unrooted_at_ = time;
-  if (host != nullptr && !turns_.empty() && host->sends_large_run(time)) large_run_at_ = time;
+  if (host != nullptr && !turns_.empty() && !host->status().rooted) holdups_.unrooted_at = time;
+  if (host != nullptr && !turns_.empty() && host->sends_large_run(time)) holdups_.large_run_at = time;
   for (const auto& source : turns_) refuse_overdue(source, host, time);
   std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
 }
@@ -248,11 +246,7 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
                                          ? source->wait_for_room_
                                          : source->patience_.longest_wait(source->record_bytes_, since, now);
   if (now - since < longest) return;
-  const bool awaits_root = now - unrooted_at_ < std::min(longest, protocol::Patience::kSurgeWait);
-  const bool awaits_large_run = now - large_run_at_ < protocol::Patience::kSurgeWait &&
-                                source->record_bytes_ < protocol::Patience::kSmallBacklog &&
-                                now - since < kLongestWaitForLargeRuns;
-  if (!waits_for_room && (awaits_root || awaits_large_run) && !source->patience_.flooding()) return;
+  if (!waits_for_room && source->patience_.is_excused(source->record_bytes_, since, holdups_, now)) return;
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (waits_for_room || !source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;

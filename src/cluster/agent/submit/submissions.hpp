@@ -129,8 +129,7 @@ class Submissions {
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
-  protocol::Time unrooted_at_;   // When requests last waited with no root.
-  protocol::Time large_run_at_;  // When they last waited behind a large record.
+  protocol::Patience::Holdups holdups_;
   std::uint64_t refused_ = 0;
   protocol::RecentMax queue_time_;
   LatencyBuckets retire_to_free_{};

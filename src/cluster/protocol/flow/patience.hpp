@@ -5,6 +5,7 @@
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted.
+// - A change of root is no overload, and nor is a small backlog behind a large record.
 // - Nothing here decides what is accepted twice, lost or freed.
 #pragma once
 
@@ -23,6 +24,12 @@ class Patience {
   static constexpr Duration kFloodWait = std::chrono::milliseconds(100);
   static constexpr Duration kLongestStall = std::chrono::milliseconds(450);
   static constexpr std::uint64_t kSmallBacklog = 1 << 20;
+
+  /// When the host's clients last waited for something other than overload.
+  struct Holdups {
+    Time unrooted_at = kLongAgo;
+    Time large_run_at = kLongAgo;
+  };
 
   /// Something has arrived, and nothing else was waiting.
   void note_first(Time now) {
@@ -54,7 +61,17 @@ class Patience {
     return surging ? kSurgeWait : kSteadyWait + std::min(stalled(now), kLongestStall);
   }
 
+  /// Whether that backlog waits on, though longest_wait() has passed.
+  [[nodiscard]] bool is_excused(std::uint64_t bytes, Time since, const Holdups& holdups, Time now) const {
+    const bool awaits_root = now - holdups.unrooted_at < kSurgeWait;
+    const bool awaits_large_run = now - holdups.large_run_at < kSurgeWait && bytes < kSmallBacklog &&
+                                  now - since < kLongestWaitForLargeRuns;
+    return !flooding_ && (awaits_root || awaits_large_run);
+  }
+
  private:
+  /// As long as a verdict within 1 s allows.
+  static constexpr Duration kLongestWaitForLargeRuns = std::chrono::milliseconds(800);
   static constexpr Duration kFloodMemory = std::chrono::seconds(1);
   /// Room comes with each commit, so this much of a gap is no stall.
   static constexpr Duration kUsualGap = std::chrono::milliseconds(150);
