@@ -130,4 +130,5 @@ class Client:
         return self._link.send(attempt, len(changes))
 
     def _change_tables(self, method: str, name: str) -> Receipt:
-        return self._link.send(lambda scope: [self._link.call(method, message("Scope", **{**scope, "table": name}))])[0]
+        return self._link.send(lambda scope: [self._link.call(method, message("Scope", **{**scope, "table": name}))],
+                               own_table=False)[0]

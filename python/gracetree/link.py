@@ -93,11 +93,13 @@ class Link:
                         raise Unavailable(failure.details()) from None
                     time.sleep(0.1)
 
-    def send(self, attempt: Callable[[dict[str, Any]], Any], count: int = 1) -> list[Receipt]:
+    def send(self, attempt: Callable[[dict[str, Any]], Any], count: int = 1, own_table: bool = True) -> list[Receipt]:
         """Sends changes once. `attempt` is given the scope, and gives their receipts as they come."""
         # After a pause the server may be gone, and it is better to learn that before a change is sent.
         if self._has_unknown or not self._heard_at or time.monotonic() > self._heard_at + 1:
             ending = message("Scope", **self.scope, session=self._session if self._has_unknown else 0)
+            if not own_table:
+                ending.ClearField("table")
             self._session = self.ask(lambda: self.call("Begin", ending)).id
         self._has_unknown = True  # also if the caller is interrupted
         receipts: list[Receipt] = []

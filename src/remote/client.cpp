@@ -205,7 +205,7 @@ class GrpcClient final : public Client {
   }
 
   ChangeReceipt change_tables(Method<v1::Scope, v1::Receipt> method, std::string_view name) {
-    Link::Route route = link_.route();
+    Link::Route route = link_.route_for("");
     route.scope.set_table(std::string(name));
     return send_once(route.stub, method, route.scope);
   }

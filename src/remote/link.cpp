@@ -74,9 +74,10 @@ void Link::ask(const Call& call) {
   }
 }
 
-Link::Route Link::route() {
+Link::Route Link::route_for(const std::string& table) {
   const std::lock_guard lock(session_mutex_);
   v1::Scope scope = scope_;
+  scope.set_table(table);
   const Server& server = servers_[current_];
   const bool moves = wants_to_move_.exchange(false) && server.stub.get() == session_began_at_;
   if (moves) current_ = (current_ + 1) % servers_.size();

@@ -31,7 +31,9 @@ class Link {
     v1::Scope scope;
   };
   // Where changes go now, and under which session. Throws as ask() does.
-  Route route();
+  Route route() { return route_for(scope_.table()); }
+  // The same, where a new session needs the right to change `table`. With none, any table will do.
+  Route route_for(const std::string& table);
   // Notes a change's receipt, or makes one for a change whose call has failed.
   classifier::ChangeReceipt receive(const v1::Receipt& receipt);
   classifier::ChangeReceipt lose(const grpc::Status& status);

@@ -35,7 +35,7 @@ struct Refusal : std::runtime_error {
   StatusCode code;
 };
 
-enum class Need : std::uint8_t { kRead, kWrite, kAdminister };
+enum class Need : std::uint8_t { kRead, kWriteAny, kWrite, kAdminister };
 
 std::string table_of(const v1::Scope& scope) {
   return scope.table().empty() ? std::string(kMainTableName) : scope.table();
@@ -106,6 +106,18 @@ std::vector<RuleLine> receive_rules(grpc::ServerReader<v1::LoadPiece>& reader, v
   }
 }
 
+void require(const cluster::ClientRights& rights, Need need, const std::string& table) {
+  const auto refuse = [&](std::string_view why) {
+    throw Refusal(StatusCode::PERMISSION_DENIED, fmt::format("client {} {}", rights.name, why));
+  };
+  if (rights.administers) return;
+  if (need == Need::kAdminister) refuse("is not an administrator");
+  if (need == Need::kWriteAny && rights.tables.empty())
+    refuse("is not an administrator, and may change no table");
+  if (need == Need::kWrite && std::ranges::count(rights.tables, table) == 0)
+    refuse(fmt::format("may not change the table {:?}", table.substr(0, kMaxTableNameBytes)));
+}
+
 class Server final : public v1::Rules::Service {
  public:
   Server(std::filesystem::path file, const cluster::Config& config, cluster::MemberIndex host,
@@ -114,8 +126,9 @@ class Server final : public v1::Rules::Service {
 
   grpc::Status Begin(ServerContext* call, const v1::Scope* scope, v1::Session* out) override {
     return answer([&] {
+      const Need need = scope->table().empty() ? Need::kWriteAny : Need::kWrite;
       RuleClient client(config_, host_, {.timeout = timeout_of(*scope), .wait_for_room = true},
-                        {.author = admit(*call, *scope, Need::kWrite).author});
+                        {.author = admit(*call, *scope, need).author});
       const ChangeReceipt receipt = client.begin_session(scope->session());
       if (receipt.rejection == Rejection::kMalformed) throw InputError("there is no such session");
       if (!receipt) throw cluster::Error(receipt.reason);
@@ -331,13 +344,7 @@ class Server final : public v1::Rules::Service {
     const cluster::ClientRights rights = rights_of(call);
     const std::string table = table_of(scope);
     if (need == Need::kRead) return {table};
-    if (!rights.administers && (need == Need::kAdminister || std::ranges::count(rights.tables, table) == 0)) {
-      throw Refusal(StatusCode::PERMISSION_DENIED,
-                    need == Need::kAdminister
-                        ? fmt::format("client {} is not an administrator", rights.name)
-                        : fmt::format("client {} may not change the table {:?}", rights.name,
-                                      table.substr(0, kMaxTableNameBytes)));
-    }
+    require(rights, need, table);
     return {table, scope.author().empty() ? rights.name : rights.name + '/' + scope.author(),
             scope.session()};
   }

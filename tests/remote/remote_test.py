@@ -101,9 +101,12 @@ class Rights(Fleet):
     def test_a_client_changes_only_its_tables_until_it_is_revoked(self):
         detector = self.as_client("detector")
         Path("rules").write_text("any\n")
-        for words in ("rules insert 1 any", "rules load rules", "rules rollback", "tables create a",
-                      "tables delete ddos", "settings set reclaim host", "host add a --address 127.0.0.1 --out a"):
-            self.assertRegex(run(*words.split(), *detector), "^exit 2: .*client detector (may not|is not)", words)
+        for words in ("rules insert 1 any", "rules load rules", "rules rollback"):
+            self.assertRegex(run(*words.split(), *detector), '^exit 2: .*detector may not change the table "main"', words)
+        for words in ("tables create a", "tables delete ddos", "settings set reclaim host",
+                      "host add a --address 127.0.0.1 --out a"):
+            self.assertRegex(run(*words.split(), *detector), "^exit 2: .*client detector is not an administrator", words)
+        self.assertRegex(self.connect(table="main").create_table("a").reason, "is not an administrator")
         client = self.connect()
         self.assertRegex(client.delete_table("ddos").reason, "is not an administrator")
         self.assertEqual(run("rules", "revision", *detector), "0\n")
