@@ -194,6 +194,7 @@ class Agent::Impl {
       status.detail =
           fmt::format("another machine is running as {}, and answers; stop one of the two", status.name);
     }
+    if (!transport_.shut_out().empty()) status.detail = transport_.shut_out();
     const auto certificate = transport_.certificate();
     status.certificate_expires = certificate.expiry.time_since_epoch().count();
     status.failed_handshakes = certificate.failed_handshakes;
@@ -221,6 +222,7 @@ class Agent::Impl {
       ask_root(Service::kSummary, "", answer);
     };
     verbs["behind"] = [this](const json&, const GiveResult& answer) { answer(host_.hosts_behind()); };
+    verbs["names"] = [this](const json&, const GiveResult& answer) { answer(host_.host_names()); };
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     };

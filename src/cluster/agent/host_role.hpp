@@ -39,6 +39,8 @@ class HostRole : private Networked<protocol::HostDriver> {
   /// whether it has begun. Throws Error if it is refused.
   bool leave(LeaveUntil until);
   [[nodiscard]] std::vector<std::string> hosts_behind() const;
+  /// Of every host that the log remembers, removed ones too. Throws Error until this member follows the log.
+  [[nodiscard]] std::map<MemberId, std::string> host_names() const;
   void describe(NodeStatus& status) const;
   [[nodiscard]] Applier& applier() { return applier_; }
   [[nodiscard]] const MemberFiles& files() const { return replica_.files(); }

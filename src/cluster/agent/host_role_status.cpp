@@ -23,6 +23,17 @@ std::vector<std::string> HostRole::hosts_behind() const {
   return names;
 }
 
+std::map<MemberId, std::string> HostRole::host_names() const {
+  const protocol::Ledger* ledger = host_ ? host_->ledger() : nullptr;
+  if (ledger == nullptr) throw Error(context_.member().name + " has yet to hear which hosts there are");
+  std::map<MemberId, std::string> names;
+  for (const protocol::Unlist& removed : ledger->roster().removed()) names[removed.id] = removed.name;
+  for (const auto& [id, host] : ledger->roster().hosts()) names[id] = host.name;
+  // The roster lacks those that joined under an earlier release.
+  for (const auto& each : ledger->members()) names.emplace(each.identity.address, each.identity.name);
+  return names;
+}
+
 void HostRole::describe(NodeStatus& status) const {
   if (const Checkpointer* keeper = replica_.keeper()) status.disk_lacks = keeper->inventory().lack();
   status.progress = progress();

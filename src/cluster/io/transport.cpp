@@ -35,6 +35,10 @@ constexpr unsigned kUnacknowledgedTimeoutMs = 1500;
 
 constexpr auto kRivalMemory = 5s;
 
+constexpr std::string_view kRemoved =
+    "this host has been removed from the cluster; stop its agent, or admit it anew with `gracetree host add`";
+constexpr std::string_view kRevoked = "its certificate is revoked; see `gracetree certificates renew`";
+
 std::string home_of(const Member& member) { return fmt::format("{} port {}", member.address, member.port); }
 
 bool is_operators(MemberId link) { return link > kMaxMemberId; }
@@ -279,8 +283,12 @@ void Transport::adopt(tcp::socket socket, std::optional<MemberId> dialled) {
 
 void Transport::receive(Peer& peer, Frame frame) {
   if (peer.revoked) return receive_from_revoked(peer, frame);
-  if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   const auto channel = static_cast<Channel>(frame.type);
+  if (channel == Channel::kShutOut && peer.member) {
+    shut_out_ = frame.body;
+    throw Malformed(shut_out_);
+  }
+  if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   if (is_operators(*peer.member) && channel != Channel::kRequest)
     throw Malformed("an operator only makes requests");
   if (channel == Channel::kWhoIs) return introduce(peer, take<MemberId>(frame.body));
@@ -325,6 +333,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (is_stream) return hand_over(peer, from.id, kind);
   check_home(peer, from);
   directory_.note_hearsay(from);
+  if (from.id < coordinators_) shut_out_.clear();
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
@@ -356,9 +365,11 @@ void Transport::receive_from_revoked(Peer& peer, Frame frame) {
     if (const auto answer = handlers_.answer_revoked(from, peer.name, frame.body)) {
       greet(peer, from);
       peer.connection->send(static_cast<std::uint8_t>(Channel::kProtocol), *answer);
-      peer.connection->flush();
     }
   }
+  peer.connection->send(static_cast<std::uint8_t>(Channel::kShutOut),
+                        directory_.is_removed({.name = peer.name, .id = from}) ? kRemoved : kRevoked);
+  peer.connection->flush();
   throw Malformed("the certificate of " + peer.name + " is revoked");
 }
 

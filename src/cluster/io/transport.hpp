@@ -78,6 +78,8 @@ class Transport {
   [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
   /// Whether a peer has lately refused this member because another machine answers under its name.
   [[nodiscard]] bool name_taken() const;
+  /// Why other members refuse this one for good. Empty if none has said so since a coordinator accepted it.
+  [[nodiscard]] const std::string& shut_out() const { return shut_out_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -164,6 +166,7 @@ class Transport {
   std::deque<std::weak_ptr<Connection>> strangers_;  // Not known to have greeted; oldest first.
   Clock::time_point last_complaint_{};
   std::optional<Clock::time_point> name_taken_at_;
+  std::string shut_out_;
   Traffic traffic_;
 };
 

@@ -8,6 +8,7 @@
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
+#include "cluster/client/session.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
@@ -18,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kPoll = 5ms;
 constexpr auto kLookForNewDomain = 500ms;
+constexpr auto kAgentTimeout = 500ms;
 
 }  // namespace
 
@@ -59,9 +61,13 @@ class RuleWatch::Impl {
     const std::uint64_t recorded = source_->shared.recorded_revision;
     const bool exists = table.exists();
     History::Head head;
-    while (source_->history.read(source_->cursor, head, record_)) {
+    for (auto after = source_->cursor; source_->history.read(after, head, record_); source_->cursor = after) {
       if (head.table != table.id() || head.revision <= revision_) continue;
       if (head.revision != revision_ + 1) refuse_gap(head.revision - 1);
+      // A host that is no member will hear no more.
+      if (!names_.contains(head.origin) && !learn_names() && state == Membership::State::joined)
+        return std::nullopt;
+      source_->cursor = after;
       ++revision_;
       return change_of(head);
     }
@@ -87,15 +93,18 @@ class RuleWatch::Impl {
     return change;
   }
 
-  // A host that the cluster file does not list is known to the root while it is a member.
+  // The agent knows from the log the hosts that the cluster file lacks. False if it cannot answer yet.
+  bool learn_names() try {
+    cluster::Session agent(config_, config_.index_of(member_.name), {.timeout = kAgentTimeout});
+    names_.merge(agent.call({{"verb", "names"}}).get<MemberNames>());
+    return true;
+  } catch (const cluster::Error&) {
+    return false;
+  }
+
   const std::string& name_of(cluster::MemberId id) {
     if (const auto known = names_.find(id); known != names_.end()) return known->second;
-    try {
-      cluster::Client client(config_, config_.index_of(member_.name), {.timeout = 2s});
-      for (const cluster::HostStatus& host : client.status().hosts) names_[host.id] = host.name;
-    } catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): the id names it
-    }
-    return names_.try_emplace(id, fmt::format("member-{}", id)).first->second;
+    return names_[id] = fmt::format("member-{}", id);
   }
 
   // A host that is started anew has another domain, whose history begins at a checkpoint.
