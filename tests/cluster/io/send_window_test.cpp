@@ -33,7 +33,7 @@ class Path {
         window_.note_sent(piece, now_);
       }
       seen.longest_queue = std::max(seen.longest_queue, idle_at_ - now_);
-      if (idle_at_ > now_) seen.share_of_rate += 100.0us / span;
+      if (idle_at_ > now_) seen.share_of_rate += std::chrono::duration<double>(100us) / span;
     }
     return seen;
   }
