@@ -1,4 +1,7 @@
 // Named tables, in both kinds of store.
+#include <future>
+#include <thread>
+
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -57,6 +60,64 @@ TEST_P(Tables, ABatchMayMixTablesAndTheirCreation) {
   for (const cluster::Record& record : records) revisions.push_back(member_.replica->decide(record).value);
   member_.replica->end_batch();
   EXPECT_THAT(revisions, testing::ElementsAre(1, 0, 2, 0, 3, 1, 2, 4, 0, 0, 5));
+}
+
+void insert_in_one_batch(AnyMember& member, std::array<TableId, 2> tables) {
+  std::array<std::string, 2> updates;
+  std::array<cluster::Record, 2> records;
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const std::array edits{parse_edit("insert " + std::to_string(++member.position) + " ipv4")};
+    updates[index] = encode_change(in_table(tables[index]), edits);
+    records[index] = {Position{member.position}, updates[index]};
+  }
+  member.replica->begin_batch(records);
+  for (const cluster::Record& record : records) EXPECT_TRUE(member.replica->decide(record).took_effect());
+  member.replica->end_batch();
+}
+
+// ThreadSanitizer judges the order of the tables' locks.
+TEST_P(Tables, BatchesTakeThemInEitherOrder) {
+  member_.create("a");
+  insert_in_one_batch(member_, {0, 1});
+  insert_in_one_batch(member_, {1, 0});
+  EXPECT_EQ(summary(member_), "main:2@2 a:2@2 ");
+}
+
+// Calls a function at a snapshot's first block of rules, while the snapshot has the table's lock.
+class AtFirstBlock : public std::streambuf {
+ public:
+  explicit AtFirstBlock(std::function<void()> call) : call_(std::move(call)) {}
+
+ protected:
+  std::streamsize xsputn(const char* /*bytes*/, std::streamsize count) override {
+    constexpr std::streamsize kLongerThanAHeader = 256;
+    if (count >= kLongerThanAHeader && call_) std::exchange(call_, nullptr)();
+    return count;
+  }
+
+ private:
+  std::function<void()> call_;
+};
+
+// A snapshot stands in for the packing of a table before a load, which takes the same lock.
+TEST(LockedTable, IsAwaitedOutsideTheSectionOfAnotherTablesBatch) {
+  Member member;
+  member.create("a");
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= 20'000; ++number) lines.push_back({{number, host_match(number)}});
+  ASSERT_TRUE(member.load(image_of(lines), in_table(1)).took_effect());
+  std::promise<void> locked;
+  const std::jthread holder([&] {
+    AtFirstBlock buffer([&] {
+      locked.set_value();
+      while (member.table.totals().revision == 0) std::this_thread::yield();
+      EXPECT_EQ(member.domain.synchronize(std::chrono::seconds(20)), Status::ok);
+    });
+    std::ostream out(&buffer);
+    member.replica->snapshot_part(1, out);
+  });
+  locked.get_future().wait();
+  insert_in_one_batch(member, {0, 1});
 }
 
 TEST_P(Tables, NothingForADeletedTableReachesALaterOneOfItsName) {

@@ -13,7 +13,9 @@ static_assert(kMaxNamedTables < cluster::kMaxParts);
 
 class DomainReplica final : public cluster::Replica {
  public:
-  DomainReplica(const Domain& domain, ReplicaOptions options) : tables_(domain, std::move(options)) {}
+  DomainReplica(const Domain& domain, ReplicaOptions options) : tables_(domain, std::move(options)) {
+    in_batch_.reserve(1 + kMaxNamedTables);  // Noting a begun batch must not throw.
+  }
 
   std::string_view application() const override { return "classifier"; }
   bool has_data() const override {
@@ -55,6 +57,7 @@ class DomainReplica final : public cluster::Replica {
 
   void end_batch() override {
     decoded_.clear();
+    run_ = {};
     end_tables_batches();
   }
 
@@ -176,6 +179,7 @@ class DomainReplica final : public cluster::Replica {
         return rejected(Rejection::kSessionEnded, 0);
     }
     if (conditions.changes_tables()) [[unlikely]] {
+      run_ = {};
       end_tables_batches();
       return tables_.decide(record, conditions);
     }
@@ -211,12 +215,13 @@ class DomainReplica final : public cluster::Replica {
     run_ = {tables_.find(id), end, decoded_[end - 1].end};
     fetched_ = first.first;
     if (run_.table == nullptr || run_.table->in_batch()) return;
+    // The log chooses the order of the tables, so the applier never waits for one while it has another's
+    // lock, or is inside its section, which would hold up every free.
+    run_.table->begin_batch([this] { end_tables_batches(); });
     in_batch_.push_back(run_.table);
-    run_.table->begin_batch();
   }
 
   void end_tables_batches() {
-    run_ = {};
     for (; !in_batch_.empty(); in_batch_.pop_back()) {
       in_batch_.back()->end_batch();
       const Deadline next = in_batch_.back()->next_deadline();

@@ -69,10 +69,10 @@ bool TableReplica::may_have(std::uint32_t counters) const {
   return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
 
-void TableReplica::begin_batch() {
+void TableReplica::begin_batch(const std::function<void()>& before_waiting) {
   sizes_.get();
   if (counters_charged_ != 0) allow_counters();
-  store_->begin_batch();
+  store_->begin_batch(before_waiting);
   in_batch_ = true;
 }
 
@@ -248,7 +248,7 @@ Deadline TableReplica::next_deadline() {
 std::vector<RuleKey> TableReplica::take_expired(LogTime now, std::size_t most) try {
   Deadlines& deadlines = deadlines_ ? *deadlines_ : deadlines_.emplace(*store_, notes().deadlines);
   if (deadlines.next() > now) return {};
-  begin_batch();
+  begin_batch([] {});
   std::vector<RuleKey> keys = deadlines.take_due(now, most);
   end_batch();
   return keys;

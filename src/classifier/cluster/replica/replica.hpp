@@ -41,7 +41,8 @@ class TableReplica {
   void drop_leftovers() { store_->drop_leftovers(); }
 
   bool in_batch() const { return in_batch_; }
-  void begin_batch();
+  // As RuleStore::begin_batch().
+  void begin_batch(const std::function<void()>& before_waiting);
   void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);

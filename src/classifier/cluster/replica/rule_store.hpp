@@ -90,7 +90,8 @@ class RuleStore {
   // Deletes a named table. It may be repeated, and nothing else follows but the end of a build.
   virtual void erase_table(const Disposal& disposal) = 0;
 
-  virtual void begin_batch() = 0;
+  // Calls `before_waiting` first, if another thread has the table's lock.
+  virtual void begin_batch(const std::function<void()>& before_waiting) = 0;
   virtual void end_batch() = 0;
   // After the end of a batch in which this record threw: frees what it can for the next try. False unless
   // the store itself refused the record.

@@ -75,7 +75,7 @@ void Store::settle() {
   drop_many_steps(*root);
 }
 
-void Store::begin_batch() {
+void Store::begin_batch(const std::function<void()>& /*before_waiting*/) {
   while (header_.listing_beats != listing_beats_) {
     listing_beats_ = header_.listing_beats;
     host::sleep_for(kPauseForListing);

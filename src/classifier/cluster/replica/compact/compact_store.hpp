@@ -28,7 +28,7 @@ class Store final : public RuleStore {
   void drop_leftovers() override;
   void erase_table(const Disposal& disposal) override;
 
-  void begin_batch() override;
+  void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
 
   void prefetch(std::span<const RuleEdit> edits) override;

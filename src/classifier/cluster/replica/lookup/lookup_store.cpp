@@ -176,8 +176,12 @@ void LookupStore::erase_table(const Disposal& disposal) {
   if (status != Status::ok) fail(result_of(status));
 }
 
-void LookupStore::begin_batch() {
-  std::unique_lock editing(edit_mutex_);
+void LookupStore::begin_batch(const std::function<void()>& before_waiting) {
+  std::unique_lock editing(edit_mutex_, std::try_to_lock);
+  if (!editing) {
+    before_waiting();
+    editing.lock();
+  }
   end_edits();
   free_fillers(table_.domain(), shared_);
   in_batch_ = &thread_writer();

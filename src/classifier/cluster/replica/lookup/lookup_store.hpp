@@ -37,7 +37,7 @@ class LookupStore final : public RuleStore {
   void release(cluster::Position through) override;
   void erase_table(const Disposal& disposal) override;
 
-  void begin_batch() override;
+  void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
   bool give_back(cluster::Position failed) override;
 
