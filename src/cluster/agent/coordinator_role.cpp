@@ -129,6 +129,7 @@ Requests::Reply CoordinatorRole::root_status() {
 
 // Every host may be scraped, so the answer is made at most once a tick.
 Requests::Reply CoordinatorRole::summary() {
+  if (!status_.is_root) status_ = coordinator_->status(now());  // It may have taken over since the last tick.
   if (!status_.is_root) return std::nullopt;
   if (!summary_) summary_ = to_text(summary_of(public_status()));
   return summary_;

@@ -36,6 +36,17 @@ TEST(NodeStatus, ASummaryCountsTheHostsAndNamesOnlyTheSilent) {
       eventually([&] { return client.summary().silent_count == 1 && client.summary().hosts.size() == 1; }));
 }
 
+// Or the metrics lack the root's counters, and say that there is no root.
+TEST(NodeStatus, ARootThatHasAcceptedARecordGivesASummary) {
+  Rig rig(1, 1);
+  rig.start(0);
+  rig.start(rig.host(0));
+  Client client(rig.config, rig.host(0));
+  ASSERT_TRUE(client.wait_until_joined(60s));
+  ASSERT_TRUE(client.submit({.update = "first"}));
+  EXPECT_TRUE(Client(rig.config, 0).summary().root);
+}
+
 using NodeStatusCommands = Commands;
 
 TEST_F(NodeStatusCommands, ARemovedSegmentIsReported) {
