@@ -37,8 +37,8 @@ class Alerts(unittest.TestCase):
         lines = self.gracetree("metrics", *self.target).splitlines()
         return dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#") and "_bucket{" not in line)
 
-    def fires(self, alert, before, after):
-        """Whether it is quiet through five minutes like `before`, and fires within three like `after`."""
+    def objection(self, alert, before, after):
+        """promtool's output, unless the alert is quiet through five minutes like `before`, and fires within three like `after`."""
         series = [{"series": name, "values": " ".join([before.get(name, "_")] * 6 + [after.get(name, "_")] * 4)}
                   for name in before.keys() | after.keys()]
         query = f'count(ALERTS{{alertname="Gracetree{alert}", alertstate="firing"}}) > bool 0'
@@ -47,14 +47,25 @@ class Alerts(unittest.TestCase):
         file = self.folder / "test.yml"
         file.write_text(json.dumps({"rule_files": [str(RULES)], "tests": [
             {"interval": "1m", "input_series": series, "promql_expr_test": checks}]}))
-        return subprocess.run(["promtool", "test", "rules", file], capture_output=True, check=False).returncode == 0
+        done = subprocess.run(["promtool", "test", "rules", file], capture_output=True, text=True, check=False)
+        return f"promtool exited with {done.returncode}: {done.stdout}{done.stderr}" if done.returncode else None
+
+    def evidence(self, before, after):
+        lines = ["Each series that is not 0 throughout, before and after:"]
+        for name in sorted(before.keys() | after.keys()):
+            if (values := [each.get(name, "absent") for each in (before, after)]) != ["0", "0"]:
+                lines.append(" ".join([name, *values]))
+        lines.append(self.gracetree("status", *self.target, check=False))
+        logs = [line for log in self.folder.glob("state/*/agent.log") for line in log.read_text().splitlines()[-20:]]
+        return "\n".join(lines + sorted(logs))
 
     def expect(self, before, *alerts):
         deadline = time.monotonic() + 60
         for alert in alerts:
-            self.assertFalse(self.fires(alert, before, before), f"{alert} fires with no fault")
-            while not self.fires(alert, before, self.scrape()):
-                self.assertLess(time.monotonic(), deadline, f"{alert} did not fire")
+            self.assertTrue(self.objection(alert, before, before), f"{alert} fires with no fault")
+            while objection := self.objection(alert, before, after := self.scrape()):
+                if time.monotonic() >= deadline:
+                    self.fail(f"{alert} did not fire\n{objection}{self.evidence(before, after)}")
                 time.sleep(0.2)
 
 
