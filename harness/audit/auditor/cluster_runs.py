@@ -5,9 +5,10 @@ import time
 import uuid
 
 from .cluster_judge import ClusterJudge
+from .faults import disguised
 from .machine import ClusterFile, Machine
 from .record import Record
-from .stage import CONTAINER, Stuck, disguised, wait_for
+from .stage import CONTAINER, Stuck, wait_for
 
 OUTAGE = 2.6  # seconds: long enough that a report is due
 CALM = 2.6  # seconds: long enough that frees are due again
@@ -243,7 +244,7 @@ def new_kernel(stage, machine_id, firmware=None, card=None):
         if os.path.exists(path):
             files[path] = stage.folder / uuid.uuid4().hex
             files[path].write_text(content)
-    return disguised(files)
+    return disguised(files, "--map-current-user", "--keep-caps")
 
 
 def move_under_readers(rig, hosts, coordinators, kernel):

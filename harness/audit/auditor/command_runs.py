@@ -14,9 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .command_judge import CommandJudge
+from .faults import family, send
 from .machine import ClusterFile, segments_of
 from .record import Record
-from .stage import Stuck, family, send, wait_for
+from .stage import Stuck, wait_for
 
 OUTAGE = 3.2  # seconds: past the 2 s deadline, with time left to ask for the status
 STEPS = 5  # a rule is inserted with action 1, replaced up to action 4, and then perhaps deleted

@@ -4,9 +4,10 @@ import json
 import os
 import time
 
+from .faults import family
 from .host_judge import HostJudge
 from .record import Record
-from .stage import CONTAINER, family, pinned, wait_for
+from .stage import CONTAINER, pinned, wait_for
 
 WORKER = dict(busy_readers=3, guarded_readers=2, writers=2, interrupters=1, waiters=1, flooders=1, visitors=1,
               sleepers=2, writes_per_second=1200, interrupts_per_second=1000)

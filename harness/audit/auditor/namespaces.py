@@ -2,36 +2,27 @@
 import argparse
 import contextlib
 import ctypes
-import fcntl
-import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
+from .faults import cut_power, run, send
 from .machine import ClusterFile, segments_of
+from .network import Switch
 from .real_machines import DRAIN, note
 from .record import read_events, text
-from .stage import send, wait_for
+from .stage import wait_for
 
 AUDIT = Path(__file__).resolve().parent.parent
-NAMESPACES = AUDIT.parent / "namespaces"
 LOAD = 280  # seconds; the longer play takes about 260
 RECORDED = 1000  # records a second, from all hosts together
 OUTAGE, CALM = 4, 5
-SUBNET = "10.214.0"
-WITNESS = f"{SUBNET}.254"
 NEW_MOUNT_NAMESPACE = 0x20000
-EXT4_SHUTDOWN, DROP_UNSYNCED = 0x8004587D, struct.pack("I", 2)
-
-
-def run(*words):
-    return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 class Box:
@@ -39,7 +30,6 @@ class Box:
 
     def __init__(self, world, index, name):
         self.world, self.index, self.name = world, index, name
-        self.space = f"{world.switch}-{index}"
         self.home = world.folder / "machines" / name
         self.disk, self.image = self.home / "disk", self.home / "disk.img"
         self.record = world.folder / "record" / name
@@ -57,7 +47,7 @@ class Box:
         run("mount", "-o", "loop", self.image, self.disk)
 
     def signal(self, number):
-        pids = list(map(int, run("ip", "netns", "pids", self.space).split()))
+        pids = self.world.switch.pids(self.index)
         send(pids, number)
         return pids
 
@@ -74,10 +64,10 @@ class Box:
             segment.unlink()
 
     def start(self, *options):
-        run("ip", "-n", self.space, "neighbour", "flush", "all")  # as a reboot would
+        run(*self.world.switch.inside(self.index), "ip", "neighbour", "flush", "all")  # as a reboot would
         self.director = subprocess.Popen(map(str, [
-            NAMESPACES, self.world.switch, "run", self.index,
-            AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name, self.record, "--witness", f"{WITNESS}:7400",
+            *self.world.switch.inside_with_clock(self.index),
+            AUDIT / "machine", self.world.build, self.home / "cluster.toml", self.name, self.record, "--witness", self.world.witness,
             "--until", self.world.until, "--recorded", RECORDED // len(self.world.hosts), *options]))
         self.starts += 1
 
@@ -104,23 +94,14 @@ class Box:
         (self.disk / "ballast").unlink()
 
 
-def address(index):
-    return f"{SUBNET}.{index + 1}"
-
-
 class World:
     def __init__(self, build, hosts, folder, cleanup):
         self.build, self.folder = build, folder
-        self.switch = f"gracetree-audit-{os.getpid()}"
-        addresses = [address(index) for index in range(3 + hosts)]
-        run(build / "gracetree", "init", folder / "site", "--state", "disk", "--coordinators", ",".join(addresses[:3]),
-            "--hosts", ",".join(addresses[3:]))
-        file = folder / "site" / "cluster.toml"
-        settings = {"state_directory": '"disk"', "fanout": 2, "checkpoint_bytes": 2 << 20}
-        kept = [line for line in file.read_text().splitlines() if line.split(" ")[0] not in settings]
-        file.write_text("\n".join([*(f"{key} = {value}" for key, value in settings.items()), *kept]))
-        cleanup.callback(run, NAMESPACES, self.switch, "destroy")
-        run(NAMESPACES, self.switch, "create", SUBNET, len(addresses))
+        self.switch = Switch(3 + hosts)
+        cleanup.callback(self.switch.destroy)
+        self.witness = f"{self.switch.own_address}:7400"
+        settings = {"state_directory": "disk", "fanout": 2, "checkpoint_bytes": 2 << 20}
+        file = self.switch.init_cluster(build / "gracetree", folder / "site", 3, hosts, settings, "--state", "disk")
         self.boxes = [Box(self, index, name) for index, name in enumerate(ClusterFile(file).members)]
         for box in self.boxes:
             box.build(cleanup)
@@ -130,9 +111,7 @@ class World:
 
     def _start_witness(self, cleanup):
         """On the switch itself, so that a box that is cut off loses it too."""
-        run("ip", "-n", self.switch, "address", "add", f"{WITNESS}/24", "dev", "side0")
-        witness = subprocess.Popen(["nsenter", f"--net=/run/netns/{self.switch}", AUDIT / "witness", self.folder / "record", "serve",
-                                    f"{WITNESS}:7400"])
+        witness = subprocess.Popen([*self.switch.on_switch, AUDIT / "witness", self.folder / "record", "serve", self.witness])
         cleanup.callback(witness.wait)
         cleanup.callback(witness.kill)
 
@@ -143,7 +122,7 @@ class World:
         return wait_for(lambda: next((box for box in self.coordinators if box.state() == "root"), None), "a root", 60)
 
     def _plug(self, boxes, side):
-        run(NAMESPACES, self.switch, "plug", side, *(box.index for box in boxes))
+        self.switch.plug([box.index for box in boxes], side)
 
     @contextlib.contextmanager
     def cut(self, *sides):
@@ -173,9 +152,7 @@ class World:
             for box in boxes:
                 box.signal(signal.SIGSTOP)
             for box in boxes:
-                handle = os.open(box.disk, os.O_RDONLY)
-                fcntl.ioctl(handle, EXT4_SHUTDOWN, DROP_UNSYNCED)
-                os.close(handle)
+                cut_power(box.disk)
             for box in boxes:
                 box.switch_off()
                 box.mount()

@@ -10,8 +10,9 @@ from pathlib import Path
 
 from .cluster_judge import ClusterJudge
 from .cluster_runs import CALM, cluster, paused
+from .faults import family
 from .record import Record
-from .stage import family, insist, pinned, wait_for
+from .stage import insist, pinned, wait_for
 
 SAFETY = {"ballast", "clean-exit", "grace", "in-force", "intact", "leaks", "once", "one-log", "replicas", "waits"}
 SECONDS = 30

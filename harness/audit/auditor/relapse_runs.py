@@ -4,7 +4,8 @@ import signal
 import time
 
 from .cluster_runs import CALM, cluster, paused
-from .stage import family, send, wait_for
+from .faults import family, send
+from .stage import wait_for
 
 
 def seed_of_etcd(rig, sign):

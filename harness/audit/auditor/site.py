@@ -1,7 +1,6 @@
 """A cluster from `gracetree init`, each member the shipped agent in a network namespace of its own, and the faults that it meets."""
 import contextlib
 import json
-import os
 import subprocess
 import tempfile
 import threading
@@ -10,8 +9,9 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import traffic
+from .faults import run
 from .machine import ClusterFile, Machine, segments_of
-from .namespaces import NAMESPACES, SUBNET, WITNESS, address, run
+from .network import Switch
 from .stage import Process, Stage, Stuck, insist, wait_for
 
 PATIENCE = 120  # seconds for a step, since these runs judge answers and no deadline
@@ -22,9 +22,9 @@ Call = dict[str, Any]
 class Terminal:
     """Where commands are typed. It records what each was sent and what it answered."""
 
-    def __init__(self, stage: Stage, name: str, space: str, *options: object):
+    def __init__(self, stage: Stage, name: str, wrapper: list[str], *options: object):
         self.stage, self.name, self.options = stage, name, options
-        self.wrapper = ["nsenter", f"--net=/run/netns/{space}"]
+        self.wrapper = wrapper
         self.is_on = True
         self._running: set[subprocess.Popen[bytes]] = set()
         self._lock = threading.Lock()
@@ -71,7 +71,8 @@ class Terminal:
 class Member(Machine):
     def __init__(self, site: "Site", cluster: ClusterFile, name: str):
         self.index = len(site.members)
-        self.terminal = Terminal(site.stage, name, f"{site.switch}-{self.index}", "--cluster", cluster.path, "--host", name)
+        self.address = site.switch.address(self.index)
+        self.terminal = Terminal(site.stage, name, site.switch.inside(self.index), "--cluster", cluster.path, "--host", name)
         super().__init__(site.stage, cluster, name, program="gracetree-audit-forwarder")
         self.kernel = self.terminal.wrapper
         self.load = dict(domain=cluster.members[name]["domain"], tables=",".join(traffic.TABLES))
@@ -92,7 +93,7 @@ class Member(Machine):
         self.worker = self._client("forwarder", boot=self.boots, **self.load)
 
     def start_server(self) -> None:
-        self.server = self.start_command("serve", "--listen", f"{address(self.index)}:{SERVER_PORT}", "--host", self.name, role="server")
+        self.server = self.start_command("serve", "--listen", f"{self.address}:{SERVER_PORT}", "--host", self.name, role="server")
 
     def processes(self) -> list[Process]:
         return [process for process in (self.agent, self.worker, self.server) if process and not process.ended]
@@ -120,18 +121,13 @@ class Member(Machine):
 
 class Site:
     def __init__(self, stage: Stage, cleanup: contextlib.ExitStack, coordinators: int, hosts: int, settings: dict[str, object]):
-        self.stage, self.switch = stage, f"gracetree-audit-{os.getpid()}"
-        addresses = [address(index) for index in range(coordinators + hosts)]
-        run(stage.build / "gracetree", "init", stage.folder / "site", "--state", stage.folder / "disks", "--coordinators",
-            ",".join(addresses[:coordinators]), "--hosts", ",".join(addresses[coordinators:]))
-        self.path = stage.folder / "site/cluster.toml"
-        kept = [line for line in self.path.read_text().splitlines() if line.split(" ")[0] not in settings]
-        self.path.write_text("\n".join([*(f"{key} = {json.dumps(value)}" for key, value in settings.items()), *kept, ""]))
+        self.stage = stage
+        self.switch = Switch(coordinators + hosts + 3)  # three for hosts that are added
+        cleanup.callback(self.switch.destroy)
+        self.path = self.switch.init_cluster(stage.build / "gracetree", stage.folder / "site", coordinators, hosts, settings,
+                                             "--state", stage.folder / "disks")
         (stage.folder / "packets").write_text("".join(f"{packet}\n" for packet in traffic.packets(stage.dice)))
-        cleanup.callback(run, NAMESPACES, self.switch, "destroy")
-        run(NAMESPACES, self.switch, "create", SUBNET, len(addresses) + 3)  # three for hosts that are added
-        run("ip", "-n", self.switch, "address", "add", f"{WITNESS}/24", "dev", "side0")
-        self.office = Terminal(stage, "office", self.switch, "--cluster", self.path)  # has ca.key, and is no member
+        self.office = Terminal(stage, "office", self.switch.on_switch, "--cluster", self.path)  # has ca.key, and is no member
         run(stage.build / "gracetree", "certificates", "client", "controller", "--admin", "--out", stage.folder / "controller",
             "--cluster", self.path)
         self.members: list[Member] = []
@@ -164,8 +160,8 @@ class Site:
                 member.await_service(PATIENCE)
 
     def remote(self, servers: list[Member]) -> Terminal:
-        addresses = ",".join(f"{address(host.index)}:{SERVER_PORT}" for host in servers)
-        return Terminal(self.stage, "remote", self.switch, "--server", addresses, "--credentials", self.stage.folder / "controller")
+        addresses = ",".join(f"{host.address}:{SERVER_PORT}" for host in servers)
+        return Terminal(self.stage, "remote", self.switch.on_switch, "--server", addresses, "--credentials", self.stage.folder / "controller")
 
     def root(self) -> Member:
         return wait_for(lambda: next((member for member in self.coordinators if member.state() == "root"), None), "a root", PATIENCE)
@@ -174,9 +170,9 @@ class Site:
     def cut(self, members: list[Member]) -> Iterator[None]:
         names, indexes = [member.name for member in members], [member.index for member in members]
         self.stage.log("cut", members=names)
-        run(NAMESPACES, self.switch, "plug", 1, *indexes)
+        self.switch.plug(indexes, 1)
         yield
-        run(NAMESPACES, self.switch, "plug", 0, *indexes)
+        self.switch.plug(indexes, 0)
         self.stage.log("heal", members=names)
 
     def administer(self, *words: object, terminal: Terminal | None = None) -> None:
@@ -189,7 +185,7 @@ class Site:
 
     def add_host(self) -> Member:
         name = f"host{len(self.members) - len(self.coordinators)}"
-        self.administer("host", "add", name, "--address", address(len(self.members)), "--out", self.stage.folder / name)
+        self.administer("host", "add", name, "--address", self.switch.address(len(self.members)), "--out", self.stage.folder / name)
         host = Member(self, ClusterFile(self.stage.folder / name / "cluster.toml"), name)
         self.members.append(host)
         self.start([host])

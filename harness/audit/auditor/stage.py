@@ -1,15 +1,14 @@
 """Starts, pauses and kills processes, and logs each step for the judge."""
 import contextlib
 import json
-import os
 import random
-import shlex
 import signal
 import subprocess
 import threading
 import time
 from pathlib import Path
 
+from .faults import family, poll, send
 from .record import read_events
 
 # A wrapper that gives a client a process namespace of its own.
@@ -25,19 +24,10 @@ def pinned(cores):
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
-def disguised(files):
-    """A wrapper that shows a client other files in place of the system's. `files` maps each path to its stand-in."""
-    mounts = [shlex.join(["mount", "--bind", str(stand_in), path]) for path, stand_in in files.items()]
-    return ["unshare", "--map-current-user", "--keep-caps", "--mount", "sh", "-ec", "; ".join([*mounts, 'exec "$@"']), "sh"]
-
-
 def wait_for(condition, what, seconds=30):
-    deadline = time.monotonic() + seconds
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise Stuck(f"waited {seconds} s for {what}")
-        time.sleep(0.02)
-    return result
+    if result := poll(condition, seconds, step=0.02):
+        return result
+    raise Stuck(f"waited {seconds} s for {what}")
 
 
 def insist(action, what, seconds):
@@ -49,21 +39,6 @@ def insist(action, what, seconds):
         return False
 
     wait_for(done, what, seconds)
-
-
-def family(pid):
-    """A process and its descendants, such as a coordinator's etcd."""
-    children = []
-    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += map(int, listing.read_text().split())
-    return [pid, *(member for child in children for member in family(child))]
-
-
-def send(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 def thread_status(pid, thread):

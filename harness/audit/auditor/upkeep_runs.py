@@ -3,7 +3,8 @@ import signal
 import time
 
 from .cluster_runs import CALM, OUTAGE, Rig, cluster, paused
-from .stage import Stage, family, send
+from .faults import family, send
+from .stage import Stage
 
 FENCE_AFTER = 4  # seconds
 AUTHORITY_SPREADS = 10  # seconds, as the manual says

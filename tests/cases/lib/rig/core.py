@@ -2,9 +2,10 @@
 import os
 import subprocess
 import sys
-import time
 import traceback
 from pathlib import Path
+
+from auditor.faults import poll
 
 LIB = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 HERE = os.path.dirname(os.path.abspath(sys.argv[0]))
@@ -55,9 +56,7 @@ def gt(*words, ok=True, stdin=None, program="gracetree", timeout=150, show=True)
 
 def until(test, seconds, what=None, step=0.1):
     """Returns the test's last result. With `what`, running out of time is a failure of the set-up."""
-    end = time.monotonic() + seconds
-    while not (result := test()) and time.monotonic() < end:
-        time.sleep(step)
+    result = poll(test, seconds, step)
     if what and not result:
         raise RuntimeError("timed out: " + what)
     return result

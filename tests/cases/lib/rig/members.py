@@ -7,6 +7,7 @@ import signal
 import subprocess
 import uuid
 
+from auditor.faults import disguised
 from rig.core import FILE, gt, until
 
 RULE = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 0 : 65535 0x00/0x00"
@@ -96,17 +97,5 @@ def machine(boot, uptime):
     ):
         with open(f"{boot}/{name}", "w") as out:
             print(text, file=out)
-    mounts = (
-        "class /sys/class",
-        "machine-id /etc/machine-id",
-        "boot_id /proc/sys/kernel/random/boot_id",
-        "uptime /proc/uptime",
-    )
-    return [
-        "unshare",
-        "--mount",
-        "sh",
-        "-ec",
-        "".join(f"mount --bind {boot}/{each}; " for each in mounts) + 'exec "$@"',
-        "-",
-    ]
+    paths = ("/sys/class", "/etc/machine-id", "/proc/sys/kernel/random/boot_id", "/proc/uptime")
+    return disguised({path: f"{boot}/{os.path.basename(path)}" for path in paths})

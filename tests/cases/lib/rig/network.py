@@ -10,6 +10,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from auditor.faults import children, send
+from auditor.network import Switch
 from rig.core import until
 
 now = time.monotonic_ns
@@ -27,50 +29,15 @@ class Cluster:
         self.coordinators = [f"coordinator{i}" for i in range(coordinators)]
         self.hosts = [f"host{i}" for i in range(hosts)]
         self.members = self.coordinators + self.hosts
-        self.address = {name: f"10.42.0.{i + 1}" for i, name in enumerate(self.members)}
-        self.agents, self.spaces, self.programs = {}, {}, {}
-
-        def addresses(names):
-            return ",".join(self.address[name] for name in names)
-
-        subprocess.run(
-            [
-                "gracetree",
-                "init",
-                "site",
-                "--coordinators",
-                addresses(self.coordinators),
-                "--hosts",
-                addresses(self.hosts),
-                "--heap",
-                heap,
-                "--state",
-                Path("state").resolve(),
-            ],
-            check=True,
-            stdout=subprocess.DEVNULL,
+        self.switch = Switch(len(self.members), subnet="10.42.0")
+        self.address = {name: self.switch.address(i) for i, name in enumerate(self.members)}
+        self.agents, self.programs = {}, {}
+        file = self.switch.init_cluster(
+            "gracetree", Path("site").resolve(), coordinators, hosts, settings, "--heap", heap, "--state", Path("state").resolve()
         )
-        file = Path("site/cluster.toml").resolve()
-        text = file.read_text()
-        for key, value in settings.items():
-            text = f"{key} = {json.dumps(value)}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
-        file.write_text(text)
         os.environ["GRACETREE_CLUSTER"] = str(file)
-        self.domain = dict(zip(self.members, re.findall(r'domain = "(.*)"', text)))
-        subprocess.run("ip link add name br0 up type bridge".split(), check=True)
-        ours = os.readlink("/proc/self/ns/net")
-        for i, name in enumerate(self.members):
-            holder = self.spaces[name] = subprocess.Popen([*DIES_WITH_PARENT, "unshare", "--net", "sleep", "3600"])
-            until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != ours, 5, step=0.005)
-            subprocess.run(
-                f"ip link add name v{i} up master br0 type veth peer name eth0 netns {holder.pid}".split(), check=True
-            )
-            subprocess.run(
-                [*self.inside(name), "ip", "-batch", "-"],
-                text=True,
-                check=True,
-                input=f"link set lo up\nlink set eth0 up\naddr add {self.address[name]}/24 dev eth0\n",
-            )
+        self.domain = dict(zip(self.members, re.findall(r'domain = "(.*)"', file.read_text())))
+        for name in self.members:
             self.nft(name, "add table ip cut\nadd chain ip cut in { type filter hook input priority 0; }")
 
     def __enter__(self):
@@ -78,16 +45,10 @@ class Cluster:
 
     def __exit__(self, *_):
         self.kill(*self.members)
-        subprocess.run(
-            "ip -batch -".split(),
-            text=True,
-            input="".join(f"link del v{i}\n" for i in range(len(self.spaces))) + "link del br0\n",
-        )
-        for holder in self.spaces.values():
-            holder.kill()
+        self.switch.destroy()
 
     def inside(self, name):
-        return ["nsenter", f"--net=/proc/{self.spaces[name].pid}/ns/net"]
+        return self.switch.inside(self.members.index(name))
 
     def nft(self, name, text):
         subprocess.run([*self.inside(name), "nft", "-f", "-"], input=text + "\n", text=True, check=True)
@@ -99,10 +60,8 @@ class Cluster:
                 for which in [f"tcp sport {{{ports}}}", f"tcp dport {{{ports}}}"] if ports else [""]:
                     self.nft(name, f"add rule ip cut in ip saddr {{{sources}}} {which} drop")
 
-    def throttle(self, name, rate):
-        """Slows what it receives."""
-        port = f"v{self.members.index(name)}"
-        subprocess.run(f"tc qdisc replace dev {port} root tbf rate {rate} burst 32k latency 100ms".split(), check=True)
+    def throttle(self, name, rate, **options):
+        self.switch.throttle(self.members.index(name), rate, **options)
 
     def heal(self, *names):
         for name in names or self.members:
@@ -122,25 +81,21 @@ class Cluster:
         return name in self.agents and self.agents[name].poll() is None
 
     def etcd(self, name):
-        for task in Path(f"/proc/{self.agents[name].pid}/task").glob("*") if self.running(name) else []:
-            with suppress(OSError):
-                for child in (task / "children").read_text().split():
-                    return int(child)
+        return next(iter(children(self.agents[name].pid)), None) if self.running(name) else None
 
     def signal(self, name, number):
         """To the agent and its etcd."""
-        for pid in [self.etcd(name), self.agents[name].pid] if self.running(name) else []:
-            with suppress(ProcessLookupError, TypeError):
-                os.kill(pid, number)
+        if self.running(name):
+            send(filter(None, [self.etcd(name), self.agents[name].pid]), number)
 
     def kill(self, *names):
-        children = [self.etcd(name) for name in names]
+        etcds = [self.etcd(name) for name in names]
         for name in names:
             self.signal(name, signal.SIGKILL)
         for name in names:
             if agent := self.agents.pop(name, None):
                 agent.wait()
-        for pid in filter(None, children):
+        for pid in filter(None, etcds):
 
             def gone():
                 with suppress(OSError):

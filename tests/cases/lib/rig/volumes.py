@@ -4,10 +4,10 @@ import mmap
 import os
 import struct
 
+from auditor.faults import cut_power
 from rig.core import folder, need
 from rig.disks import eventually, sh
 
-EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 FIBMAP, BLOCK = 1, 4096
 
 
@@ -72,10 +72,7 @@ class Volume:
                     os.pwrite(image.fileno(), contents, offset)
 
     def cut_power(self):
-        """Nothing more reaches the disk."""
-        descriptor = os.open(self.folder, os.O_RDONLY)
-        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
-        os.close(descriptor)
+        cut_power(self.folder)
 
     def back_up(self):
         shell(f"fsfreeze -f {self.folder}; cp --sparse=always {self.image} {self.image}.old; fsfreeze -u {self.folder}")
