@@ -17,9 +17,9 @@ header to the file's end. A handle that opens after the copy has passed shows in
 | Sign | Sees |
 |---|---|
 | Device, inode and birth time | A new file |
-| A seal: 128 KiB allocated past the end, at a place that the id picks | `cp`, `cat`, `dd` and `rsync --inplace`, which drop it as they set the length. Only tmpfs and ext4 are sealed, since XFS may trim such blocks |
+| A tripwire: 128 KiB allocated past the end, at a place that the id picks | `cp`, `cat`, `dd` and `rsync --inplace`, which drop it as they set the length. Only tmpfs and ext4 get one, since XFS may trim such blocks |
 | The file's length, which each opening raises by a byte | `dd conv=notrunc` of an earlier state. This replaces the second file, and cannot be lost, left read-only or given another owner |
-| A second seal, at a fixed place | `dd conv=notrunc` of a backup with another id |
+| A second tripwire, at a fixed place | `dd conv=notrunc` of a backup with another id |
 
 A restore that keeps the length is whole only if it leaves no hole. The file has 32 MiB past its mapping, which `mlockall` cannot fill and each opener empties again.
 
@@ -41,5 +41,5 @@ its process must end with its last thread.
 | The set-user-id bit, which `write` clears | Not for root |
 
 **What is left.** Skipped zeros are missed if no hole was there to fill: straight after another restore that filled them, with no opening between, or after one such
-opening with blocks of over 16 MiB. They are also missed for a backup of another id where there is no seal, or if the shapes differ. The other threads of a killed process may outlive its
+opening with blocks of over 16 MiB. They are also missed for a backup of another id where there is no tripwire, or if the shapes differ. The other threads of a killed process may outlive its
 sentinel by the time that a signal takes to arrive. A restore under running processes is not defended against. In formats 1 to 3, a handle with no place left no sign.

@@ -43,7 +43,7 @@ void Machine::tick_keeper() {
     keeper.listed.push_back(*own.newest);
     if (keeper.listed.size() > 2) keeper.listed.erase(keeper.listed.begin());
   }
-  host_->set_holdings({loads_.flushed(), own.follows ? keeper.listed : std::vector<CheckpointFile>{}});
+  host_->set_stored_files({loads_.flushed(), own.follows ? keeper.listed : std::vector<CheckpointFile>{}});
   if (!own.follows || keeper.writing || keeper.copying) return;
 
   const Duration cost = world_.events.between(1ms, 100ms);

@@ -259,7 +259,7 @@ void Callbacks::take_queued() noexcept {
   rcu_head* head = queued_.exchange(nullptr);
   host::note_acquire(&queued_);
   while (head != nullptr) {
-    if (takes_runs()) seal_run(head);
+    if (takes_runs()) close_run(head);
     rcu_head* older = std::exchange(head->next, *end);
     *end = std::exchange(head, older);
   }

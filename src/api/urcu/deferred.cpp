@@ -17,13 +17,13 @@ namespace {
 // Taking and freeing a run needs the allocator's lock, for which the thread and the helper would contend.
 constexpr unsigned kLongestRun = 1024;
 constexpr std::size_t kFetchedAhead = 16;  // calls
-constexpr unsigned kSealed = 1U << 31;
+constexpr unsigned kClosed = 1U << 31;
 
 // Its calls follow it in memory.
 struct Run : rcu_head {
   Flavour flavour;
   unsigned capacity;
-  std::atomic<unsigned> length{1};  // and kSealed
+  std::atomic<unsigned> length{1};  // and kClosed
   std::atomic<unsigned> owners{2};  // the thread and the helper
 
   DeferredCall* calls() noexcept { return reinterpret_cast<DeferredCall*>(this + 1); }
@@ -40,7 +40,7 @@ void disown(Run* run) noexcept {
 
 void make_calls(rcu_head* head) noexcept {
   Run* const run = static_cast<Run*>(head);
-  const std::span calls(run->calls(), run->length & ~kSealed);
+  const std::span calls(run->calls(), run->length & ~kClosed);
   for (std::size_t i = 0; i < calls.size(); ++i) {
     // Most arguments are blocks to free, which another core last used.
     if (i + kFetchedAhead < calls.size()) prefetch_to_write(calls[i + kFetchedAhead].argument);
@@ -65,12 +65,12 @@ bool append_to_run(Flavour flavour, DeferredCall call) noexcept {
   if (length >= run->capacity) return false;
   run->calls()[length] = call;
   host::note_release(run);
-  return run->length.compare_exchange_strong(length, length + 1);  // pairs with the swap in seal_run()
+  return run->length.compare_exchange_strong(length, length + 1);  // pairs with the swap in close_run()
 }
 
 rcu_head* begin_run(Flavour flavour, DeferredCall call) noexcept {
   Run* const last = own_run(flavour);
-  const unsigned capacity = last == nullptr ? 1 : std::min(2 * (last->length & ~kSealed), kLongestRun);
+  const unsigned capacity = last == nullptr ? 1 : std::min(2 * (last->length & ~kClosed), kLongestRun);
   void* const memory = std::malloc(sizeof(Run) + capacity * sizeof(DeferredCall));
   if (memory == nullptr) host::die("defer_rcu is out of memory");
   Run* const run = own_run(flavour) = new (memory) Run{{nullptr, make_calls}, flavour, capacity};
@@ -84,8 +84,8 @@ void forget_own_runs() noexcept {
   for (Run*& run : own_runs) disown(std::exchange(run, nullptr));
 }
 
-void seal_run(rcu_head* run) noexcept {
-  static_cast<Run*>(run)->length.fetch_or(kSealed);
+void close_run(rcu_head* run) noexcept {
+  static_cast<Run*>(run)->length.fetch_or(kClosed);
   host::note_acquire(run);
 }
 

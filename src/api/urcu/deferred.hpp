@@ -1,7 +1,7 @@
 // defer_rcu(). A thread writes its calls into a run, and a helper takes the run as one callback.
 //
-// A run is queued with its first call, and the thread appends to it until it is full or the helper seals it.
-// The helper seals it before the grace period begins, so that covers every call in it.
+// A run is queued with its first call, and the thread appends to it until it is full or the helper closes it.
+// The helper closes it before the grace period begins, so that covers every call in it.
 #pragma once
 
 #include "api/urcu/callbacks.hpp"
@@ -21,7 +21,7 @@ rcu_head* begin_run(Flavour flavour, DeferredCall call) noexcept;
 void forget_own_runs() noexcept;
 
 // For the helper.
-void seal_run(rcu_head* run) noexcept;
+void close_run(rcu_head* run) noexcept;
 unsigned capacity_of_run(const rcu_head* run) noexcept;
 
 }  // namespace gracetree::urcu

@@ -7,12 +7,10 @@
 //
 // Are the bytes this file's own? What no copy takes along says:
 //   - A new file has another stamp.
-//   - A restore that sets the file's length drops the seals. One lies at a place that the domain's id picks,
-//   and
-//     the other at a place that is common to all domains of the shape.
+//   - A restore that sets the file's length drops the tripwires. One lies at a place that the domain's id
+//     picks, and the other at a place that is common to all domains of the shape.
 //   - A restore that keeps the length leaves the file too long, since each opening adds a byte. If the backup
-//   is
-//     of another id, it leaves the common seal without that id's.
+//     is of another id, it leaves the common tripwire without that id's.
 // Such a restore is whole only if it wrote the backup's zeros too, and so left no hole. Each opener sees to
 // it that there is one to fill, past the end of the mapping.
 #include <sys/random.h>
@@ -22,14 +20,15 @@
 #include <algorithm>
 
 #include "host/segment/directory.hpp"
-#include "host/segment/seal.hpp"
+#include "host/segment/tripwire.hpp"
 
 namespace gracetree::host {
 namespace {
 
-constexpr std::size_t kSealPlaces = 1024;
+constexpr std::size_t kTripwirePlaces = 1024;
 
-// A value of HoldingsHeader::seal, as is Segment::seal_record(). Any other means that there is no seal.
+// A value of HoldingsHeader::tripwire, as is Segment::tripwire_record(). Any other means that there is no
+// tripwire.
 constexpr std::uint64_t kBroken = 2;
 
 }  // namespace
@@ -62,7 +61,7 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
   raise(*openings_at_end_, openings);
   file_.lengthen(bytes_, length_after(openings));
-  seal(path);
+  lay_tripwires(path);
 }
 
 // Gives a copy an identity of its own, or refuses it. Returns as upgrade() does. The usual opener takes no
@@ -73,7 +72,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
     if (file_.in_use(path, Users::admitted)) return true;
     if (!commit(sentinels_.data(), sentinels_.size_bytes()) || !commit(openings_at_end_, sizeof(Word)))
       throw_errno("cannot open " + path.string(), errno);
-    test_seal(path, openings);
+    test_tripwire(path, openings);
     if (!is_suspect(path) || file_.in_use(path, Users::admitted)) return true;
   }
   const short rival = file_.lock_alone(path);
@@ -95,7 +94,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
 
 // A process that is killed here leaves a known copy to the next.
 void Segment::make_own(const std::filesystem::path& path) {
-  holdings.header->seal.store(kBroken);
+  holdings.header->tripwire.store(kBroken);
   raise(front_->openings, openings_at_end_->load());
   file_.resize(length_after(0));
   if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
@@ -103,7 +102,7 @@ void Segment::make_own(const std::filesystem::path& path) {
 }
 
 bool Segment::is_known_copy() const {
-  return holdings.header->seal.load() == kBroken || holdings.header->stamp != stamp();
+  return holdings.header->tripwire.load() == kBroken || holdings.header->stamp != stamp();
 }
 
 // The last test sees an adoption that has begun to remove the other signs.
@@ -130,44 +129,44 @@ bool Segment::is_too_long(const std::filesystem::path& path) const {
 // Whether a copy was written over a segment without emptying the file first.
 bool Segment::was_overwritten(const std::filesystem::path& path) const {
   if (is_too_long(path)) return true;
-  const Seal common(file_, common_seal_offset());
+  const Tripwire common(file_, common_tripwire_offset());
   if (!common.is_possible(path)) return false;
-  if (!common.is_missing(path, holdings.header->seal_tests)) return true;
+  if (!common.is_missing(path, holdings.header->tripwire_tests)) return true;
   file_.resize(length_after(0));  // drops the piece that the test has made
   return false;
 }
 
 // Keeps ahead of the file's end.
-std::size_t Segment::common_seal_offset() const noexcept {
+std::size_t Segment::common_tripwire_offset() const noexcept {
   return round_up(length_after(front_->openings.load()), kSpanBytes) + kSpanBytes;
 }
 
-std::size_t Segment::own_seal_offset(std::size_t common) const noexcept {
-  return common + (1 + holdings.header->id.words[0] % kSealPlaces) * Seal::kBytes;
+std::size_t Segment::own_tripwire_offset(std::size_t common) const noexcept {
+  return common + (1 + holdings.header->id.words[0] % kTripwirePlaces) * Tripwire::kBytes;
 }
 
-std::uint64_t Segment::seal_record(std::size_t common) const noexcept {
+std::uint64_t Segment::tripwire_record(std::size_t common) const noexcept {
   return (holdings.header->id.words[1] ^ common) | 1;
 }
 
 // What the test finds counts only if nobody has opened the domain meanwhile.
-void Segment::test_seal(const std::filesystem::path& path, std::uint64_t openings) const {
-  const std::size_t common = common_seal_offset();
-  const std::uint64_t record = seal_record(common);
-  const Seal own(file_, own_seal_offset(common));
-  if (holdings.header->seal.load() == record && own.is_possible(path) &&
-      own.is_missing(path, holdings.header->seal_tests) && front_->openings.load() == openings)
-    swap_if(holdings.header->seal, record, kBroken);
+void Segment::test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const {
+  const std::size_t common = common_tripwire_offset();
+  const std::uint64_t record = tripwire_record(common);
+  const Tripwire own(file_, own_tripwire_offset(common));
+  if (holdings.header->tripwire.load() == record && own.is_possible(path) &&
+      own.is_missing(path, holdings.header->tripwire_tests) && front_->openings.load() == openings)
+    swap_if(holdings.header->tripwire, record, kBroken);
 }
 
-// A segment that cannot be sealed now is sealed by a later opener.
-void Segment::seal(const std::filesystem::path& path) const {
-  const std::uint64_t found = holdings.header->seal.load();
-  const std::size_t common = common_seal_offset();
-  const Seal own(file_, own_seal_offset(common));
-  if (found != seal_record(common) && found != kBroken && own.is_possible(path) && own.make() &&
-      Seal(file_, common).make())
-    swap_if(holdings.header->seal, found, seal_record(common));
+// A segment that cannot have its tripwires now gets them from a later opener.
+void Segment::lay_tripwires(const std::filesystem::path& path) const {
+  const std::uint64_t found = holdings.header->tripwire.load();
+  const std::size_t common = common_tripwire_offset();
+  const Tripwire own(file_, own_tripwire_offset(common));
+  if (found != tripwire_record(common) && found != kBroken && own.is_possible(path) && own.make() &&
+      Tripwire(file_, common).make())
+    swap_if(holdings.header->tripwire, found, tripwire_record(common));
 }
 
 // Copying may have turned pages of zeros into holes, or the reverse.
@@ -204,7 +203,7 @@ void Segment::take_identity() {
   holdings.header->id = id;
   compiler_fence();
   holdings.header->stamp = own;
-  holdings.header->seal.store(0);
+  holdings.header->tripwire.store(0);
 }
 
 }  // namespace gracetree::host

@@ -48,8 +48,8 @@ struct HoldingsHeader {
   Word owner_records_used;
 
   // See copies.cpp.
-  Word seal;
-  Word seal_tests;
+  Word tripwire;
+  Word tripwire_tests;
 
   Purpose purpose;  // set before the file has a name
 

@@ -141,9 +141,9 @@ struct alignas(64) Presence {
 struct Intent {
   std::uint64_t slot_offset;
   std::uint64_t desired;
-  std::uint64_t drafts;   // a bit for each of Actor::drafts that it publishes
-  std::uint64_t witness;  // the draft that goes into the slot, or kMaxDrafts for an erase
-  std::uint64_t retired;  // how many of Actor::retiring
+  std::uint64_t drafts;      // a bit for each of Actor::drafts that it publishes
+  std::uint64_t slot_draft;  // the draft that goes into the slot, or kMaxDrafts for an erase
+  std::uint64_t retired;     // how many of Actor::retiring
 };
 
 // Written only by the actor, except as noted. Adopters read it.

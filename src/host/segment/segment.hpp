@@ -162,11 +162,11 @@ class Segment {
   bool overtaken() const noexcept;
   bool is_too_long(const std::filesystem::path& path) const;
   bool was_overwritten(const std::filesystem::path& path) const;
-  std::size_t common_seal_offset() const noexcept;
-  std::size_t own_seal_offset(std::size_t common) const noexcept;
-  std::uint64_t seal_record(std::size_t common) const noexcept;
-  void test_seal(const std::filesystem::path& path, std::uint64_t openings) const;
-  void seal(const std::filesystem::path& path) const;
+  std::size_t common_tripwire_offset() const noexcept;
+  std::size_t own_tripwire_offset(std::size_t common) const noexcept;
+  std::uint64_t tripwire_record(std::size_t common) const noexcept;
+  void test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const;
+  void lay_tripwires(const std::filesystem::path& path) const;
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;

@@ -25,7 +25,7 @@ struct alignas(128) OldActor {
   std::uint64_t slot_offset;
   std::uint64_t desired;
   std::uint32_t published;
-  std::uint16_t witness;
+  std::uint16_t slot_draft;
   std::uint16_t retired;
   Entry model;
   std::array<BlockVersion, 16> retiring;
@@ -57,7 +57,7 @@ void convert(const OldActor& old, Actor& actor) noexcept {
   actor.intent.store({.slot_offset = old.slot_offset,
                       .desired = old.desired,
                       .drafts = old.published,
-                      .witness = old.witness < old.drafts.size() ? old.witness : kMaxDrafts,
+                      .slot_draft = old.slot_draft < old.drafts.size() ? old.slot_draft : kMaxDrafts,
                       .retired = old.retired});
   for (std::size_t i = 0; i < old.retiring.size(); ++i) actor.retiring[i].store(old.retiring[i]);
   for (std::size_t i = 0; i < old.drafts.size(); ++i) actor.drafts[i].store(old.drafts[i]);

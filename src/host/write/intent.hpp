@@ -58,9 +58,9 @@ inline void judge(const Segment& segment, Actor& actor, IntentWord word, const I
   bool swapped = intent.slot_offset != kPrivateSlot &&
                  reinterpret_cast<Word*>(segment.base() + intent.slot_offset)->load() == intent.desired;
   step("adopt.read_slot");
-  if (!swapped && intent.witness < kMaxDrafts) {
-    const BlockVersion witness = actor.drafts[intent.witness].load();
-    swapped = segment.side_table()[witness.block].load() != witness.state.bits();
+  if (!swapped && intent.slot_draft < kMaxDrafts) {
+    const BlockVersion draft = actor.drafts[intent.slot_draft].load();
+    swapped = segment.side_table()[draft.block].load() != draft.state.bits();
   }
   using enum IntentWord::Phase;
   swap_if(actor.intent_word, word.bits(), word.in(swapped ? committed : aborted).bits());

@@ -182,13 +182,13 @@ Status Writer::swap_in(Slot& slot, const Ref* expected, Draft* draft, const Chan
   for (;;) {
     const Ref old = slot.load();
     if (expected != nullptr && *expected != old) return Status::conflict;
-    if (!old && Tombstone::is(old.bits())) witness_erase(slot, old.bits());
+    if (!old && Tombstone::is(old.bits())) confirm_erase(slot, old.bits());
     if (old && !published(old, retiring_[0])) return Status::invalid;
     std::size_t count = old && !change.keep_old ? 1 : 0;
     for (const Ref block : change.also_retire) {
       if (!published(block, retiring_[count++])) return Status::invalid;
     }
-    step("replace.witnessed");
+    step("replace.left_proof");
     const std::span<const BlockVersion> retiring(retiring_.data(), count);
     if (const Status status = count == 0 ? Status::ok : reserve(retiring, call); status != Status::ok)
       return status;
@@ -206,7 +206,7 @@ bool Writer::swap(Slot& slot, Ref old, Draft* draft, const Change& change,
   Intent intent{.slot_offset = offset_of(slot),
                 .desired = draft != nullptr ? draft->ref_.bits() : Tombstone::of(id_, operation),
                 .drafts = draft != nullptr ? bit(draft->index_) : 0,
-                .witness = draft != nullptr ? draft->index_ : kMaxDrafts,
+                .slot_draft = draft != nullptr ? draft->index_ : kMaxDrafts,
                 .retired = retiring.size()};
   for (const Draft& other : change.also_publish) intent.drafts |= bit(other.index_);
   actor_.intent.store(intent);
@@ -247,7 +247,7 @@ bool Writer::published(Ref block, BlockVersion& claim) noexcept {
   return state.use() == Use::live;
 }
 
-void Writer::witness_erase(Slot& slot, std::uint64_t tombstone) noexcept {
+void Writer::confirm_erase(Slot& slot, std::uint64_t tombstone) noexcept {
   if (!tracker_.roster.is_processor(Tombstone::author(tombstone))) return;
   Actor& author = tracker_.roster.actor(Tombstone::author(tombstone));
   const IntentWord word{author.intent_word.load()};

@@ -83,7 +83,7 @@ class Writer {
   void collect_at(Instant time, std::uint64_t enough) noexcept;
 
   bool published(Ref block, BlockVersion& claim) noexcept;
-  void witness_erase(Slot& slot, std::uint64_t tombstone) noexcept;
+  void confirm_erase(Slot& slot, std::uint64_t tombstone) noexcept;
   std::uint64_t offset_of(const Slot& slot) const noexcept;
   std::uint64_t next_operation(std::size_t frees) noexcept;
   bool valid(const Disposal& disposal) const noexcept;

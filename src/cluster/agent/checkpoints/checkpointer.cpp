@@ -32,16 +32,16 @@ void Checkpointer::poll(protocol::Host* host) {
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   if (ledger == nullptr) return;
   std::vector<Pin> pins;
-  protocol::Holdings holdings;
+  protocol::StoredFiles stored_files;
   for (const FileId& file : ledger->files().pins()) {
     pins.push_back(files_.store.pin(file));
     files_.fetcher.fetch(file);
-    if (files_.store.is_flushed(file)) holdings.flushed.push_back(file);
+    if (files_.store.is_flushed(file)) stored_files.flushed.push_back(file);
   }
   pins_ = std::move(pins);
-  if (follows_) holdings.checkpoints = inventory_.complete();
-  if (holdings != reported_) context_.poll_soon();
-  host->set_holdings(reported_ = holdings);
+  if (follows_) stored_files.checkpoints = inventory_.complete();
+  if (stored_files != reported_) context_.poll_soon();
+  host->set_stored_files(reported_ = stored_files);
 }
 
 void Checkpointer::tick(protocol::Host* host) {

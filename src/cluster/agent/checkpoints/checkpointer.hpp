@@ -41,7 +41,7 @@ class Checkpointer {
   protocol::CheckpointPolicy policy_;
   std::vector<Pin> pins_;
   std::vector<bool> asking_;  // For each coordinator.
-  protocol::Holdings reported_;
+  protocol::StoredFiles reported_;
   bool follows_ = false;
   bool writing_ = false;
   bool copying_ = false;

@@ -24,7 +24,7 @@ LoadOrigin::LoadOrigin(Context& context, const fs::path& folder, FileStore& stor
       store_(store),
       applier_(applier),
       resume_(resume),
-      desk_(context, folder, store, [this](const std::shared_ptr<LoadRequest>& request) {
+      server_(context, folder, store, [this](const std::shared_ptr<LoadRequest>& request) {
         loads_.push_back(std::make_shared<Load>(Load{request, request->file}));
         context_.poll_soon();
       }) {}

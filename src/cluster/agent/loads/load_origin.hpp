@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cluster/agent/apply/applier.hpp"
-#include "cluster/agent/loads/load_desk.hpp"
+#include "cluster/agent/loads/load_server.hpp"
 #include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
@@ -53,7 +53,7 @@ class LoadOrigin {
   const ResumeState& resume_;
   std::vector<LoadPointer> loads_;  // In the order of their coming.
   protocol::Time aborted_at_ = protocol::kLongAgo;
-  LoadDesk desk_;
+  LoadServer server_;
 };
 
 }  // namespace gracetree::cluster

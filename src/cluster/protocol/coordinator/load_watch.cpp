@@ -10,7 +10,7 @@ constexpr int kSlowerBuild = 30;
 
 bool LoadWatch::flushed(const FileId& file) const {
   std::size_t copies = 0;
-  for (const Holdings* keeper : root_.holdings()) {
+  for (const StoredFiles* keeper : root_.stored_files()) {
     if (std::find(keeper->flushed.begin(), keeper->flushed.end(), file) != keeper->flushed.end()) ++copies;
   }
   return copies >= root_.copies_needed();

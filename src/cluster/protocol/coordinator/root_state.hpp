@@ -20,10 +20,10 @@ struct RootState {
   /// How many coordinators must have flushed a file before the log relies on it.
   [[nodiscard]] std::size_t copies_needed() const { return std::min<std::size_t>(2, config.coordinators); }
   /// What the keepers that follow this log have on their disks.
-  [[nodiscard]] std::vector<const Holdings*> holdings() const {
-    std::vector<const Holdings*> all;
+  [[nodiscard]] std::vector<const StoredFiles*> stored_files() const {
+    std::vector<const StoredFiles*> all;
     for (const Child& child : children.all()) {
-      if (is_keeper(child) && !child.unverified) all.push_back(&child.report.holdings);
+      if (is_keeper(child) && !child.unverified) all.push_back(&child.report.stored_files);
     }
     return all;
   }

@@ -6,7 +6,7 @@ namespace {
 /// Files that only a straggler needs may come to this many times the newest checkpoint.
 constexpr std::uint64_t kOutdatedFilesFactor = 2;
 
-std::uint64_t newest_batches(const Holdings& keeper) {
+std::uint64_t newest_batches(const StoredFiles& keeper) {
   std::uint64_t newest = 0;
   for (const CheckpointFile& each : keeper.checkpoints) newest = std::max(newest, each.point.batches);
   return newest;
@@ -17,14 +17,14 @@ std::uint64_t newest_batches(const Holdings& keeper) {
 std::optional<Publish> Trimmer::next_publish() const {
   // Until a host has named the application, the keepers may be running another, and their files be empty.
   if (!root_.ledger.application()) return std::nullopt;
-  std::vector<const Holdings*> keepers = root_.holdings();
+  std::vector<const StoredFiles*> keepers = root_.stored_files();
   std::optional<Publish> best;
-  for (const Holdings* keeper : keepers) {
+  for (const StoredFiles* keeper : keepers) {
     for (const CheckpointFile& checkpoint : keeper->checkpoints) {
       const LogPoint& point = checkpoint.point;
       if (best && point.batches <= best->checkpoint.point.batches) continue;
       if (root_.log.reaches(point.batches) && root_.log.point(point.batches) != point) continue;
-      const auto copies = std::count_if(keepers.begin(), keepers.end(), [&](const Holdings* each) {
+      const auto copies = std::count_if(keepers.begin(), keepers.end(), [&](const StoredFiles* each) {
         return std::count(each->checkpoints.begin(), each->checkpoints.end(), checkpoint) > 0;
       });
       if (std::cmp_greater_equal(copies, root_.copies_needed()) && root_.ledger.accepts(Publish{checkpoint}))
@@ -55,11 +55,11 @@ std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_
   for (const Child& child : root_.children.all()) {
     if (pressed) break;
     received = std::min(received, child.report.batches);
-    if (root_.is_keeper(child)) received = std::min(received, newest_batches(child.report.holdings));
+    if (root_.is_keeper(child)) received = std::min(received, newest_batches(child.report.stored_files));
   }
-  const std::vector<const Holdings*> keepers = root_.holdings();
+  const std::vector<const StoredFiles*> keepers = root_.stored_files();
   const auto is_covered = [&](const LogPoint& point) {
-    const auto covers = [&](const Holdings* each) { return newest_batches(*each) >= point.batches; };
+    const auto covers = [&](const StoredFiles* each) { return newest_batches(*each) >= point.batches; };
     return std::cmp_greater_equal(std::ranges::count_if(keepers, covers), root_.copies_needed());
   };
   const std::uint64_t budget = pressed ? 0 : root_.config.checkpoint_bytes;

@@ -146,7 +146,7 @@ HostStatus HostMachine::status() const {
   status.fatal = fatal_;
   status.announcing = breach_announcements_ > 0;
   std::uint64_t checkpoint = 0;
-  for (const CheckpointFile& held : holdings_.checkpoints)
+  for (const CheckpointFile& held : stored_files_.checkpoints)
     checkpoint = std::max(checkpoint, held.point.batches);
   status.awaits_checkpoint = ledger_ ? checkpoint < ledger_->trimmed().batches : problem_.empty();
   if (ledger_) {
@@ -315,7 +315,7 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
     report.readiness.failure.clear();
   }
   report.readiness.merge(children_.readiness());
-  report.holdings = holdings_;
+  report.stored_files = stored_files_;
   report.progress.merge(children_.progress());
   if (const Member* self = member(); self != nullptr && ledger_)
     lag_meter_.measure(*ledger_, head, children_, LagMeter::Own{*self, own_claim_, applied}, turn, report);

@@ -205,7 +205,7 @@ class Host {
   /// This machine's part in the staged load; `ready` is 0 or 1. Replaces the last.
   virtual void set_readiness(Readiness readiness) = 0;
   /// Keepers only. Replaces the last.
-  virtual void set_holdings(Holdings holdings) = 0;
+  virtual void set_stored_files(StoredFiles stored_files) = 0;
 
   // Completions. They only take note; poll() acts on them. Positions may be skipped.
   virtual void applied(Position position) = 0;

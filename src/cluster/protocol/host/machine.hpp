@@ -44,7 +44,7 @@ class HostMachine final : public Host {
   [[nodiscard]] std::optional<Time> current_at() const override { return freshness_.current_at(); }
   void request(Control control) override;
   void set_readiness(Readiness readiness) override;
-  void set_holdings(Holdings holdings) override { holdings_ = std::move(holdings); }
+  void set_stored_files(StoredFiles stored_files) override { stored_files_ = std::move(stored_files); }
 
   void applied(Position position) override { feed_.applied(position); }
   void passed(Position position) override { feed_.passed(position); }
@@ -173,7 +173,7 @@ class HostMachine final : public Host {
   std::vector<Finding> findings_;
   bool findings_changed_ = false;
   Readiness readiness_;
-  Holdings holdings_;
+  StoredFiles stored_files_;
 
   std::optional<Chase> chase_;
   bool caught_up_ = false;

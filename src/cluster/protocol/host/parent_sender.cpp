@@ -39,7 +39,7 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
   const bool news = resend_ || answers || confirms || drained ||
                     report.window_end >= reported_.window_end + config_.window_bytes / 4;
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
-                     report.holdings != reported_.holdings || report.lag.late != reported_.lag.late ||
+                     report.stored_files != reported_.stored_files || report.lag.late != reported_.lag.late ||
                      report.healthy_claim().cover != reported_.healthy_claim().cover;
   const bool is_due = news || (moved ? turn.due(reported_at_ + config_.heartbeat / 10)
                                      : turn.due(reported_at_ + config_.heartbeat, config_.child_slack()));

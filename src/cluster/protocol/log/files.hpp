@@ -94,13 +94,13 @@ struct Readiness {
 };
 
 /// What one coordinator has on its disk. Trimming and switching rely on it.
-struct Holdings {
+struct StoredFiles {
   std::vector<FileId> flushed;  ///< The pinned files that are whole and synced.
   /// The latest few synced checkpoints of the log that this replica follows. The root logs the newest that
   /// two coordinators list.
   std::vector<CheckpointFile> checkpoints;
 
-  friend bool operator==(const Holdings&, const Holdings&) = default;
+  friend bool operator==(const StoredFiles&, const StoredFiles&) = default;
   static void fields(auto& self, auto& visit) { visit(self.flushed, self.checkpoints); }
 };
 

@@ -106,7 +106,7 @@ struct ProgressAck {
   bool resend = false;           ///< The next batch was lost.
   Claim claim;
   Readiness readiness;
-  Holdings holdings;  ///< A keeper's.
+  StoredFiles stored_files;  ///< A keeper's.
   Progress progress;
   Lag lag;
   std::uint64_t sent_at = 0;  ///< In microseconds, on the child's clock.
@@ -114,7 +114,7 @@ struct ProgressAck {
   [[nodiscard]] const Claim& healthy_claim() const { return lag.healthy ? *lag.healthy : claim; }
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
-          self.holdings, self.progress, self.lag, self.sent_at);
+          self.stored_files, self.progress, self.lag, self.sent_at);
   }
 };
 

@@ -29,7 +29,7 @@ class LoadRequest {
   void finish(LoadReceipt receipt);
 
  private:
-  friend class LoadDesk;
+  friend class LoadServer;
 
   std::atomic<bool> over_{false};
   std::mutex mutex_;  // Guards the rest.
@@ -41,13 +41,13 @@ class LoadRequest {
   std::optional<protocol::Time> asked_at_;  // While the loader owes an answer.
 };
 
-class LoadDesk {
+class LoadServer {
  public:
   using Take = std::function<void(std::shared_ptr<LoadRequest>)>;
 
   /// `take` is called on the event loop.
-  LoadDesk(Context& context, const fs::path& folder, FileStore& store, Take take);
-  ~LoadDesk() { stop_.raise(); }
+  LoadServer(Context& context, const fs::path& folder, FileStore& store, Take take);
+  ~LoadServer() { stop_.raise(); }
 
  private:
   void accept();

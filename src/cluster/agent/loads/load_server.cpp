@@ -1,4 +1,4 @@
-#include "cluster/agent/loads/load_desk.hpp"
+#include "cluster/agent/loads/load_server.hpp"
 
 #include <fcntl.h>
 
@@ -64,7 +64,7 @@ void LoadRequest::finish(LoadReceipt receipt) {
   changed_.notify_one();
 }
 
-LoadDesk::LoadDesk(Context& context, const fs::path& folder, FileStore& store, Take take)
+LoadServer::LoadServer(Context& context, const fs::path& folder, FileStore& store, Take take)
     : context_(context),
       store_(store),
       take_(std::move(take)),
@@ -78,7 +78,7 @@ LoadDesk::LoadDesk(Context& context, const fs::path& folder, FileStore& store, T
   accept();
 }
 
-void LoadDesk::accept() {
+void LoadServer::accept() {
   acceptor_.async_accept([this](asio::error_code error, asio::local::stream_protocol::socket socket) {
     if (error == asio::error::operation_aborted) return;
     if (error) {
@@ -98,7 +98,7 @@ void LoadDesk::accept() {
   });
 }
 
-void LoadDesk::start_waiting() {
+void LoadServer::start_waiting() {
   for (; !waiting_.empty() && !workers_.is_full(); waiting_.pop_front()) {
     const std::shared_ptr<LoaderLink>& link = waiting_.front();
     // It may be asking about an earlier agent's load, so that is not known to be refused.
@@ -109,7 +109,7 @@ void LoadDesk::start_waiting() {
 
 // Loaders hear of the line only when it has moved, so their timeouts end a wait behind loaders that are
 // stuck.
-void LoadDesk::watch_line() {
+void LoadServer::watch_line() {
   line_timer_.expires_after(kLinePause);
   line_timer_.async_wait([this](asio::error_code cancelled) {
     if (cancelled) return;
@@ -123,7 +123,7 @@ void LoadDesk::watch_line() {
   });
 }
 
-void LoadDesk::serve(const std::shared_ptr<LoaderLink>& link) {
+void LoadServer::serve(const std::shared_ptr<LoaderLink>& link) {
   work_in_background(context_);
   std::shared_ptr<LoadRequest> request;
   try {
@@ -142,14 +142,14 @@ void LoadDesk::serve(const std::shared_ptr<LoaderLink>& link) {
   }
 }
 
-Frame LoadDesk::receive(LoaderLink& link) {
+Frame LoadServer::receive(LoaderLink& link) {
   while (!stop_.raised()) {
     if (const auto frame = link.receive(kLoaderHeartbeat)) return *frame;
   }
   throw LinkLost("the agent is stopping");
 }
 
-std::shared_ptr<LoadRequest> LoadDesk::read_request(LoaderLink& link) {
+std::shared_ptr<LoadRequest> LoadServer::read_request(LoaderLink& link) {
   auto request = std::make_shared<LoadRequest>();
   auto [type, body] = receive(link);
   request->kind = static_cast<LoaderFrame>(type);
@@ -176,7 +176,7 @@ std::shared_ptr<LoadRequest> LoadDesk::read_request(LoaderLink& link) {
   return request;
 }
 
-void LoadDesk::follow(LoaderLink& link, LoadRequest& request) {
+void LoadServer::follow(LoaderLink& link, LoadRequest& request) {
   constexpr auto kProgressPeriod = kLoaderHeartbeat / 2;
   for (protocol::Time told_at = now(); !stop_.raised();) {
     if (link.receive(0ms)) throw Malformed("a frame out of turn");
@@ -195,7 +195,7 @@ void LoadDesk::follow(LoaderLink& link, LoadRequest& request) {
   }
 }
 
-void LoadDesk::ask(LoaderLink& link, LoadRequest& request) {
+void LoadServer::ask(LoaderLink& link, LoadRequest& request) {
   std::unique_lock lock(request.mutex_);
   const protocol::Position position = request.to_confirm_;
   request.asked_at_ = now();

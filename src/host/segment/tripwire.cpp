@@ -1,4 +1,4 @@
-#include "host/segment/seal.hpp"
+#include "host/segment/tripwire.hpp"
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
@@ -10,7 +10,7 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::size_t kPieces = 8;
-constexpr std::size_t kPieceBytes = Seal::kBytes / kPieces;
+constexpr std::size_t kPieceBytes = Tripwire::kBytes / kPieces;
 
 bool allocate(const SegmentFile& file, std::size_t offset, std::size_t bytes) {
   return TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
@@ -19,16 +19,16 @@ bool allocate(const SegmentFile& file, std::size_t offset, std::size_t bytes) {
 
 }  // namespace
 
-bool Seal::is_possible(const std::filesystem::path& path) const {
+bool Tripwire::is_possible(const std::filesystem::path& path) const {
   struct statfs system {};
   if (fstatfs(file_.get(), &system) != 0) throw_errno("cannot examine " + path.string(), errno);
   return (system.f_type == TMPFS_MAGIC || system.f_type == EXT4_SUPER_MAGIC) &&
          offset_ + kBytes <= file_size_limit();
 }
 
-bool Seal::make() const noexcept { return allocate(file_, offset_, kBytes); }
+bool Tripwire::make() const noexcept { return allocate(file_, offset_, kBytes); }
 
-bool Seal::is_missing(const std::filesystem::path& path, Word& tests) const {
+bool Tripwire::is_missing(const std::filesystem::path& path, Word& tests) const {
   const blkcnt_t before = file_.examine(path).st_blocks;
   if (!allocate(file_, offset_ + tests.fetch_add(1) % kPieces * kPieceBytes, kPieceBytes))
     throw_errno("cannot tell whether " + path.string() + " is a restored copy", errno);
