@@ -97,8 +97,8 @@ struct Config {
   std::uint64_t retired_limit_bytes = 1'000'000'000;
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
-  /// It writes one after this many already, while that takes under 2% of its time. So a member that has lost
-  /// its memory has little log to replay.
+  /// A coordinator writes one after this many already, while that takes under 2% of its time. So a member
+  /// that has lost its memory has little log to replay.
   std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
 
   /// kHost keeps a fleet taking changes while hosts are away. It is not the default, since it narrows promise

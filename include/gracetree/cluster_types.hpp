@@ -50,7 +50,7 @@ struct Submission {
   /// How many changes the update holds, if each takes a replica about as long as a small record. Flow control
   /// counts them.
   std::uint16_t steps = 0;
-  /// It may use the last sixteenth of the cap on retired bytes, and of the log, which other records may not.
+  /// Lets the update use the last sixteenth of the cap on retired bytes and of the log, which others may not.
   bool emergency = false;
 };
 

@@ -5,7 +5,7 @@
 
 namespace gracetree {
 
-// It is exact while nobody writes. What the last four leave of the capacity takes no memory.
+// The figures are exact while nobody writes. What the last four leave of the capacity takes no memory.
 struct HeapUsage {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t region_bytes = 0;

@@ -65,7 +65,8 @@ Handle& handle(gracetree_processor* processor) { return *static_cast<Handle*>(pr
 Processor& unwrap(gracetree_processor* processor) { return handle(processor).processor; }
 Slot& unwrap(gracetree_slot* slot) { return *reinterpret_cast<Slot*>(slot); }
 
-// It has no destructor, since atexit handlers and keys' destructors run after those of thread_local objects.
+// The buffer has no destructor, since atexit handlers and keys' destructors run after those of thread_local
+// objects.
 constinit thread_local std::array<char, 1024> last_error{};
 
 std::string_view text(const char* name) { return name == nullptr ? "" : name; }

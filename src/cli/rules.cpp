@@ -66,7 +66,7 @@ void lookup(const Arguments& arguments) {
   fmt::print("{}\n", whole ? format_rule_line(answer) : fmt::to_string(answer.key.number));
 }
 
-// It needs no agent and no root, so it can save a table whose log is lost.
+// A local list needs no agent and no root, so it can save a table whose log is lost.
 RuleClient::Listing local_rules(const Arguments& arguments) {
   const cluster::Config config = arguments.cluster.config();
   const cluster::Member& member = config.members[arguments.cluster.member(config)];

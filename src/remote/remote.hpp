@@ -10,7 +10,7 @@ struct Servers {
   std::string credentials;             // a folder that `gracetree certificates client` wrote
 };
 
-// It uses one server at a time, and moves to the next when that one fails. For one thread, but for wait().
+// Uses one server at a time, and moves to the next when that one fails. For one thread, but for wait().
 class Client : public service::Service {
  public:
   using Texts = std::map<std::string, std::string>;

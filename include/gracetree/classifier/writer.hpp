@@ -79,7 +79,7 @@ class Replacement {
 // For a large table it keeps a Compiler, and so may start a thread.
 class Writer {
  public:
-  // It makes no difference: with either, the totals are exact wherever the writer is killed.
+  // The choice makes no difference: with either, the totals are exact wherever the writer is killed.
   enum class Company : std::uint8_t { kShared, kOnlyInserter };
 
   // The processor is the calling thread's, in the table's domain.

@@ -17,7 +17,7 @@ inline constexpr unsigned kMostTrees = 16;
 struct alignas(64) Forest {
   static constexpr std::uint64_t kLost = UINT64_MAX / 4;
 
-  // Those in use come first, and have a target.
+  // The roots in use come first, and have a target.
   using Roots = std::array<SharedEdge, kMostTrees>;
 
   template <std::size_t kWords>

@@ -28,7 +28,7 @@ std::uint32_t Crowds::stuck_steps(Probe home) const {
   return static_cast<std::uint32_t>(strides * kStride);
 }
 
-// It takes the crowd's own entry, or that of the smallest crowd if this one is larger. Any entry may be lost.
+// Takes the crowd's own entry, or that of the smallest crowd if this one is larger. Any entry may be lost.
 void Crowds::note(Probe home, std::uint32_t steps) {
   const std::uint64_t strides = std::min<std::uint64_t>(steps / kStride, kMostStrides);
   auto& entry = *std::ranges::min_element(entries_, {}, [&](std::uint64_t bits) {

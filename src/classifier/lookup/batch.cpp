@@ -24,7 +24,7 @@ constexpr std::size_t kLanes = 8;  // lists are hashed in whole vectors of this 
 
 using Words = std::uint32_t __attribute__((vector_size(16)));
 
-// It matches every packet, and no rule's number is as low.
+// The blank matches every packet, and no rule's number is as low.
 const StoredRule kBlank(Rule{});
 
 // The arrays are left uninitialised: clearing them would cost more than a small batch. kWide is for AVX2.

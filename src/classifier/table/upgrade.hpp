@@ -7,7 +7,7 @@
 namespace gracetree::classifier {
 
 bool has_earlier_table(const Domain& domain);
-// It is a region, and so outlasts the upgrade. Empty if the domain has had no such table.
+// The earlier index is a region, and so outlasts the upgrade. Empty if the domain has had no such table.
 std::span<std::byte> earlier_index(const Domain& domain);
 // After the upgrade: lets the heap use that region's spans.
 void annex_earlier_index(const Domain& domain);

@@ -14,7 +14,7 @@ struct RemoteApi {
   decltype(&remote::serve) serve;
 };
 
-// It may start the command anew, so it is called before any input or output.
+// Loading the library may start the command anew, so call this before any input or output.
 RemoteApi remote_api();
 
 inline std::string check_endpoint(const std::string& text) {

@@ -147,7 +147,7 @@ void HostRole::tick() {
   try {
     if (join_wanted_) join();
   } catch (const Error&) {
-    // It is tried again at the next tick.
+    // The join is tried again at the next tick.
   }
   if (!host_) return;
   const auto status = host_->status();
@@ -177,7 +177,7 @@ void HostRole::look_at_files() {
     if (!context_.is_coordinator() && membership_.state() != State::leaving)
       folder_.set_left(membership_.state() == State::left);
   } catch (const Error&) {
-    // It is tried again. Until then the domain and the log refuse another application.
+    // The write is tried again. Until then the domain and the log refuse another application.
   }
   struct stat file {};
   const auto checkpoint =

@@ -175,7 +175,8 @@ void refuse_if_lost(const Config& config, const fs::path& file, std::string_view
       path.string(), signposts.front().file.string(), kind, file.string()));
 }
 
-/// Those that lead to `home`. A way back may have been copied from a folder that keeps its data.
+/// Removes the signposts that lead to `home`. A way back may have been copied from a folder that keeps its
+/// data.
 void remove_signposts_to(const Config& config, const fs::path& home, std::string_view kind) {
   std::error_code ignored;
   for (const auto& back : signposts_in({home}, signpost_prefix(config, kWayBack))) {
@@ -247,7 +248,7 @@ void remove_signposts(const Config& config, const fs::path& file) {
     if (!is_there(config, kCertificates, config.tls_directory))
       remove_signposts_to(config, home, kCertificates);
   }
-  // Those on the way go last, so an erasure that is cut short finds the others again.
+  // The signposts on the way go last, so an erasure that is cut short finds the others again.
   auto left = signposts_in(homes, signpost_prefix(config, kWayBack));
   std::ranges::copy(signposts_in(on_the_way, signpost_prefix(config)), std::back_inserter(left));
   std::error_code ignored;

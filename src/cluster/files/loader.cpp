@@ -86,7 +86,7 @@ class Attempt {
         return receipt;
       }
     } catch (const LinkLost&) {
-      // It did not.
+      // No receipt came.
     }
     return std::nullopt;
   }

@@ -105,7 +105,7 @@ class Inquiry {
                 : running_.contains(member) && Client(config_, member, kAsking).node_status().holds_data)
           holders.insert(member);
       } catch (const Error&) {
-        // It is paused.
+        // The agent is paused.
       }
     }
     return holders;

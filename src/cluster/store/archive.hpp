@@ -11,7 +11,7 @@ using Batches = std::vector<std::shared_ptr<const protocol::Batch>>;
 /// Any thread may read; one makes the other calls. Damage throws Malformed.
 class Archive {
  public:
-  /// It holds the batches after `erased`, through `through`.
+  /// The archive holds the batches after `erased`, through `through`.
   struct Span {
     std::uint64_t erased = 0;
     std::uint64_t through = 0;

@@ -122,7 +122,7 @@ class Heap {
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
   SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
-  // It cannot change while a block of the span is not free, except by make_common().
+  // The format cannot change while a block of the span is not free, except by make_common().
   Format format(std::uint32_t span) const noexcept { return span_word(span).format(); }
   // These are for a block that is not free.
   std::uint64_t bytes(BlockId block) const noexcept {

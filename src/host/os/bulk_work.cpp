@@ -12,7 +12,7 @@ thread_local bool is_confined = false;
 
 }  // namespace
 
-// It keeps the first core and the last, since real-time readers may have all the others.
+// The thread keeps the first core and the last, since real-time readers may have all the others.
 BulkWork::BulkWork() noexcept {
   const std::optional<CoreSet> own = CoreSet::own();
   if (is_confined || !own || own->count() <= 2) return;

@@ -10,7 +10,7 @@ void Sections::begin_interrupt() noexcept {
   compiler_fence();
 }
 
-// It disowns the section first, or a handler that landed in release() could take the section for its own.
+// Disowns the section first, or a handler that landed in release() could take the section for its own.
 void Sections::end_interrupt() noexcept {
   compiler_fence();
   for (SectionState found = state_.load(); found >= in_section_until(level());) {
@@ -21,8 +21,8 @@ void Sections::end_interrupt() noexcept {
   compiler_fence();
 }
 
-// It counts as a guard too, so that a guard inside it does nothing. Handlers leave both counts as they found
-// them, so neither needs a read-modify-write.
+// A trampoline counts as a guard too, so that a guard inside it does nothing. Handlers leave both counts as
+// they found them, so neither needs a read-modify-write.
 void Sections::enter_trampoline() noexcept {
   require_usable();
   trampolines_.store(trampolines_.load(kRelaxed) + 1, kRelaxed);

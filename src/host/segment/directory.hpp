@@ -14,7 +14,7 @@ class Directory {
  public:
   Directory(Segment& segment, Heap& heap) : segment_(segment), heap_(heap) {}
 
-  // It may take a place in the roster for a moment.
+  // The call may take a place in the roster for a moment.
   std::span<std::byte> region(std::string_view name, std::size_t bytes, Roster& roster);
   std::span<std::byte> find_region(std::string_view name) const;
   // Hides a region from all who look for it later. It keeps its place.

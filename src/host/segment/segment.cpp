@@ -110,7 +110,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
   }
   if ((!is_upgraded() && !upgrade(path, vouched)) || !adopt_copy(path, vouched)) return Found::locked;
   mark_in_use();
-  // It may have been removed as abandoned just before the mark.
+  // The file may have been removed as abandoned just before the mark.
   if (file_.examine(path).st_nlink == 0) return Found::removed;
   begin_use(path, purpose);
   return Found::opened;

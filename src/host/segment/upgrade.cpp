@@ -176,7 +176,7 @@ void Segment::convert_records(const std::filesystem::path& path, std::optional<O
     if (!succeeded) throw_errno("cannot upgrade " + path.string(), errno);
   };
   const std::uint32_t version = shape().version;
-  // It may be a copy, with holes for its zeros.
+  // The file may be a copy, with holes for its zeros.
   require(commit(old.header, sizeof(Header)));
   if (version == 3) {
     require(commit(old.tracking.data(), kPageBytes) && commit(old.uses_at_end, sizeof(Word)));

@@ -8,7 +8,7 @@
 
 namespace gracetree::host {
 
-// It lasts within one read section. The processor's other calls may come between its own.
+// A series lasts within one read section. The processor's other calls may come between its own.
 class Series {
  public:
   explicit Series(Processor& processor) : writer_(processor.writer()) {}

@@ -99,7 +99,7 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
   try {
     return open_hosts_table(member, name);
   } catch (const InputError&) {
-    // It may have just been created through another host.
+    // The table may have just been created through another host.
     if (!client.submit({}))
       throw cluster::Error(fmt::format("{} lacks the table, and cannot catch up", member.name));
     return open_hosts_table(member, name);
@@ -541,9 +541,9 @@ ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& 
   return checked;
 }
 
-// It travels apart from this client's changes, so those must be in the log or barred from it first. One that
-// has ended as unknown may still wait at the root, and only a later verdict shows that it does not. A full
-// log still takes the empty record that gives it.
+// A rollback travels apart from this client's changes, so those must be in the log or barred from it first.
+// One that has ended as unknown may still wait at the root, and only a later verdict shows that it does not.
+// A full log still takes the empty record that gives it.
 ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   const auto began = std::chrono::steady_clock::now();
   const auto waited = [&] {

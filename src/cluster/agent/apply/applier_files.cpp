@@ -130,7 +130,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   next_image_.reset();
 }
 
-// It runs beside the staging thread, so the snapshot costs a coordinator little more time.
+// Runs beside the staging thread, so the snapshot costs a coordinator little more time.
 void Applier::keep_image(protocol::Position position, Part part) {
   if (loads_.next.get().position == position) return;
   if (context_.is_coordinator()) next_image_ = checkpoints_.write_image(replica_, part);

@@ -49,7 +49,7 @@ class Inventory {
   [[nodiscard]] bool awaits_image(const LastLoad& load) const;
   [[nodiscard]] bool awaits_images(const LastLoads& loads) const;
   [[nodiscard]] bool is_complete(const Held& held) const;
-  /// Those that the replica and the checkpoints name.
+  /// The loads that the replica and the checkpoints name.
   [[nodiscard]] std::vector<LastLoad> last_loads() const;
   [[nodiscard]] bool all_answer(const std::function<bool(const KeeperState&)>& holds) const;
   void replace_lost_image(const LastLoad& own);

@@ -93,7 +93,7 @@ std::string hardware_identity(const fs::path& sysfs) {
 std::chrono::milliseconds uptime() {
   auto seconds = first_word("/proc/uptime");
   if (seconds.empty()) throw Error("cannot read /proc/uptime");
-  // It has two decimals, and is rounded down.
+  // The uptime has two decimals, and is rounded down.
   std::erase(seconds, '.');
   return std::chrono::milliseconds(10 * (std::stoll(seconds) + 1));
 }

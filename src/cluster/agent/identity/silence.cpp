@@ -34,7 +34,7 @@ std::string explain_silence(const fs::path& folder) {
           process, *limit);
     }
   } catch (const std::runtime_error&) {
-    // It has just ended, or is another user's.
+    // The process has just ended, or is another user's.
   }
   return text;
 }

@@ -101,7 +101,7 @@ void LoadServer::accept() {
 void LoadServer::start_waiting() {
   for (; !waiting_.empty() && !workers_.is_full(); waiting_.pop_front()) {
     const std::shared_ptr<LoaderLink>& link = waiting_.front();
-    // It may be asking about an earlier agent's load, so that is not known to be refused.
+    // The loader may be asking about an earlier agent's load, so that is not known to be refused.
     if (!workers_.start("gt-load", [this, link] { serve(link); }))
       refuse(*link, LoadOutcome::kUnknown, "the agent has no thread for another load");
   }

@@ -95,8 +95,8 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
   const Member* member = ledger.find(attach.incarnation);
   if (member != nullptr && have.position >= member->joined_at) return Refuse{.reason = Reason::kLogDiffers};
   if (member == nullptr && attach.admitted) {
-    // It has applied its own join, of which this log knows nothing. That shows a loss unless its leave may be
-    // forgotten.
+    // The host has applied its own join, of which this log knows nothing. That shows a loss unless its leave
+    // may be forgotten.
     if (have.position < ledger.departures_forgotten())
       return Refuse{.reason = Reason::kLogDiffers, .start = ledger.trimmed()};
     note_lost_log(from, attach.incarnation, now);

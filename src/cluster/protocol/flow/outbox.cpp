@@ -123,7 +123,7 @@ Admission Outbox::synchronize(bool expedited, const Ledger& ledger) {
   if (expedited && expedited_.size() >= config_.expedited_limit) return {Refusal::kBusy};
   // Any record that has not been sent yet will be applied after this call, so it serves.
   if (!open_) {
-    // It needs no credit: without any, it stays unsent, and serves all later calls too.
+    // An empty record needs no credit: without any, it stays unsent, and serves all later calls too.
     const Refusal refusal = check(Load::of(Record{}), ledger);
     if (refusal != Refusal::kNone) return {refusal};
     append(Record{});

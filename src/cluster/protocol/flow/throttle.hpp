@@ -24,7 +24,7 @@ class Throttle {
     }
   }
 
-  /// It times one stretch of the log after another, from when it is sent until it is reported.
+  /// Times one stretch of the log after another, from when it is sent until it is reported.
   void note_sent(std::uint64_t sent, std::uint64_t reported, Time now) {
     if (!timed_ && sent > reported) timed_ = {sent, sent - reported, now};
   }

@@ -35,7 +35,7 @@ class HandlerDuty {
     unreported_.push_back(ticket);
   }
 
-  /// It is not started again in this session.
+  /// The handler is not started again in this session.
   void abandon(Position ticket) {
     if (running_.erase(ticket) != 0) abandoned_.insert(ticket);
   }

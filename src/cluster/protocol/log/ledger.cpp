@@ -57,7 +57,7 @@ bool Ledger::changes(const Join& join) const {
 
 bool Ledger::changes(const Remove& remove) const {
   if (const Member* member = find(remove.incarnation)) return remove.booted_ms_ago == 0 || !member->cloned;
-  // One that is not a member yet is barred too, in case its Join is still on the way.
+  // An incarnation that is not a member yet is barred too, in case its Join is still on the way.
   return !departure(remove.incarnation);
 }
 

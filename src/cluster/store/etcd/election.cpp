@@ -42,8 +42,8 @@ bool hasten_election(const Config& config, MemberIndex self, Release release) {
     }
     if (voters.size() != 1) return false;
     const auto cluster = listing.substr(listing.find(kClusterHeader));
-    // One that campaigned under an earlier membership ignores the first. The second makes it count its votes
-    // again.
+    // A voter that campaigned under an earlier membership ignores the first. The second makes it count its
+    // votes again.
     for (const auto type : {raftpb::MessageType::kMsgTimeoutNow, raftpb::MessageType::kMsgVoteResp}) {
       const auto message = field(raftpb::Message::kType, type) + field(raftpb::Message::kTo, voters.front()) +
                            field(raftpb::Message::kFrom, voters.front());

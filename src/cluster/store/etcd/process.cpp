@@ -58,7 +58,8 @@ void Process::require_startable() {
   const auto& member = config_.members[self_];
   asio::io_context io;
   for (const auto port : {member.etcd_client_port, member.etcd_peer_port}) {
-    // It binds but does not listen, so a copy in a child that another thread is starting blocks nobody.
+    // The probe binds but does not listen, so a copy in a child that another thread is starting blocks
+    // nobody.
     const asio::ip::tcp::endpoint endpoint(listen_address(member.address), port);
     asio::ip::tcp::acceptor probe(io, endpoint.protocol());
     probe.set_option(asio::socket_base::reuse_address(true));

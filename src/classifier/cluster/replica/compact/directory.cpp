@@ -12,7 +12,7 @@ auto at(std::vector<Item>& items, std::size_t index) {
 
 }  // namespace
 
-// It has no branch to mispredict.
+// A binary search with no branch to mispredict.
 const Directory::Entry* Directory::last_up_to(std::span<const Entry> entries, std::uint32_t number) {
   const Entry* last = entries.data();
   for (std::size_t left = entries.size(); left > 1; left -= left / 2)

@@ -11,7 +11,7 @@
 
 namespace gracetree::classifier {
 
-// It lasts within one read section, and while it does nothing else may change the table.
+// A replacer lasts within one read section, and while it does nothing else may change the table.
 class Replacer {
  public:
   Replacer(const Table& table, Processor& processor)
