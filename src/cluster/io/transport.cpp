@@ -1,9 +1,9 @@
 #include "cluster/io/transport.hpp"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <netinet/tcp.h>
 
+#include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <thread>
 
@@ -49,6 +49,23 @@ Member with_id(const Config& config, MemberIndex place) {
   return member;
 }
 
+tcp::endpoint listen_endpoint(const Member& member) { return {listen_address(member.address), member.port}; }
+
+/// The Unix socket that stands for a loopback port. Its name is abstract, so like the port it belongs to the
+/// network namespace and ends with its process.
+asio::local::stream_protocol::endpoint unix_twin(const tcp::endpoint& port) {
+  return {'\0' + fmt::format("gracetree/{}/{}", port.address().to_string(), port.port())};
+}
+
+/// Empty for a Unix socket, or one that has been reset.
+std::optional<asio::ip::address> peer_address(Connection::Socket& socket) {
+  tcp::endpoint peer;
+  auto size = static_cast<socklen_t>(peer.capacity());
+  if (::getpeername(socket.native_handle(), peer.data(), &size) != 0 || peer.data()->sa_family == AF_UNIX)
+    return std::nullopt;
+  return peer.address();
+}
+
 }  // namespace
 
 Transport::Transport(asio::io_context& io, const Config& config, MemberIndex self, spdlog::logger& log,
@@ -62,24 +79,24 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       handlers_(std::move(handlers)),
       tls_(provide_credentials(config, self)),
       revocations_(config, self),
-      acceptor_(io),
       lookup_poll_(io),
-      accept_pause_(io),
       sweep_(io) {
   const auto& member = config.members.at(self);
-  const tcp::endpoint endpoint(listen_address(member.address), member.port);
+  const Listener::Handlers listening{
+      .accepted = [this](Connection::Socket socket) { adopt(std::move(socket), std::nullopt); },
+      .failed = [this](const std::string& reason) { log_.warn("cannot accept a connection: {}", reason); }};
   try {
-    acceptor_ = tcp::acceptor(io, endpoint);
+    tcp_listener_.emplace(io, listen_endpoint(member), listening);
+    if (coordinators_ == 1 && config.is_on_loopback())
+      unix_listener_.emplace(io, unix_twin(listen_endpoint(member)), listening);
   } catch (const std::system_error& error) {
     throw Error(
         fmt::format("cannot listen on {} port {}: {}", member.address, member.port, error.code().message()));
   }
-  ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
   suggest_address(member.address, asio::ip::address_v4::loopback());  // A coordinator dials its own etcd.
   for (MemberId each = 0; each < config.coordinator_count(); ++each)
     addresses_of(config.members[each].address);
   note_revocations();
-  accept();
   sweep();
 }
 
@@ -109,9 +126,9 @@ Connection* Transport::route(MemberId to, Channel channel, std::string_view head
   auto& link = links_[to];
   link.used = true;
   const auto type = static_cast<std::uint8_t>(channel);
+  // Requests are paced by their callers, and one that was dropped would cost its whole timeout.
+  if (link.connections.empty()) dial(to, channel == Channel::kRequest ? 0ms : kRedialPause);
   if (link.connections.empty()) {
-    // Requests are paced by their callers, and one that was dropped would cost its whole timeout.
-    dial(to, channel == Channel::kRequest ? 0ms : kRedialPause);
     const bool under_way = link.dialling || unresolved_.contains(to);
     if (under_way && link.waiting.size() < kMaxFrameBytes) put_frame(link.waiting, type, head, tail);
   } else if (link.connections.back()->queued_bytes() < kMaxQueuedBytes) {
@@ -133,6 +150,10 @@ std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, Tls
                               std::move(should_cancel), &tls);
 }
 
+void Transport::flush() {
+  for (const auto& [key, peer] : peers_) peer.connection->flush();
+}
+
 void Transport::reset(MemberId member) {
   links_[member].waiting.clear();
   for (const auto& connection : std::vector(links_[member].connections)) drop(*connection, {});
@@ -145,21 +166,6 @@ bool Transport::link_up(MemberId member) const {
 
 void Transport::lose(MemberId member) {
   if (link_up(member) && links_[member].connections.empty()) handlers_.unreachable(member);
-}
-
-void Transport::accept() {
-  acceptor_.async_accept([this](asio::error_code error, tcp::socket socket) {
-    if (error == asio::error::operation_aborted) return;
-    if (!error) {
-      adopt(std::move(socket), std::nullopt);
-      return accept();
-    }
-    log_.warn("cannot accept a connection: {}", error.message());
-    accept_pause_.expires_after(500ms);
-    accept_pause_.async_wait([this](asio::error_code cancelled) {
-      if (!cancelled) accept();
-    });
-  });
 }
 
 void Transport::dial(MemberId to, std::chrono::milliseconds pause) {
@@ -218,7 +224,20 @@ void Transport::await_lookups() {
   });
 }
 
+bool Transport::connect_by_unix_socket(MemberId to) {
+  const Listener::Protocol::endpoint twin = unix_twin(links_[to].endpoints.back());
+  Connection::Socket socket(io_);
+  asio::error_code error;
+  socket.open(twin.protocol(), error);
+  if (!error) socket.non_blocking(true, error);  // A paused member's backlog may be full.
+  if (error || ::connect(socket.native_handle(), twin.data(), static_cast<socklen_t>(twin.size())) != 0)
+    return false;
+  adopt(std::move(socket), to);
+  return true;
+}
+
 void Transport::connect(MemberId to) {
+  if (unix_listener_ && connect_by_unix_socket(to)) return;
   const auto socket = std::make_shared<tcp::socket>(io_);
   links_[to].dialling = socket;
   socket->async_connect(links_[to].endpoints.back(), [this, to, socket](asio::error_code error) {
@@ -237,10 +256,10 @@ void Transport::connect(MemberId to) {
   });
 }
 
-void Transport::adopt(tcp::socket socket, std::optional<MemberId> dialled) {
+void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled) {
   asio::error_code ignored;
   socket.set_option(tcp::no_delay(true), ignored);
-  const auto source = socket.remote_endpoint(ignored).address();
+  const auto source = peer_address(socket);
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
                sizeof kUnacknowledgedTimeoutMs);
   const auto trust_changes = tls_.changes();
@@ -338,7 +357,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
   peer.member = from.id;
-  if (!peer.elsewhere) suggest_address(from.address, peer.source);
+  if (!peer.elsewhere && peer.source) suggest_address(from.address, *peer.source);
   greet(peer, from.id);
   send_revocations(*peer.connection);
   attach(from.id, peer.connection);
@@ -436,7 +455,7 @@ void Transport::hand_over(Peer& peer, MemberId from, StreamKind kind) {
   drop(*connection, {});
   std::unique_ptr<Stream> stream;
   try {
-    stream = std::make_unique<Stream>(socket, acceptor_.local_endpoint().protocol(), std::move(tls));
+    stream = std::make_unique<Stream>(socket, listen_endpoint(self_).protocol(), std::move(tls));
     stream->keep_checking(tls_);
     // A new socket has room for this, so it does not wait.
     stream->send(static_cast<std::uint8_t>(Channel::kGreeting), Greeting{config_.id, self_, from}.encode(),

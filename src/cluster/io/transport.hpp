@@ -5,6 +5,9 @@
 //
 // A member that greets with another address than the Directory's has either moved, or is a second machine
 // under that name. It is served only while nobody answers at the listed address.
+//
+// A lone coordinator and its hosts on loopback link by Unix sockets, which cost less than TCP, under the same
+// TLS. A member that has none is dialled by TCP. See journal/one-process-or-two.md.
 #pragma once
 
 #include <spdlog/logger.h>
@@ -19,6 +22,7 @@
 #include "cluster/io/connection.hpp"
 #include "cluster/io/directory.hpp"
 #include "cluster/io/greeting.hpp"
+#include "cluster/io/listener.hpp"
 #include "gracetree/cluster_types.hpp"
 
 namespace gracetree::cluster {
@@ -55,6 +59,8 @@ class Transport {
   void send(MemberId to, Channel channel, std::string_view head, std::string_view tail = {});
   /// The same, with no copy of a long message.
   void send_shared(MemberId to, Channel channel, const SharedBytes& message);
+  /// Starts to write what has been sent now, not at the end of the turn.
+  void flush();
   /// Drops the connections to a member and whatever waits in them.
   void reset(MemberId member);
   /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
@@ -106,17 +112,17 @@ class Transport {
     bool elsewhere = false;           // It is not the machine at the listed address.
     Clock::time_point opened;
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
-    asio::ip::address source;
+    std::optional<asio::ip::address> source;
   };
 
-  void accept();
   void dial(MemberId to, std::chrono::milliseconds pause);
   void connect_by_name(MemberId to);
   void ask_who_is(MemberId id);
   void introduce(Peer& peer, MemberId id);
   void await_lookups();
+  bool connect_by_unix_socket(MemberId to);
   void connect(MemberId to);
-  void adopt(asio::ip::tcp::socket socket, std::optional<MemberId> dialled);
+  void adopt(Connection::Socket socket, std::optional<MemberId> dialled);
   void receive(Peer& peer, Frame frame);
   void check_greeting(Peer& peer, Frame frame);
   void check_certificate(const Peer& peer) const;
@@ -152,10 +158,9 @@ class Transport {
   Revocations revocations_;
   bool revocations_changed_ = false;  // Since they were last passed on.
   CertificateHealth certificate_;
-  asio::ip::tcp::acceptor acceptor_;
+  std::optional<Listener> tcp_listener_, unix_listener_;
   asio::steady_timer lookup_poll_;
   std::set<MemberId> unresolved_;  // To be dialled once their addresses are known.
-  asio::steady_timer accept_pause_;
   asio::steady_timer sweep_;
   std::uint64_t reviewed_changes_ = 0;
   Clock::time_point last_idle_check_ = Clock::now();

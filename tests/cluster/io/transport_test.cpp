@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <asio/write.hpp>
+#include <fstream>
 #include <future>
 #include <random>
 
@@ -305,6 +306,57 @@ TEST_F(Links, AHostWithNoLinkStillHearsOfARevocation) {
   open(0, config_).transport.revoke("host0", this_second());
   open(4, config_);
   EXPECT_TRUE(run_until([&] { return !list_directory(config_.directory_of(4) / "revoked").empty(); }));
+}
+
+class LoneLinks : public Links {
+ protected:
+  LoneLinks() {
+    config_ = Config::loopback(1, folder_.path() / "lone", 1);
+    config_.tls_directory = folder_.path() / "lone-tls";
+    config_.issue_certificates();
+  }
+
+  /// The coordinator's listener, and each connection that it has accepted.
+  int count_unix_sockets() const {
+    const auto name = fmt::format("@gracetree/{}/{}", config_.members[0].address, config_.members[0].port);
+    std::ifstream sockets("/proc/net/unix");
+    int count = 0;
+    for (std::string word; sockets >> word;) count += word == name ? 1 : 0;
+    return count;
+  }
+};
+
+TEST_F(LoneLinks, CarryTheFirstMessageOverAUnixSocketAndReportALoss) {
+  auto& host = open(1, config_);
+  auto& coordinator = open(0, config_);
+  const std::vector<std::string> sent{"first", std::string(4 << 20, 'x'), "last"};
+  for (const auto& message : sent) host.transport.send(0, Channel::kProtocol, message);
+  ASSERT_TRUE(run_until([&] { return coordinator.received.size() == sent.size(); }));
+  EXPECT_TRUE(coordinator.received == sent);
+  EXPECT_TRUE(eventually([&] { return count_unix_sockets() == 2; }));
+  coordinator.transport.reset(1);
+  EXPECT_TRUE(run_until([&] { return host.losses == 1; }));
+}
+
+TEST_F(LoneLinks, ReachAMemberThatHasNoUnixSocket) {
+  auto elsewhere = config_;
+  elsewhere.members.push_back({.name = "far", .address = "0.0.0.0", .port = 7400});
+  auto& coordinator = open(0, elsewhere);
+  open(1, config_).transport.send(0, Channel::kProtocol, "by TCP");
+  ASSERT_TRUE(run_until([&] { return !coordinator.received.empty(); }));
+  EXPECT_EQ(count_unix_sockets(), 0);
+}
+
+TEST_F(LoneLinks, RefuseACertificateOfAnotherAuthority) {
+  auto foreign = config_;
+  foreign.tls_directory = folder_.path() / "foreign";
+  foreign.issue_certificates();
+  fs::copy_file(config_.credentials_of(1).authority, foreign.credentials_of(1).authority,
+                fs::copy_options::overwrite_existing);
+  auto& coordinator = open(0, config_);
+  open(1, foreign).transport.send(0, Channel::kProtocol, "forged");
+  EXPECT_TRUE(run_until([&] { return coordinator.transport.traffic().refused_peers > 0; }));
+  EXPECT_TRUE(coordinator.received.empty());
 }
 
 }  // namespace

@@ -15,43 +15,33 @@ constexpr auto kIdleNewsPeriod = 100ms;
 
 }  // namespace
 
-Gateway::Gateway(Context& context, const fs::path& folder)
-    : context_(context), acceptor_(context.io), accept_pause_(context.io) {
+Gateway::Gateway(Context& context, const fs::path& folder) : context_(context) {
   const File directory(folder, O_PATH | O_DIRECTORY);
   const auto endpoint = socket_in(directory);
   fs::remove(endpoint.path());
-  acceptor_ = {context.io, endpoint};
-  ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-  accept();
+  listener_.emplace(context.io, endpoint,
+                    Listener::Handlers{.accepted = std::bind_front(&Gateway::adopt, this),
+                                       .failed = [this](const std::string& reason) {
+                                         context_.log.warn("cannot accept a client: {}", reason);
+                                       }});
 }
 
 Gateway::~Gateway() {
   for (auto& [key, client] : clients_) client.connection->close();
 }
 
-void Gateway::accept() {
-  acceptor_.async_accept([this](asio::error_code error, asio::local::stream_protocol::socket socket) {
-    if (error == asio::error::operation_aborted) return;
-    if (error) {
-      context_.log.warn("cannot accept a client: {}", error.message());
-      accept_pause_.expires_after(500ms);
-      return accept_pause_.async_wait([this](asio::error_code cancelled) {
-        if (!cancelled) accept();
-      });
-    }
-    const auto connection =
-        std::make_shared<Connection>(std::move(socket), std::nullopt, kMaxRequestFrameBytes);
-    auto& client = clients_[connection.get()] = {connection};
-    connection->start({.frame = [this, &client](Connection&, Frame frame) { receive(client, frame); },
-                       .caught_up = context_.poll_soon,
-                       .closed =
-                           [this](Connection& closed, const std::string& fault) {
-                             if (!fault.empty()) context_.log.warn("dropped a client: {}", fault);
-                             clients_.erase(&closed);
-                           }});
-    tell(client, now());
-    accept();
-  });
+void Gateway::adopt(Connection::Socket socket) {
+  const auto connection =
+      std::make_shared<Connection>(std::move(socket), std::nullopt, kMaxRequestFrameBytes);
+  auto& client = clients_[connection.get()] = {connection};
+  connection->start({.frame = [this, &client](Connection&, Frame frame) { receive(client, frame); },
+                     .caught_up = context_.poll_soon,
+                     .closed =
+                         [this](Connection& closed, const std::string& fault) {
+                           if (!fault.empty()) context_.log.warn("dropped a client: {}", fault);
+                           clients_.erase(&closed);
+                         }});
+  tell(client, now());
 }
 
 void Gateway::receive(Client& client, Frame frame) {

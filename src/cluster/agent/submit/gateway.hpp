@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/agent/submit/submissions.hpp"
+#include "cluster/io/listener.hpp"
 
 namespace gracetree::cluster {
 
@@ -27,7 +28,7 @@ class Gateway {
     protocol::Time watches_until;
   };
 
-  void accept();
+  void adopt(Connection::Socket socket);
   void receive(Client& client, Frame frame);
   void call(Client& client, std::string_view body);
   void check_log(Client& client, std::string_view body) const;
@@ -35,8 +36,7 @@ class Gateway {
   void tell(Client& client, protocol::Time now);
 
   Context& context_;
-  asio::local::stream_protocol::acceptor acceptor_;
-  asio::steady_timer accept_pause_;
+  std::optional<Listener> listener_;
   Submissions submissions_{context_};
   std::map<const Connection*, Client> clients_;
   std::optional<AgentState> state_;
