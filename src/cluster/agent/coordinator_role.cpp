@@ -177,10 +177,12 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
   if (auto head = writes || request.read ? std::nullopt : store_->head_at_hand())
     return deliver({.id = request.id, .head = std::move(*head)});
   // Each thread's arena keeps the memory of the largest batch that it has sent, so one thread sends most.
-  const bool on_commit_thread = writes && !committing_;
-  if (on_commit_thread) committing_ = request.id;
-  auto job = [this, request = std::move(request)] { deliver(execute(request)); };
-  on_commit_thread ? commit_thread_.post(std::move(job)) : store_threads_.post(std::move(job));
+  if (!writes || committing_)
+    return store_threads_.post([this, request = std::move(request)] { deliver(execute(request)); });
+  committing_ = request.id;
+  commit_thread_.post([this, request = std::move(request)] {
+    context_.loop.finish_job([this, reply = execute(request)]() mutable { take_reply(std::move(reply)); });
+  });
 }
 
 protocol::StoreReply CoordinatorRole::execute(const protocol::StoreRequest& request) {
@@ -195,14 +197,21 @@ protocol::StoreReply CoordinatorRole::execute(const protocol::StoreRequest& requ
 }
 
 void CoordinatorRole::deliver(protocol::StoreReply reply) {
-  asio::post(context_.io, [this, reply = std::move(reply)]() mutable {
-    if (committing_ == reply.id) committing_.reset();
-    --store_requests_;
+  asio::post(context_.io, [this, reply = std::move(reply)]() mutable { take_reply(std::move(reply)); });
+}
+
+void CoordinatorRole::take_reply(protocol::StoreReply reply) {
+  if (committing_ == reply.id) committing_.reset();
+  --store_requests_;
+  if (!context_.loop.is_shared()) {
     // With a thread of its own, the next commit is started before this one's batch goes to the children.
-    if (!context_.loop.is_shared()) context_.poll_soon();
-    coordinator_->store_replied(std::move(reply), now());
     context_.poll_soon();
-  });
+    return coordinator_->store_replied(std::move(reply), now());
+  }
+  coordinator_->store_replied(std::move(reply), now());
+  // The batch leaves first. The requests that came during the commit are read next, and make the next batch.
+  context_.transport.flush();
+  asio::post(context_.io, context_.poll_soon);
 }
 
 void CoordinatorRole::alert(const protocol::Alert& alert) {

@@ -44,6 +44,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   protocol::StoreReply execute(const protocol::StoreRequest& request);
   void deliver(protocol::StoreReply reply);
 
+  void take_reply(protocol::StoreReply reply);
   void read_stored_head();
   void save_sightings();
   Requests::Reply root_status();

@@ -112,6 +112,14 @@ void EventLoop::await_job(const std::function<bool()>& has_job) {
   if ((summoned_ || stand_in_sleeps_) && holder_ == Holder::kNobody) stand_in_called_.notify_one();
 }
 
+void EventLoop::finish_job(std::function<void()> handler) {
+  std::unique_lock lock(mutex_);
+  if (shared_ && running_ && holder_ == Holder::kNobody && !io_.stopped())
+    return serve(lock, Holder::kWorker, handler);
+  lock.unlock();
+  asio::post(io_, std::move(handler));
+}
+
 void EventLoop::wake_worker_now() {
   const std::lock_guard lock(mutex_);
   worker_called_.notify_one();

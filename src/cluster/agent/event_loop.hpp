@@ -5,9 +5,8 @@
 // long, so a slow or stuck job never silences the member. See journal/agent-hops.md.
 //
 // - Handlers never run on two threads at once, and the mutex orders each holder's after the last one's.
-// - The stand-in is summoned at once for a job that begins soon after two long ones. Otherwise it looks now
-// and
-//   then, and not at all while no jobs come.
+// - The stand-in is summoned at once for a job that begins soon after two long ones. Otherwise it looks
+//   now and then, and not at all while no jobs come.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -36,6 +35,9 @@ class EventLoop {
   /// For the one worker: runs the loop until `has_job` is true. It only waits if the loop is not shared, or
   /// not running. `has_job` is thread-safe, and whoever makes it true calls wake_worker().
   void await_job(const std::function<bool()>& has_job);
+  /// For the worker, as a job's last step. Runs the handler ahead of whatever has arrived during the job, or
+  /// posts it if the loop is not the worker's to take.
+  void finish_job(std::function<void()> handler);
   /// Thread-safe. It takes effect in the loop's next turn.
   void wake_worker();
   /// For a handler, or a loop that is not running.

@@ -101,13 +101,19 @@ TEST_F(SharedLoop, NoHandlersOverlapAndNoJobIsLost) {
       add_job([&, pause] {
         std::this_thread::sleep_for(pause);
         asio::post(loop_.io(), [&] { ++finished; });
+        loop_.finish_job([&] {
+          EXPECT_EQ(++inside, 1);
+          std::this_thread::yield();
+          --inside;
+          ++finished;
+        });
       });
       std::this_thread::yield();
       --inside;
     });
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 200));
   }
-  EXPECT_TRUE(eventually([&] { return finished == kRounds; }));
+  EXPECT_TRUE(eventually([&] { return finished == 2 * kRounds; }));
 }
 
 /// In nanoseconds, or 0 if the kernel does not say.
