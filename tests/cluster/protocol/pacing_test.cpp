@@ -61,10 +61,21 @@ TEST(SendGap, FollowsQuickAnswersAndNotOneSlowOne) {
   EXPECT_EQ(gap.among(1000, 4ms), 100us);
 }
 
+TEST(SendGap, OfAnOnlyHostIsAboutACommitUnlessTheDiskIsSlow) {
+  protocol::SendGap gap;
+  gap.note_answer(16ms);
+  EXPECT_EQ(gap.among(1, 4ms), 1ms);
+  gap.note_answer(3200us);
+  EXPECT_EQ(gap.among(1, 4ms), 400us);
+  gap.note_answer(500us);
+  EXPECT_EQ(gap.among(1, 4ms), 200us);
+  EXPECT_EQ(gap.among(1, 50us), 50us);
+}
+
 TEST(SendGap, StaysShortAmongAFewHosts) {
   protocol::SendGap gap;
   gap.note_answer(3200us);
-  EXPECT_EQ(gap.among(1, 4ms), 200us);
+  EXPECT_EQ(gap.among(2, 4ms), 300us);
   EXPECT_EQ(gap.among(4, 4ms), 500us);
   EXPECT_EQ(gap.among(40, 4ms), 800us);
   EXPECT_EQ(gap.among(0, 4ms), 800us);
