@@ -79,6 +79,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Bulk work yields to changes](bulk-work-yields.md)
 - [The path of a change](path-of-a-change.md)
 - [Waiting for a core](waiting-for-a-core.md)
+- [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)
 - [Tagged fields in the protocol](tagged-fields.md)
 

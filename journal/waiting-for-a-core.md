@@ -89,6 +89,8 @@ of which 9 are the program's start.
 
 ## Not built
 
+The Unix socket and the one process [were built later](one-process-or-two.md).
+
 | Design | Estimate from the stages |
 |---|---|
 | The host pulls records from a ring in shared memory when a batch wakes it | Saves 135 µs and a quarter of the agents' CPU, which still leaves 2.1 times the floor. The root cannot pull them itself, since the host numbers, refuses and resends records |
