@@ -21,6 +21,8 @@ using asio::ip::tcp;
 constexpr std::size_t kMaxGreetingBytes = 1024;
 constexpr std::size_t kMaxBytesFromRevoked = 64 << 10;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
+/// What TCP grows to by itself. The part of a batch that does not fit waits for the next flush to end.
+constexpr int kUnixBufferBytes = 4 << 20;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
 constexpr auto kGreetingTimeout = 10s;
@@ -260,6 +262,7 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
   asio::error_code ignored;
   socket.set_option(tcp::no_delay(true), ignored);
   const auto source = peer_address(socket);
+  if (!source) socket.set_option(asio::socket_base::send_buffer_size(kUnixBufferBytes), ignored);
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
                sizeof kUnacknowledgedTimeoutMs);
   const auto trust_changes = tls_.changes();
