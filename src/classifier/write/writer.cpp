@@ -177,6 +177,10 @@ Replacement Writer::prepare(const Edit& edit) {
   }
   const TableHeader& header = TableAccess::header(table_);
   std::byte* const heap = table_.domain().base();
+  if (lane_) {  // Other writers read the lane, in count_arrival().
+    prefetch_to_write(&header.lanes[*lane_]);
+    prefetch_to_write(&TableAccess::locks(table_).lanes[*lane_]);
+  }
   for (Place place;; place = {}) {
     View view(header, heap);
     const Index& index = view.index();

@@ -92,6 +92,7 @@ bool Sections::resume() noexcept {
 // False if the door has closed, and the processor has left the tree.
 bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   step("enter.changing");
+  tracker_.tree.prefetch_entry(id_, entry_height_);
   if (stay == Stay::if_frequent) {
     const std::int64_t missed = Ticket{watch_.started->load(kRelaxed)} - Ticket{watch_.seen};
     const std::uint64_t processors = tracker_.segment.tracking.header->used_processors.load(kRelaxed);
@@ -103,7 +104,7 @@ bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
   set_detour(kUnclimbed, stay == Stay::for_turn);
   record_.core.store(tracker_.cores.current(), kRelaxed);
   tracker_.tree.activate(id_, flags);
-  tracker_.tree.link(id_);
+  entry_height_ = tracker_.tree.link(id_);
   watch_.seen = ChildWord{watch_.word->load()}.passed().near(Ticket{watch_.started->load()}).number();
   report_newest(tracker_.tree, watch_, flags);
   lingering_.begin_spell(Ticket{watch_.seen});

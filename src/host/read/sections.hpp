@@ -158,6 +158,7 @@ class Sections {
   Actor& actor_;
   SafePointWatch& watch_;
   Lingering lingering_;
+  unsigned entry_height_ = 0;  // how far the last entry into the tree climbed, as the next likely will
   Sections* next_in_thread_ = nullptr;
   CoreSharing sharing_;
 

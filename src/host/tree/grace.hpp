@@ -61,6 +61,10 @@ class Grace {
   // Each start costs every busy reader a cache miss, so floods of requests share starts. True if it started
   // one.
   bool start_paced(Ticket ticket, Pace pace, Instant time) noexcept;
+  void prefetch_start() const noexcept {
+    tree_.prefetch_start();
+    prefetch_to_write(&header_.normal_starts);
+  }
   bool can_expedite() noexcept;
 
   // One bounded step. Returns the newest complete grace period.

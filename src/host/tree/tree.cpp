@@ -170,29 +170,38 @@ void Tree::activate(ActorId id, std::uint64_t flags) const noexcept {
   step("enter.active");
 }
 
-void Tree::link(ActorId id) const noexcept {
-  Word& word = word_of(id);
-  const ChildWord own{word.load()};
-  link_above(word, own.passed(), own.bits() & kAdvice);
-  fence_after_swap();  // [C], pairs with [A] by way of the loads in look_at()
+void Tree::prefetch_entry(ActorId id, unsigned height) const noexcept {
+  Word* word = &word_of(id);
+  for (unsigned level = 0; level <= height && word != nullptr; ++level, word = node_of(*word).above())
+    prefetch_to_write(word);
+  if (word != nullptr) __builtin_prefetch(word);
 }
 
-void Tree::link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept {
+unsigned Tree::link(ActorId id) const noexcept {
+  Word& word = word_of(id);
+  const ChildWord own{word.load()};
+  const unsigned height = link_above(word, own.passed(), own.bits() & kAdvice);
+  fence_after_swap();  // [C], pairs with [A] by way of the loads in look_at()
+  return height;
+}
+
+unsigned Tree::link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept {
   Word* const above = node_of(child).above();
-  if (above == nullptr) return;
+  if (above == nullptr) return 0;
   const bool top = node_of(*above).above() == nullptr;
   for (;;) {
     touch(above, Access::read);
     const ChildWord seen{above->load()};
-    if (seen.has(kLinked | flags)) return;
+    if (seen.has(kLinked | flags)) return 0;
     const ChildWord next = entered(seen, passed, flags);
     if (change(*above, seen, top ? next.with(kLinked) : next)) break;
   }
   step("enter.climbed");
-  if (top) return;
-  link_above(*above, passed, flags);
+  if (top) return 1;
+  const unsigned height = 1 + link_above(*above, passed, flags);
   step("enter.linking");
   above->fetch_or(kLinked);  // the word is still active, since this processor is
+  return height;
 }
 
 void Tree::leave(ActorId id) const noexcept {

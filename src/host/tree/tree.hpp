@@ -64,6 +64,11 @@ class Tree {
   Ticket completed() const noexcept { return progress().completed; }
   // Starts the grace period, which is at most one past started(). False if it had started already.
   bool start(Ticket ticket) const noexcept;
+  // Starts fetching the lines that start() writes first, and that progress() writes last.
+  void prefetch_start() const noexcept {
+    prefetch_to_write(&tracking_.header->started);
+    prefetch_to_write(&tracking_.header->completed);
+  }
   // Finishes the start of a thread that was paused or killed.
   void pass_down(Ticket started) const noexcept;
   // Starts a grace period that has each processor sample its neighbours as it reports.
@@ -82,8 +87,10 @@ class Tree {
   // Changes the processor's word so that a sampler's late swap fails, and makes it active. `flags` is
   // advice.
   void activate(ActorId id, std::uint64_t flags) const noexcept;
-  // Then makes every word above it active, and fences.
-  void link(ActorId id) const noexcept;
+  // Then makes every word above it active, and fences. Returns how many of those it changed.
+  unsigned link(ActorId id) const noexcept;
+  // Starts fetching the nodes for those two calls, if link() is to change `height` words.
+  void prefetch_entry(ActorId id, unsigned height) const noexcept;
   // The processor, which is active and behind, has ended every section that began before `number` started.
   void report(Word& word, Ticket number, std::uint64_t flags) const noexcept {
     touch(&word, Access::write);
@@ -121,7 +128,7 @@ class Tree {
   void climb(Word& moved, Mark was, Mark known) const noexcept;
   bool raise_above(Node& node, Mark& was, Mark& known) const noexcept;
   std::optional<Mark> idle_above(Node& node, Mark& known) const noexcept;
-  void link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept;
+  unsigned link_above(Word& child, Mark passed, std::uint64_t flags) const noexcept;
   Ticket start_after(Mark mark) const noexcept;
 
   const Tracking& tracking_;

@@ -89,6 +89,8 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
 [[gnu::flatten]] Status Writer::replace(Slot& slot, const Ref* expected, Draft* draft,
                                         const Change& change) noexcept {
   prefetch_to_write(&slot);
+  if (!change.keep_old && change.disposal.kind == Kind::heap && change.disposal.gate == 0)
+    prefetch_early_start();
   if (draft != nullptr && check(*draft) != Status::ok) return check(*draft);
   for (const Draft& other : change.also_publish) {
     if (check(other) != Status::ok) return check(other);
@@ -297,6 +299,7 @@ Status Writer::defer(std::span<const std::byte> payload, const Disposal& disposa
 // A shared queue stays with the writer until the retirement. One of the last few does not.
 void Writer::prepare_to_retire(std::size_t bytes) noexcept {
   end_series();
+  prefetch_early_start();
   Appender::Lane* const lane = tracker_.segment.usable() ? appender_.reserve(Kind::heap, 1) : nullptr;
   if (lane == nullptr) return;
   if (lane->tenure == Appender::Tenure::passing) return appender_.release(*lane);

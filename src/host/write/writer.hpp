@@ -78,6 +78,10 @@ class Writer {
   Status reserve(std::span<const BlockVersion> blocks, Call& call) noexcept;
   void enqueue(std::span<const BlockVersion> blocks, std::uint64_t operation, Call& call) noexcept;
   void settle(Call& call) noexcept;
+  // Another writer has usually had those lines since this one's last start.
+  void prefetch_early_start() const noexcept {
+    if (collector_.waiting() == 0) tracker_.grace.prefetch_start();
+  }
   void start_early(const FreeParams& terms) noexcept;
   void after_retiring(Queue& queue, std::uint64_t count) noexcept;
   void collect_at(Instant time, std::uint64_t enough) noexcept;
