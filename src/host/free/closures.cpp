@@ -71,6 +71,9 @@ Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal
   entry.ticket = ticket;
   entry.object = object;
   shard.added.store(shard.added.load(kRelaxed) + 1, kRelaxed);
+  // A worker may have had this memory last, and the next call's fence would wait for it.
+  if (shard.closures.capacity() - shard.closures.size() >= kFetchedAhead)
+    prefetch_to_write(&entry + kFetchedAhead);
   if (!is_first) return status;
 
   const bool begins_round = std::exchange(listed_, listed_ | bit(index)) == 0;

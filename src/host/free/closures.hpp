@@ -1,5 +1,5 @@
 // Deferred closures over this process's own memory. They cannot outlive the process, and a stop or a kill
-// strikes all its threads, so ordinary mutexes guard them. One thread stalled in add() delays the others'
+// strikes all its threads, so ordinary locks guard them. One thread stalled in add() delays the others'
 // closures.
 //
 // Each thread adds to a shard, so that callers seldom meet. The workers take all the shards that hold
@@ -13,6 +13,7 @@
 #include <list>
 
 #include "host/free/worker_pool.hpp"
+#include "host/os/brief_lock.hpp"
 #include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
@@ -64,7 +65,7 @@ class Closures {
   };
 
   struct alignas(128) Shard {
-    std::mutex mutex;  // guards the rest. Taken before callers_mutex_
+    BriefLock mutex;  // guards the rest. Taken before callers_mutex_
     std::vector<Closure> closures;
     std::uint64_t allowance = 0;  // bytes that are charged, and not yet any closure's
     Word added{0};
