@@ -78,6 +78,5 @@ disk held 420 to 820. A load and a rollback worked, all hosts had caught up 1.7 
 
 ## Left open
 
-- A host whose link cannot carry a checkpoint before the next replaces it keeps its old table until the link is mended.
 - A slow host that still answers holds the log until that is three quarters full, and the root reads it from the store for that host.
 - If more than a tenth of the fleet is slow, as behind one site's link, the others may still be held to its pace.

@@ -89,7 +89,10 @@ void ReplicaRole::tick(protocol::Host* host) {
   if (keeper_) return keeper_->tick(host);
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
-  if (applier_.marks().applied >= last_switch(*host->ledger())) drop_unfinished_file();
+  // Behind a trim, the file would share the link with the checkpoint that takes its place.
+  const protocol::Position applied = applier_.marks().applied;
+  if (applied >= last_switch(*host->ledger()) || applied < host->ledger()->trimmed().position)
+    drop_unfinished_file();
   const std::optional<protocol::Time> current_at = host->current_at();
   cache_->note_lag(host->ledger()->standing({resume_.incarnation}).slow || !current_at ||
                    now() - *current_at > kStaleAfter);

@@ -16,7 +16,7 @@ constexpr milliseconds kFirstPause = 10ms;
 constexpr milliseconds kLongestPause = 500ms;
 constexpr auto kDiskRetryPause = 2s;
 /// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
-/// At the longest, a source is kept for as long as bytes come.
+/// At the longest, or if this member's own link is slow, a source is kept for as long as bytes come.
 constexpr milliseconds kFirstSilence = 1500ms;
 constexpr milliseconds kLongestSilence = 24s;
 /// How long a source may say that it is itself waiting. Hosts deep in a tree wait longer, so that the one
@@ -162,6 +162,7 @@ class FileFetcher::Fetch {
       if (Clock::now() - began_ > kHostWait && !is_unwanted())
         complain(fmt::format("{} does not send it: {}", context_.directory().name_of(source), error.what()));
       if (arrival_ && Clock::now() - heard_at_ >= silence_ && silence_ < kLongestSilence) {
+        if (longest_part_ > 0) owner_.own_link_.note_slow_source(Clock::now());
         silence_ = std::min(2 * silence_, kLongestSilence);
         longest_part_ = 0;
       }
@@ -192,11 +193,13 @@ class FileFetcher::Fetch {
     for (const std::uint32_t index : missing) {
       // A fetch that has become urgent asks again, so that its next source hurries too.
       if (should_cancel() || owner_.pace_of(id_) != asked) return;
+      const auto awaited_at = Clock::now();
       const auto chunk = receive(stream, FileFrame::kChunk, wait);
-      if (chunk && !writing([&] { return arrival_->add(index, *chunk); }))
-        throw Malformed("it sent a wrong chunk");
-      if (chunk) longest_part_ = 0;
-      if (chunk && asked == Pace::kBackground) rest_after(chunk->size());
+      if (!chunk) continue;
+      owner_.own_link_.note_chunk(chunk->size(), heard_at_ - awaited_at, heard_at_);
+      if (!writing([&] { return arrival_->add(index, *chunk); })) throw Malformed("it sent a wrong chunk");
+      longest_part_ = 0;
+      if (asked == Pace::kBackground) rest_after(chunk->size());
     }
   }
 
@@ -227,7 +230,8 @@ class FileFetcher::Fetch {
         longest_part_ = bytes;
         owner_.note_part(id_, Clock::now());
       }
-      return (silence_ < kLongestSilence ? began : Clock::now()) + silence_;
+      const auto now = Clock::now();
+      return (silence_ < kLongestSilence && !owner_.own_link_.is_slow(now) ? began : now) + silence_;
     });
   }
 

@@ -9,6 +9,7 @@
 #include "cluster/agent/context.hpp"
 #include "cluster/files/block_stream.hpp"
 #include "cluster/files/file_store.hpp"
+#include "cluster/files/own_link.hpp"
 #include "cluster/files/workers.hpp"
 #include "cluster/io/stop_flag.hpp"
 
@@ -63,6 +64,7 @@ class FileFetcher {
   Context& context_;
   FileStore& store_;
   StopFlag stop_;
+  OwnLink own_link_;
   mutable std::mutex mutex_;  // Guards the next two.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.

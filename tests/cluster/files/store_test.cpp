@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/files/file_store.hpp"
+#include "cluster/files/own_link.hpp"
 #include "cluster/files/source_tree.hpp"
 #include "cluster/files/support.hpp"
 #include "host/os/bulk_work.hpp"
@@ -177,6 +178,20 @@ TEST_F(Store, AWriterAndItsWorkersLeaveSomeCoresAlone) {
   EXPECT_EQ(used.front(), before.nth(0));
   EXPECT_EQ(used.back(), before.nth(cores - 1));
   EXPECT_TRUE(host::CoreSet::own() == before);
+}
+
+TEST(OwnLinks, AreSlowFromTheSecondSlowSourceUntilAChunkComesQuicklyOrNoneForLong) {
+  OwnLink link;
+  OwnLink::Time now;
+  link.note_slow_source(now += 2s);
+  EXPECT_FALSE(link.is_slow(now));
+  link.note_slow_source(now += 3s);
+  for (int chunk = 0; chunk < 100; ++chunk) link.note_chunk(250'000, 1s, now += 1s);
+  EXPECT_TRUE(link.is_slow(now));
+  EXPECT_FALSE(link.is_slow(now + 2min));
+  link.note_chunk(250'000, 10ms, now);
+  link.note_slow_source(now);
+  EXPECT_FALSE(link.is_slow(now));
 }
 
 TEST(SourceTrees, AThousandHostsLoadNoMemberMoreThanTwiceAndNeverWaitForALaterOne) {
