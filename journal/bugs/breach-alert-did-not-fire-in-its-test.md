@@ -1,7 +1,18 @@
 # The breach alert did not fire in its test
 
-**The cause is not confirmed.** `test_a_fenced_host_returns_and_the_root_changes` waited in vain for `GracetreeBreach` once in CI, and 3 of 56 runs beside compilers timed out, seemingly at the same step.
+**Symptom.** `test_a_fenced_host_returns_and_the_root_changes` waited in vain for `GracetreeBreach` once in CI, and in 3 of 56 other runs. The root had reported the breach, and its counter was 1.
 
-**What is known.** In those three the root had reported the breach, and a scrape gave its counter as 1. The alert needs a rise, so the likely cause is that the test's baseline lacked the counter. A scrape lacks it when no root answers.
+**Cause.** The product was wrong. A coordinator answered a scrape from its state at its last tick, so for up to 100 ms a new root said that it was none, though it was accepting changes. When `up`, an insertion and the first scrape all ended within that time, the baseline had `gracetree_cluster_has_root 0` and no counter, and the alert needs a rise. It takes a quick machine, which is why 454 runs under load, and 300 more, showed nothing.
 
-**Change.** The test now waits for a baseline that has the counter. No check changed. In 454 further runs under load, with and without that wait, neither the failure nor such a baseline was seen, so this may not be the cure.
+| Trial | Result |
+|---|---|
+| The test's set-up on the unchanged program, at raised priority | 1 baseline of 40 lacked the counter: the quickest, which ended 72 ms after the election. The next quickest took 118 |
+| A trial build with ticks of 400 ms, whose election follows a tick | 6 of 6 lacked it, and the test failed at the same step as in CI |
+| That build with the fix | 0 of 6 |
+| Values that promtool might not parse: exponents, NaN, infinities, 2^64 | The alert fires with each |
+
+**Fix.** A coordinator that was no root at its last tick looks again before it says so. The test still waits for a baseline with the counter, since a scrape may also time out. A failure now prints promtool's output, the series before and after, the status and the agents' logs.
+
+**Test.** `NodeStatus.ARootThatHasAcceptedARecordGivesASummary` failed 8 of 10 runs without the fix.
+
+**A second cause, which stays.** The root tells a fenced host at once, so that its readers stop, and the host then stops announcing itself. With etcd paused and the root killed before its next commit, the breach was in the old root's own log, but the next root knew nothing of it and the alert did not fire. The cure is for the refusal to say whether the breach is committed, and for the host to go on announcing until it is. That would delay a fenced agent's exit by up to 0.55 s, and has not been tried.
