@@ -28,3 +28,15 @@ a change takes 12 ms and nothing stands out. So:
 | Do 100 newcomers at most double p99 at 50,000 a second? Four cores carry that many only at 1,000 | 110 | The same run before and after |
 | With hosts dead, cut off and slow for five minutes, and then the root and a relay killed, what do the healthy hosts wait? | 110 | The same run's calm phase |
 | A leaf's agent costs as much as 0.5.0's, though applying is cheaper on one machine. Where does the gain go? | 11 | 0.5.0's profile on the same hosts |
+
+## The third round
+
+The narrow tree has won on rate in whole runs, which differ by 15% anyway. Local processes cannot compare shapes, since a relay's cost is its packets' and its own core's.
+
+| Question | Smallest cluster | Beside |
+|---|---|---|
+| Which shape of tree, and which batch period, should be the default? | 110, the size of the targets | The others, taking turns in one run |
+| Do the fixes for failures that add up, and for slow links, hold with real links? | 110 | The second round's 3.0 and 1.5 s |
+| Does the rule table's recorded history hold through real power losses and partitions? | 10 | |
+| How far from the floor is a wait for the slowest of 997 hosts, and do they make 2 billion reads a second? | 1,000 | The floor, in turn, three times each |
+| What do the healthy hosts wait with ten away, and when the root and a relay die too? | 1,000 | The same run's calm phase |

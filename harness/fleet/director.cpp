@@ -143,6 +143,8 @@ void Director::gather(Time now) {
     findings_.starts_at(bulletin_.start);
     start_unix_s_ = workload::seconds(std::chrono::system_clock::now().time_since_epoch() + lead);
     end_ = now + lead + workload_.duration();
+    if (rules_.outside_faults)
+      fmt::print(stderr, "the first phase begins at Unix time {:.1f}\n", start_unix_s_);
     return enter(Stage::kRunning);
   }
   if (now - last_notice_ < kNoticePeriod) return;
