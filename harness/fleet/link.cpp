@@ -14,6 +14,8 @@ using Side = cluster::TlsSession::Side;
 
 constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
 constexpr auto kRedialDelay = std::chrono::milliseconds(250);
+// After a long partition, TCP's own next try could be a minute away.
+constexpr auto kConnectLimit = std::chrono::seconds(5);
 
 void start_link(tcp::socket socket, const cluster::TlsContext* tls, Side side, const LinkHandlers& handlers) {
   std::error_code ignored;
@@ -78,6 +80,12 @@ void Dialer::dial() {
   std::error_code unresolved;
   const auto endpoints = resolver_.resolve(address_.host, std::to_string(address_.port), unresolved);
   if (unresolved) return dial_later();
+  retry_.expires_after(kConnectLimit);
+  retry_.async_wait([this](std::error_code cancelled) {
+    if (cancelled || !socket_.is_open()) return;
+    socket_.close();
+    dial_later();
+  });
   asio::async_connect(socket_, endpoints, [this](std::error_code error, const tcp::endpoint&) {
     if (error == asio::error::operation_aborted) return;
     if (error) return dial_later();
