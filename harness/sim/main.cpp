@@ -127,6 +127,8 @@ int main(int argc, char** argv) {
   tuning.add_option("--synchronize-chance", setup.synchronize_chance);
   tuning.add_option("--loss", setup.weather.loss, "Share of frames");
   tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
+  tuning.add_flag("--default-shape", setup.config.fanout_grows,
+                  "An agent's default tree; --fanout only limits guests");
   tuning.add_option("--direct-writers", setup.config.direct_writers);
   tuning.add_option("--batch-bytes", setup.config.batch_bytes);
   tuning.add_option("--root-fanout", setup.config.root_fanout);

@@ -15,7 +15,7 @@ Setup loaded_fleet(std::uint32_t hosts) {
           .update_bytes = 20,
           .handler_share = 0,
           .synchronize_chance = 0,
-          .config = {.fanout = fanout_for(hosts)},
+          .config = {.fanout = shape_for(hosts).fanout, .fanout_grows = true},
           .weather = {.latency = 400us, .jitter = 1000us},
           .grace_period = 2ms,
           .commit_time = 2ms,

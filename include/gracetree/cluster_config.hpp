@@ -75,7 +75,7 @@ struct Config {
   std::uint64_t log_limit_bytes = std::uint64_t{768} << 20;
 
   std::uint32_t fanout = 0;       ///< Children of each relay; zero leaves it to tree_fanout().
-  std::uint32_t root_fanout = 0;  ///< Children of the root; zero means as many as a relay.
+  std::uint32_t root_fanout = 0;  ///< Children of the root; zero means `fanout`, if that is set.
   /// The root starts a batch `batch_period` after the last while fewer than `max_waves` are unanswered, and
   /// `max_batch_delay` after it otherwise. A busy client sends its records once a `submit_period`.
   /// Zero leaves a value to the protocol.
@@ -130,7 +130,7 @@ struct Config {
 
   /// One or three. They come first in `members`.
   [[nodiscard]] std::size_t coordinator_count() const;
-  /// `fanout`, or if that is zero the narrowest, from 4 to 10, that holds the hosts in three levels.
+  /// `fanout`, or if that is zero the default for so many hosts with no sites, from 3 to 8.
   [[nodiscard]] std::uint32_t tree_fanout() const;
   /// Throws Error if no member has that name.
   [[nodiscard]] MemberIndex index_of(std::string_view name) const;

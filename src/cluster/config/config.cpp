@@ -1,6 +1,4 @@
 // Making and checking a cluster's configuration.
-#include "cluster/protocol/config.hpp"
-
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -14,6 +12,7 @@
 #include "cluster/config/ports.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/protocol/log/seating.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/memory_limits.hpp"
 
@@ -176,7 +175,7 @@ void Config::validate() const {
 }
 
 std::uint32_t Config::tree_fanout() const {
-  return fanout != 0 ? fanout : protocol::fanout_for(members.size() - coordinator_count());
+  return fanout != 0 ? fanout : protocol::shape_for(members.size() - coordinator_count()).fanout;
 }
 
 std::size_t Config::coordinator_count() const {

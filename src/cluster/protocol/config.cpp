@@ -6,12 +6,6 @@
 
 namespace gracetree::protocol {
 
-std::uint32_t fanout_for(std::size_t hosts) {
-  std::uint32_t fanout = 4;
-  while (fanout < 10 && fanout * (1 + fanout * (1 + fanout)) < hosts) ++fanout;
-  return fanout;
-}
-
 void Config::adopt(const Settings& settings) {
   const auto set = [&]<class Field>(const char* name, Field& field, Field for_zero = {}) {
     const auto found = settings.find(name);

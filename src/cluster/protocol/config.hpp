@@ -9,10 +9,6 @@
 
 namespace gracetree::protocol {
 
-/// The narrowest tree, from 4 to 10 wide, that holds this many hosts in three levels. Each level adds to the
-/// wait, and each child to the bytes that a relay must send. See journal/one-commit.md.
-std::uint32_t fanout_for(std::size_t hosts);
-
 /// The settings that the log keeps, by their names in the cluster file and in the units that those give.
 using Settings = std::map<std::string, std::uint64_t>;
 
@@ -30,10 +26,10 @@ struct Config {
 
   /// Children of each relay.
   std::uint32_t fanout = 10;
-  /// The tree's width is fanout_for() the hosts of the roster, and `fanout` only limits guests.
+  /// Each site's tree has shape_for() its hosts in the roster, and `fanout` only limits guests.
   bool fanout_grows = false;
   /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
-  /// `fanout`.
+  /// `fanout`, or with `fanout_grows` that of shape_for().
   std::uint32_t root_fanout = 0;
   /// Hosts that may send their records straight to the root, and hear from it at once what is complete.
   std::uint32_t direct_writers = 16;

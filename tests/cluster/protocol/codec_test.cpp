@@ -140,13 +140,6 @@ TEST(ProtocolCheckpoint, RefusesEveryCutAndEveryFlippedBit) {
   }
 }
 
-TEST(ProtocolConfig, TheTreeWidensOnlyToStayThreeLevelsDeep) {
-  EXPECT_EQ(fanout_for(1), 4U);
-  EXPECT_EQ(fanout_for(107), 5U);
-  EXPECT_EQ(fanout_for(997), 10U);
-  EXPECT_EQ(fanout_for(4096), 10U);
-}
-
 TEST(ProtocolConfig, NamesTheSettingAtFault) {
   EXPECT_NO_THROW(Config{}.validate());
   EXPECT_THAT([] { Config{.fanout = 1}.validate(); },

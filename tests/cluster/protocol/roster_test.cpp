@@ -109,6 +109,37 @@ TEST_F(ProtocolRoster, EachSiteIsEnteredAtMostTwiceAndADepartureMovesFewHosts) {
   EXPECT_THAT(entries, testing::AllOf(testing::SizeIs(9), testing::Each(testing::Pair(testing::_, 2))));
 }
 
+TEST(ProtocolShape, RelaysAreAsNarrowAsTheDepthAllows) {
+  EXPECT_EQ(shape_for(84), (TreeShape{4, 4}));
+  EXPECT_EQ(shape_for(107), (TreeShape{12, 3}));
+  EXPECT_EQ(shape_for(997), (TreeShape{24, 6}));
+  EXPECT_EQ(shape_for(kMaxMembers), (TreeShape{32, 8}));
+  EXPECT_EQ(shape_for(332, "far"), (TreeShape{2, 6}));
+}
+
+TEST_F(ProtocolRoster, EachSitesShapeFollowsItsOwnListedHosts) {
+  const Config config{.fanout_grows = true};
+  const auto children_of = [&](const std::string& name) {
+    const auto all = parents(ledger, config);
+    EXPECT_EQ(all, parents(decode<Ledger>(encode(ledger)), config));
+    return std::ranges::count_if(all, [&](const auto& each) { return each.second == name; });
+  };
+  // Two gateways and a fanout of 4 hold 42 hosts in three levels.
+  for (std::uint64_t number = 1; number <= 150; ++number)
+    commit({join(host(number, number <= 43 ? "far" : ""))});
+  EXPECT_EQ(children_of(""), 12 + 2);
+  EXPECT_EQ(children_of("host44"), 3);
+  EXPECT_EQ(children_of("host1"), 5);
+  commit({Remove{{43}}});
+  EXPECT_EQ(children_of("host1"), 5) << "a host that has only left must not reshape the tree";
+  commit({Unlist{host(43).address, "host43"}});
+  EXPECT_EQ(children_of("host1"), 4);
+  Identity moved = host(150, "far");
+  moved.session = {2};
+  commit({join(moved)});
+  EXPECT_EQ(children_of("host1"), 5);
+}
+
 TEST_F(ProtocolRoster, TheLargestClusterFitsInAFrame) {
   std::vector<Control> joins;
   for (std::uint64_t number = 1; number <= kMaxMembers + 1; ++number) {

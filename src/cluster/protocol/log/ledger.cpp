@@ -289,10 +289,16 @@ void Ledger::reassign_handlers(Incarnation lost) {
 }
 
 std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
-  // In an upgrade, the roster has yet to list some members.
-  const std::size_t hosts = roster_.hosts().size() + seating_.count_earlier();
-  return seating_.ancestors(member,
-                            {config.fanout_grows ? fanout_for(hosts) : config.fanout, config.root_fanout});
+  constexpr std::size_t kSitesUnderRoot = 5;
+  const std::string& site = member.identity.site;
+  // In an upgrade, the roster has yet to list some members. They have no site.
+  const std::size_t hosts = roster_.count_in(site) + (site.empty() ? seating_.count_earlier() : 0);
+  TreeShape shape = config.fanout_grows
+                        ? shape_for(hosts, site)
+                        : TreeShape{site.empty() ? config.fanout : Seating::kGateways, config.fanout};
+  if (config.root_fanout == 0) return seating_.ancestors(member, shape, kSitesUnderRoot);
+  if (site.empty()) shape.top = config.root_fanout;
+  return seating_.ancestors(member, shape, std::max(1U, config.root_fanout / Seating::kGateways));
 }
 
 std::uint64_t Ledger::smallest_heap() const {
@@ -313,6 +319,7 @@ std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
 void Ledger::after_decode() {
   require(trimmed_.offset <= point_.offset, "the ledger is trimmed past its end");
   seating_.index();
+  roster_.index();
   for (const auto& [incarnation, standing] : standings_)
     require(find(incarnation) != nullptr, "a host is named that is no member");
   for (const Retired& each : retired_) retired_bytes_ += each.bytes;

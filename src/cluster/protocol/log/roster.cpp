@@ -17,13 +17,32 @@ bool Roster::admits(const Identity& identity) const {
 }
 
 void Roster::enlist(const Listing& host, Position here) {
-  const Address id = std::max(kFirstAddedId, highest_id_ + 1);
-  hosts_[id] = host;
+  list(std::max(kFirstAddedId, highest_id_ + 1), host, here);
+}
+
+void Roster::list(Address id, const Listing& host, Position here) {
+  const bool is_new = hosts_.insert_or_assign(id, host).second;
+  if (is_new) {
+    ++site_sizes_[host.site];
+  } else {
+    index();
+  }
   note_change(id, here);
+}
+
+void Roster::index() {
+  site_sizes_.clear();
+  for (const auto& [id, host] : hosts_) ++site_sizes_[host.site];
+}
+
+std::size_t Roster::count_in(const std::string& site) const {
+  const auto found = site_sizes_.find(site);
+  return found == site_sizes_.end() ? 0 : found->second;
 }
 
 void Roster::unlist(const Unlist& unlist, Position here) {
   std::erase_if(hosts_, [&](const auto& each) { return each.second.name == unlist.name; });
+  index();
   removed_.push_back(unlist);
   // Members keep the revocations on their disks for good.
   if (removed_.size() > kMaxMembers) removed_.erase(removed_.begin());
@@ -34,10 +53,8 @@ void Roster::note_join(const Identity& identity, Position here) {
   // The ledger that such a release stored lists nobody, and a replay of its log must agree.
   if (identity.is_of_earlier_release()) return;
   const Listing listing{identity.name, identity.location, identity.port, identity.site, true};
-  Listing& listed = hosts_[identity.address];
-  if (listed == listing) return;
-  listed = listing;
-  note_change(identity.address, here);
+  const auto listed = hosts_.find(identity.address);
+  if (listed == hosts_.end() || listed->second != listing) list(identity.address, listing, here);
 }
 
 const Roster::Hosts::value_type* Roster::rival_of(const Listing& host) const {

@@ -64,6 +64,7 @@ class Roster {
   void resize(const Resize& resize) { heaps_[resize.coordinator] = resize.heap_bytes; }
 
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
+  [[nodiscard]] std::size_t count_in(const std::string& site) const;
   /// The listed host that has the name of `host`, or else its address and port. Null if there is none.
   [[nodiscard]] const Hosts::value_type* rival_of(const Listing& host) const;
   [[nodiscard]] const std::vector<Unlist>& removed() const { return removed_; }
@@ -79,8 +80,11 @@ class Roster {
   static void fields(auto& self, auto& visit) {
     visit(self.hosts_, self.removed_, self.highest_id_, self.changed_at_, self.heaps_);
   }
+  /// Call it after decoding.
+  void index();
 
  private:
+  void list(Address id, const Listing& host, Position here);
   void note_change(Address id, Position here);
 
   Hosts hosts_;
@@ -88,6 +92,8 @@ class Roster {
   Address highest_id_ = 0;
   Position changed_at_;
   std::map<Address, std::uint64_t> heaps_;
+
+  std::map<std::string, std::size_t> site_sizes_;  ///< Derived from hosts_.
 };
 
 }  // namespace gracetree::protocol

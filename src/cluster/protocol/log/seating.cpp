@@ -5,8 +5,20 @@
 namespace gracetree::protocol {
 namespace {
 
-constexpr std::size_t kSitesUnderRoot = 5;
 constexpr std::size_t kSitesUnderSite = 4;
+/// While this tree is deep enough, a wider root would cost more than its relays gain.
+constexpr TreeShape kSmallTree{.top = 4, .fanout = 4};
+constexpr std::uint32_t kLeastFanout = 3;
+constexpr std::uint32_t kMostFanout = 8;
+constexpr unsigned kUsualLevels = 3;
+/// The root has no readers, so it can feed this many times the children of a relay.
+constexpr std::uint32_t kRootsShare = 4;
+
+std::size_t seats_in(TreeShape shape, unsigned levels) {
+  std::size_t seats = 0;
+  for (; levels > 0; --levels) seats = shape.top + seats * shape.fanout;
+  return seats;
+}
 
 /// The seats above `seat`, nearest first, in a tree whose top level has `width` seats.
 std::vector<std::size_t> seats_above(std::size_t seat, std::size_t width, std::size_t fanout) {
@@ -22,6 +34,16 @@ std::vector<std::size_t> seats_above(std::size_t seat, std::size_t width, std::s
 }
 
 }  // namespace
+
+TreeShape shape_for(std::size_t hosts, std::string_view site) {
+  if (site.empty() && hosts <= seats_in(kSmallTree, kUsualLevels)) return kSmallTree;
+  for (unsigned levels = kUsualLevels;; ++levels) {
+    for (std::uint32_t fanout = kLeastFanout; fanout <= kMostFanout; ++fanout) {
+      const TreeShape shape{site.empty() ? kRootsShare * fanout : Seating::kGateways, fanout};
+      if (hosts <= seats_in(shape, levels)) return shape;
+    }
+  }
+}
 
 void Seating::seat(Member member) {
   members_.push_back(std::move(member));
@@ -71,13 +93,13 @@ std::span<const MemberBit> Seating::seats_of(std::string_view site) const {
   return sites_[found].seats;
 }
 
-std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape shape) const {
+std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape shape,
+                                              std::size_t sites_under_root) const {
   const std::size_t own = find_site(member.identity.site);
   const Site& site = sites_[own];
-  const std::size_t root_fanout = shape.root_fanout != 0 ? shape.root_fanout : shape.fanout;
   std::vector<const Member*> result;
   std::size_t top = places_[member.slot].seat;
-  for (const std::size_t seat : seats_above(top, site.name.empty() ? root_fanout : kGateways, shape.fanout)) {
+  for (const std::size_t seat : seats_above(top, shape.top, shape.fanout)) {
     result.push_back(&in_slot(site.seats[seat]));
     top = seat;
   }
@@ -85,9 +107,7 @@ std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape sh
   if (!result.empty()) result.push_back(&in_slot(site.seats[(top + 1) % kGateways]));
 
   const std::size_t first_named = sites_.front().name.empty() ? 1 : 0;
-  const std::size_t under_root =
-      shape.root_fanout != 0 ? std::max<std::size_t>(1, shape.root_fanout / kGateways) : kSitesUnderRoot;
-  for (const std::size_t above : seats_above(own - first_named, under_root, kSitesUnderSite)) {
+  for (const std::size_t above : seats_above(own - first_named, sites_under_root, kSitesUnderSite)) {
     const std::vector<MemberBit>& seats = sites_[first_named + above].seats;
     result.push_back(&in_slot(seats[top % seats.size()]));
   }

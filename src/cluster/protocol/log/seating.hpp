@@ -30,15 +30,21 @@ struct Member {
   }
 };
 
-/// As in Config.
+/// The tree of one site, or of the hosts that have none.
 struct TreeShape {
+  std::uint32_t top = 0;  ///< Seats in the first level.
   std::uint32_t fanout = 0;
-  std::uint32_t root_fanout = 0;
+
+  friend bool operator==(TreeShape, TreeShape) = default;
 };
+
+/// The default for so many hosts. The slowest host sets the rate, and any host may be a relay, so relays get
+/// as few children as the depth allows. See journal/tree-shape-and-pacing.md.
+TreeShape shape_for(std::size_t hosts, std::string_view site = {});
 
 class Seating {
  public:
-  static constexpr std::size_t kGateways = 2;
+  static constexpr std::uint32_t kGateways = 2;
 
   /// Its slot must be free.
   void seat(Member member);
@@ -54,8 +60,9 @@ class Seating {
   [[nodiscard]] const Member& in_slot(MemberBit slot) const { return members_[places_[slot].index]; }
   /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] std::span<const MemberBit> seats_of(std::string_view site) const;
-  /// Whom the member asks to be its parent, best first, without the root.
-  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape) const;
+  /// Whom the member asks to be its parent, best first, without the root. `shape` is that of its site.
+  [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape,
+                                                     std::size_t sites_under_root) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
   /// Members whose sessions began under an earlier release.
   [[nodiscard]] std::size_t count_earlier() const { return earlier_; }
