@@ -126,9 +126,14 @@ int main(int argc, char** argv) {
   tuning.add_option("--handler-share", setup.handler_share);
   tuning.add_option("--synchronize-chance", setup.synchronize_chance);
   tuning.add_option("--loss", setup.weather.loss, "Share of frames");
-  tuning.add_option("--fanout", setup.config.fanout)->check(CLI::Range(2, 4096));
-  tuning.add_flag("--default-shape", setup.config.fanout_grows,
-                  "An agent's default tree; --fanout only limits guests");
+  tuning
+      .add_option_function<std::uint32_t>(
+          "--fanout",
+          [&setup](std::uint32_t count) {
+            setup.config.adopt({{"fanout", count}});
+          },
+          "0 is an agent's default tree")
+      ->check(CLI::Range(2, 4096) | CLI::Range(0, 0));
   tuning.add_option("--direct-writers", setup.config.direct_writers);
   tuning.add_option("--batch-bytes", setup.config.batch_bytes);
   tuning.add_option("--root-fanout", setup.config.root_fanout);
@@ -152,5 +157,6 @@ int main(int argc, char** argv) {
   add_duration(tuning, "--frame-cost-us", setup.frame_cost, "CPU time to send or receive a frame");
   add_duration(tuning, "--kilobyte-cost-us", setup.kilobyte_cost, "And for each 1,000 bytes of it");
   CLI11_PARSE(app, argc, argv);
+  if (setup.config.fanout_grows) setup.config.fanout = shape_for(setup.hosts).fanout;
   return run(options);
 }
