@@ -37,7 +37,7 @@ void read_flagged_fields(Decoder& decoder, std::uint8_t flags, Record& record) {
 }
 
 /// Decodes each record into `record`, and calls `visit`.
-void read_records(std::string_view bytes, std::uint8_t version, Record& record, auto visit) {
+[[gnu::flatten]] void read_records(std::string_view bytes, std::uint8_t version, Record& record, auto visit) {
   Decoder decoder(bytes);
   while (!decoder.done()) {
     std::uint8_t flags = 0;
@@ -63,26 +63,6 @@ void read_records(std::string_view bytes, std::uint8_t version, Record& record, 
 
 }  // namespace
 
-Load Load::of(const Record& record) {
-  const std::uint64_t handler =
-      record.handler_kind == 0 ? 0 : record.handler_payload.size() + kHandlerOverheadBytes;
-  return {.log = record.update.size() + handler, .retired = record.retired_bytes, .handlers = handler};
-}
-
-Load& Load::operator+=(const Load& other) {
-  log += other.log;
-  retired += other.retired;
-  handlers += other.handlers;
-  return *this;
-}
-
-Load& Load::operator-=(const Load& other) {
-  log -= other.log;
-  retired -= other.retired;
-  handlers -= other.handlers;
-  return *this;
-}
-
 void Run::tally(const Record& record) {
   if (record.client != 0) {
     const ClientSpan span{record.client, record.client_sequence, count_, 1};
@@ -96,7 +76,7 @@ void Run::tally(const Record& record) {
   last_client_sequence_ = record.client_sequence;
 }
 
-void Run::append(const Record& record) {
+[[gnu::flatten]] void Run::append(const Record& record) {
   std::uint8_t flags = record.handler_kind != 0 ? kHasHandler : 0;
   if (record.client != 0) {
     const bool follows = record.client == last_client_ && record.client_sequence == last_client_sequence_ + 1;

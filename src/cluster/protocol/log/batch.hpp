@@ -30,9 +30,23 @@ struct Load {
   std::uint64_t retired = 0;
   std::uint64_t handlers = 0;
 
-  static Load of(const Record& record);
-  Load& operator+=(const Load& other);
-  Load& operator-=(const Load& other);
+  static Load of(const Record& record) {
+    const std::uint64_t handler =
+        record.handler_kind == 0 ? 0 : record.handler_payload.size() + kHandlerOverheadBytes;
+    return {.log = record.update.size() + handler, .retired = record.retired_bytes, .handlers = handler};
+  }
+  Load& operator+=(const Load& other) {
+    log += other.log;
+    retired += other.retired;
+    handlers += other.handlers;
+    return *this;
+  }
+  Load& operator-=(const Load& other) {
+    log -= other.log;
+    retired -= other.retired;
+    handlers -= other.handlers;
+    return *this;
+  }
   friend Load operator+(Load a, const Load& b) { return a += b; }
 };
 

@@ -24,8 +24,10 @@ class Unsupported : public Malformed {
       : Malformed("it has " + what + " that only a later release knows; upgrade this member") {}
 };
 
+[[noreturn, gnu::noinline]] inline void throw_malformed(const char* complaint) { throw Malformed(complaint); }
+
 inline void require(bool condition, const char* complaint) {
-  if (!condition) throw Malformed(complaint);
+  if (!condition) throw_malformed(complaint);
 }
 
 /// Bytes of any length. A plain std::string is limited to kMaxTextBytes.
