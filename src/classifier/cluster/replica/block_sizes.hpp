@@ -35,8 +35,11 @@ class BlockSizes {
   };
 
   BlockSizes() = default;
-  BlockSizes(std::span<const Size> sizes, std::uint64_t leeway)
-      : sizes_(sizes.begin(), sizes.end()), leeway_(leeway) {}
+  BlockSizes(std::span<const Size> sizes, std::uint64_t leeway) { assign(sizes, leeway); }
+  void assign(std::span<const Size> sizes, std::uint64_t leeway) {
+    sizes_.assign(sizes.begin(), sizes.end());
+    leeway_ = leeway;
+  }
   // Of a table that has just been built. It is exact if all the rules have one size.
   static BlockSizes of(const Totals& totals);
 

@@ -22,10 +22,13 @@ const std::optional<BlockSizes>& KeptSizes::get() {
 
 void KeptSizes::use(unsigned copy) {
   const StoredSizes::Copy& stored = stored_.copies[copy];
-  sizes_ = stored.counting
-               ? std::optional(BlockSizes(std::span(stored.sizes).first(stored.count), stored.leeway))
-               : std::nullopt;
-  if (sizes_) sizes_->notes = shared_.note_counts[copy];
+  if (stored.counting) {
+    BlockSizes& sizes = sizes_ ? *sizes_ : sizes_.emplace();
+    sizes.assign(std::span(stored.sizes).first(stored.count), stored.leeway);
+    sizes.notes = shared_.note_counts[copy];
+  } else {
+    sizes_.reset();
+  }
   stored_.footprint.store(sizes_ ? sizes_->footprint() : 0, std::memory_order_relaxed);
   stored_.state.store(copy, std::memory_order_release);
   known_ = true;
