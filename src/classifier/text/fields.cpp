@@ -34,12 +34,12 @@ void refuse_if_csv(std::string_view word) {
                   quoted(word)));
 }
 
-void Fields::refuse_number(std::string_view text, std::string_view what, std::uint32_t limit,
+[[gnu::noinline]] void Fields::refuse_number(std::string_view text, std::string_view what, std::uint32_t limit,
                            std::uint32_t least) {
   throw InputError(fmt::format("the {} {} is not a number from {} to {}", what, quoted(text), least, limit));
 }
 
-void Fields::refuse_end(std::string_view what) {
+[[gnu::noinline]] void Fields::refuse_end(std::string_view what) {
   throw InputError(fmt::format("the line ends before the {}", what));
 }
 
@@ -58,19 +58,17 @@ std::optional<std::uint32_t> Fields::take_dotted_address() {
   std::uint32_t address = 0;
   for (int i = 0; i < 4; ++i) {
     if (i != 0 && (next == end || *next++ != '.')) return std::nullopt;
-    const bool hex = end - next > 2 && next[0] == '0' && (next[1] | ' ') == 'x';
     std::uint32_t octet = 0;
-    const auto parsed = hex ? std::from_chars(next + 2, end, octet, 16) : std::from_chars(next, end, octet);
-    if (parsed.ec != std::errc{} || octet > 255) return std::nullopt;
+    next = scan_number(next, end, octet);
+    if (next == nullptr || octet > 255) return std::nullopt;
     address = address << 8 | octet;
-    next = parsed.ptr;
   }
   if (next != end && !is_blank(*next) && *next != '/') return std::nullopt;
   rest_ = {next, end};
   return address;
 }
 
-IpAddress Fields::ipv6_address(std::string_view what, std::string_view otherwise) {
+[[gnu::noinline]] IpAddress Fields::ipv6_address(std::string_view what, std::string_view otherwise) {
   const std::string_view text = word_before("/", what);
   std::array<char, INET6_ADDRSTRLEN> terminated{};
   std::array<std::uint64_t, 2> halves{};
@@ -82,7 +80,7 @@ IpAddress Fields::ipv6_address(std::string_view what, std::string_view otherwise
                                std::ranges::count(text, ':') >= 2 ? "not an IPv6 address" : otherwise));
 }
 
-IpAddress Fields::address(std::string_view what) {
+[[gnu::flatten]] IpAddress Fields::address(std::string_view what) {
   if (done()) refuse_end(what);
   if (const auto dotted = take_dotted_address()) return {Family::kIpv4, Address::of_ipv4(*dotted)};
   return ipv6_address(what, "not a dotted IPv4 address");

@@ -24,14 +24,18 @@ std::string quoted(std::string_view text);
 // For a line. Fields::text() gives the text back.
 std::string in_quotes(std::string_view text);
 
-// Decimal, or hexadecimal after "0x".
+// Reads the number that begins at `next`, which is decimal, or hexadecimal after "0x". Returns its end, or
+// null if there is none of 32 bits.
+[[gnu::always_inline, gnu::flatten]] inline const char* scan_number(const char* next, const char* end, std::uint32_t& value) {
+  const bool hex = end - next > 2 && next[0] == '0' && (next[1] | ' ') == 'x';
+  const auto parsed = hex ? std::from_chars(next + 2, end, value, 16) : std::from_chars(next, end, value);
+  return parsed.ec == std::errc{} ? parsed.ptr : nullptr;
+}
+
 inline std::optional<std::uint32_t> to_number(std::string_view text, std::uint32_t limit) {
-  const bool hex = text.starts_with("0x") || text.starts_with("0X");
-  if (hex) text.remove_prefix(2);
   std::uint32_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data(), end, value, hex ? 16 : 10);
-  if (parsed.ec != std::errc{} || parsed.ptr != end || value > limit) return std::nullopt;
+  const char* const end = text.data() + text.size();
+  if (text.empty() || scan_number(text.data(), end, value) != end || value > limit) return std::nullopt;
   return value;
 }
 
@@ -103,8 +107,15 @@ class Fields {
     if (!done()) throw InputError(fmt::format("unexpected {} after the last column", quoted(rest_)));
   }
 
-  std::uint32_t number(std::string_view what, std::uint32_t limit, std::uint32_t least = 0) {
-    return number_in(word(what), what, limit, least);
+  [[gnu::flatten]] std::uint32_t number(std::string_view what, std::uint32_t limit, std::uint32_t least = 0) {
+    if (done()) refuse_end(what);
+    std::uint32_t value = 0;
+    const char* const end = rest_.data() + rest_.size();
+    const char* const next = scan_number(rest_.data(), end, value);
+    if (next == nullptr || (next != end && !ends_word(*next)) || value < least || value > limit)
+      refuse_number(word(what), what, limit, least);
+    rest_ = {next, end};
+    return value;
   }
 
   static std::uint32_t number_in(std::string_view text, std::string_view what, std::uint32_t limit,
@@ -149,12 +160,11 @@ class Fields {
   std::optional<std::uint32_t> take_dotted_address();
   IpAddress ipv6_address(std::string_view what, std::string_view otherwise);
 
+  static bool ends_word(char c) { return is_blank(c) || c == '/' || c == ':'; }
+
   std::size_t word_length() const {
     std::size_t length = 1;
-    while (length < rest_.size() && !is_blank(rest_[length]) && rest_[length] != '/' &&
-           rest_[length] != ':') {
-      ++length;
-    }
+    while (length < rest_.size() && !ends_word(rest_[length])) ++length;
     return length;
   }
 
