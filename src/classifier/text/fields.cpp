@@ -34,8 +34,8 @@ void refuse_if_csv(std::string_view word) {
                   quoted(word)));
 }
 
-[[gnu::noinline]] void Fields::refuse_number(std::string_view text, std::string_view what, std::uint32_t limit,
-                           std::uint32_t least) {
+[[gnu::noinline]] void Fields::refuse_number(std::string_view text, std::string_view what,
+                                             std::uint32_t limit, std::uint32_t least) {
   throw InputError(fmt::format("the {} {} is not a number from {} to {}", what, quoted(text), least, limit));
 }
 

@@ -26,7 +26,8 @@ std::string in_quotes(std::string_view text);
 
 // Reads the number that begins at `next`, which is decimal, or hexadecimal after "0x". Returns its end, or
 // null if there is none of 32 bits.
-[[gnu::always_inline, gnu::flatten]] inline const char* scan_number(const char* next, const char* end, std::uint32_t& value) {
+[[gnu::always_inline, gnu::flatten]] inline const char* scan_number(const char* next, const char* end,
+                                                                    std::uint32_t& value) {
   const bool hex = end - next > 2 && next[0] == '0' && (next[1] | ' ') == 'x';
   const auto parsed = hex ? std::from_chars(next + 2, end, value, 16) : std::from_chars(next, end, value);
   return parsed.ec == std::errc{} ? parsed.ptr : nullptr;

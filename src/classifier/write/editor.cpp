@@ -120,11 +120,42 @@ bool Editor::prepare_index(std::uint64_t gate) {
   return true;
 }
 
-[[gnu::flatten]] Status Editor::replace(const Place& place, Draft& draft, const Stamp& stamp) {
+void Editor::open_in_run(const Stamp& stamp) {
   before_.revision = after_.revision++;
   before_.bytes = after_.bytes;
   after_.mark = stamp.mark;
   how_.disposal = {.note = {stamp.note}, .gate = stamp.gate};
+}
+
+// The prefetches are as in make().
+[[gnu::flatten]] Status Editor::insert(const Rule& rule, std::uint32_t bytes, const Stamp& stamp) {
+  const Follower follower(table_, processor_);
+  follower.prefetch(rule.key.match, Reach::kEdges);
+  open_in_run(stamp);
+  after_.bytes += Domain::rounded_bytes(bytes);
+  ++after_.rules;
+  follower.prefetch(rule.key.match, Reach::kTargets);
+  return conclude_in_run(link(rule, bytes, nullptr));
+}
+
+[[gnu::flatten]] Status Editor::erase(const Place& place, const Stamp& stamp) {
+  const Match& match = index_.rule(place.held)->key.match;
+  const Follower follower(table_, processor_);
+  follower.prefetch(match, Reach::kEdges);
+  open_in_run(stamp);
+  after_.bytes -= table_.domain().block_bytes(place.held);
+  --after_.rules;
+  follower.prefetch(match, Reach::kTargets);
+  return conclude_in_run(mark_dead(place));
+}
+
+// `staged` is how the staging went.
+Status Editor::conclude_in_run(Status staged) {
+  return !is_settled() && conclude(staged == Status::ok) ? staged : Status::conflict;
+}
+
+[[gnu::flatten]] Status Editor::replace(const Place& place, Draft& draft, const Stamp& stamp) {
+  open_in_run(stamp);
   StoredRule& next = *draft.as<StoredRule>();
   const bool same_match =
       std::memcmp(&next.rule.key.match, &index_.rule(place.held)->key.match, sizeof(Match)) == 0;
@@ -145,7 +176,7 @@ bool Editor::prepare_index(std::uint64_t gate) {
   follower.prefetch(old_match, Reach::kTargets);
   Status status = link(draft);
   if (status == Status::ok) status = mark_dead(place);
-  return conclude(status == Status::ok) ? status : Status::conflict;
+  return conclude_in_run(status);
 }
 
 // Stages the edit, or makes it in place if it may and the edit keeps its rule's match.

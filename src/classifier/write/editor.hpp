@@ -83,7 +83,7 @@ class Editor {
   // For a run of changes of one edit each, in one firm turn. It ends at the first refusal.
   bool begin_run();
   bool is_settled() const { return journal_.kind.load(std::memory_order_relaxed) == Journal::Kind::kNone; }
-  // Comes before each replace(). False if the run is over, or there is no room for a new match.
+  // Comes before each of the next three. False if the run is over, or there is no room for a new match.
   bool continue_run(bool for_new_match, std::uint64_t gate) {
     if (!is_settled()) return false;
     epoch_ = header_.load_phase().epoch();
@@ -93,15 +93,21 @@ class Editor {
   // Replaces the only rule with a number by a StoredRule::copy_to() of it. Only the match of a rule without
   // details may differ, and no rule may have the new key.
   Status replace(const Place& place, Draft& draft, const Stamp& stamp);
+  // Inserts a valid and canonical rule without details, whose key no rule has.
+  Status insert(const Rule& rule, std::uint32_t bytes, const Stamp& stamp);
+  Status erase(const Place& place, const Stamp& stamp);
   const Index& index() const { return index_; }
   Structure structure() const { return header_.root_in(index_.heap)->structure; }
   host::Series& series() { return series_; }
-  std::uint64_t revision() const { return after_.revision; }
+  // After the run's last change.
+  const Totals& totals() const { return after_; }
 
  private:
   // editor.cpp
   bool conclude(bool commit);
+  Status conclude_in_run(Status staged);
   bool open(const Terms& terms);
+  void open_in_run(const Stamp& stamp);
   Result make(const Edit& edit, bool may_swap, Ref expected);
   Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
                           const PackedDetails* details);

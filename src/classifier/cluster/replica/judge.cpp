@@ -11,9 +11,9 @@ constexpr std::size_t kMostRepeats = 64;
 
 }  // namespace
 
-cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
-                              const std::optional<BlockSizes>& sizes) {
-  const Totals before = totals_ = store_.totals();
+[[gnu::flatten]] cluster::Verdict Judge::judge(const Conditions& conditions, std::span<const RuleEdit> edits,
+                                               const std::optional<BlockSizes>& sizes) {
+  const Totals before = totals_ = store_.totals_in_batch();
   if (conditions.revision && conditions.revision != before.revision) {
     return rejected(Rejection::kOtherRevision, before.revision);
   }
@@ -50,7 +50,7 @@ Judge::Namesakes& Judge::namesakes_of(std::uint32_t number) {
 }
 
 // Leaves at most one edit for each key of the numbers that have too many repeats.
-void Judge::merge_edits() {
+[[gnu::noinline]] void Judge::merge_edits() {
   struct Fate {
     bool existed;
     std::optional<Edit> last = {};
@@ -138,7 +138,7 @@ std::optional<NewRule> Judge::find(const RuleKey& key) const {
   return made != earlier_.rules.end() ? std::optional(made->second) : std::nullopt;
 }
 
-Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
+[[gnu::noinline]] Rejection Judge::find_only(std::uint32_t number, std::optional<NewRule>& found) {
   // Any number of rules may share it, so the search ends at the second.
   bool several = false;
   const auto visit = [&](NewRule rule) {

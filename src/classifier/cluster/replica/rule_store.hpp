@@ -99,6 +99,7 @@ class RuleStore {
 
   // The rest is for use within a batch.
 
+  virtual Totals totals_in_batch() const { return totals(); }
   // For at most Writer::kEditsPrefetched. What a store holds for them, it gives up at the next call.
   virtual void prefetch(std::span<const RuleEdit> edits) = 0;
   virtual std::optional<NewRule> find(const RuleKey& key) const = 0;

@@ -212,8 +212,13 @@ void LookupStore::prefetch(std::span<const RuleEdit> edits) {
   if (replacer_ || !edits.empty()) replacer().prepare(edits);
 }
 
+// The table's own calls read the phase, which lookups keep taking from this core.
+Totals LookupStore::totals_in_batch() const {
+  return replacer_ && replacer_->is_running() ? replacer_->totals() : table_.totals();
+}
+
 std::optional<NewRule> LookupStore::find(const RuleKey& key) const {
-  const Rule* rule = table_.find(key);
+  const Rule* rule = replacer_ && replacer_->is_running() ? replacer_->find(key) : table_.find(key);
   return rule != nullptr ? std::optional(copy_of(*rule)) : std::nullopt;
 }
 
@@ -236,6 +241,12 @@ BlockSizes LookupStore::count_sizes() const {
 
 void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
   for (const Step& step : change.steps) announce_edit(step.before, step.after.rule);
+  if (const auto status =
+          change.edits.size() == 1 ? replacer().insert_or_erase(change.edits.front(), terms) : std::nullopt) {
+    end_edits();
+    if (*status != Status::ok) fail(result_of(*status));
+    return;
+  }
   std::optional<Result> result;
   if (change.edits.size() == 1) result = replacer().make(change.edits.front(), terms);
   if (!result) {
@@ -257,7 +268,7 @@ void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
     return 0;
   end_edits();
   if (status != Status::ok) fail(result_of(status));
-  return replacer_->revision();
+  return replacer_->totals().revision;
 }
 
 void LookupStore::announce_edit(const Rule& before, const Rule& after) {

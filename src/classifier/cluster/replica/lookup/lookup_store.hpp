@@ -41,6 +41,7 @@ class LookupStore final : public RuleStore {
   void end_batch() override;
   bool give_back(cluster::Position failed) override;
 
+  Totals totals_in_batch() const override;
   void prefetch(std::span<const RuleEdit> edits) override;
   std::optional<NewRule> find(const RuleKey& key) const override;
   void for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const override;

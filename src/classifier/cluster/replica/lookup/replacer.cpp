@@ -86,9 +86,36 @@ Draft* Replacer::find_and_allocate(std::uint32_t number, Place& place) {
   return &single_;
 }
 
+// prepare() has fetched this way to the rule, and not the first tuple's bucket, which locate() would try.
+std::optional<Place> Replacer::place_of(const RuleKey& key) const {
+  const Index& index = editor_->index();
+  std::optional<Place> found;
+  const auto test = [&](const Place& place) {
+    if (index.rule(place.held)->key == key) found = place;
+    return found.has_value();
+  };
+  index.numbers().any_for_key(key, at_positions(index, test));
+  return found;
+}
+
+[[gnu::flatten]] const Rule* Replacer::find(const RuleKey& key) const {
+  const std::optional<Place> place = place_of(key.canonical());
+  return place ? editor_->index().rule(place->held) : nullptr;
+}
+
+[[gnu::flatten]] std::optional<Status> Replacer::insert_or_erase(const Edit& edit, const Terms& terms) {
+  forget();
+  const std::optional<Stamp> stamp = Stamp::of(terms);
+  if (edit.replaces() || edit.details || !stamp || !ready_ || !editor_->continue_run(true, stamp->gate))
+    return std::nullopt;
+  if (edit.operation == Operation::kInsert) return editor_->insert(edit.result(0), edit.bytes, *stamp);
+  const std::optional<Place> place = place_of(edit.key);
+  return place ? std::optional(editor_->erase(*place, *stamp)) : std::nullopt;
+}
+
 std::optional<Result> Replacer::make(const Edit& edit, const Terms& terms) {
   forget();
-  if (!ready_ || !editor_->is_settled()) return std::nullopt;
+  if (!is_running()) return std::nullopt;
   return editor_->change({&edit, 1}, terms);
 }
 

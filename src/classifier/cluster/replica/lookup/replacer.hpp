@@ -27,10 +27,16 @@ class Replacer {
   template <typename Announce>
   bool replace(const Conditions& conditions, const RuleEdit& edit, const Stamp& stamp, Status& status,
                Announce announce);
-  // Makes an edit that has been judged. Nothing if the table must be settled first.
+  // Makes a judged insertion or erasure that has no details. Nothing if it must go the long way.
+  std::optional<Status> insert_or_erase(const Edit& edit, const Terms& terms);
+  // Makes any edit that has been judged. Nothing if the table must be settled first.
   std::optional<Result> make(const Edit& edit, const Terms& terms);
 
-  std::uint64_t revision() const { return editor_->revision(); }
+  // False if the table has no index, or must be settled first. Otherwise all its versions are visible.
+  bool is_running() const { return ready_ && editor_->is_settled(); }
+  // These two are for a run that goes on.
+  const Totals& totals() const { return editor_->totals(); }
+  const Rule* find(const RuleKey& key) const;
 
  private:
   // The rest of the processor's drafts are for the index and the forest.
@@ -39,6 +45,7 @@ class Replacer {
   // Sets the place of the only rule with the number, and gives a draft of its size, if there is one.
   Draft* find_prepared(std::uint32_t number, Place& place);
   Draft* find_and_allocate(std::uint32_t number, Place& place);
+  std::optional<Place> place_of(const RuleKey& key) const;
   void allocate_from(std::size_t first);
   void forget();
 
