@@ -30,7 +30,16 @@ JobQueue::Job JobQueue::pop() {
   }
   std::unique_lock lock(mutex_);
   changed_.wait(lock, is_ready);
-  if (closed_) return nullptr;
+  return take();
+}
+
+JobQueue::Job JobQueue::try_pop() {
+  const std::lock_guard lock(mutex_);
+  return take();
+}
+
+JobQueue::Job JobQueue::take() {
+  if (closed_ || jobs_.empty()) return nullptr;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   return job;

@@ -22,11 +22,15 @@ class JobQueue {
   void push_at_once(Job job);
   /// Waits for the next job. Returns null once the queue is closed.
   Job pop();
+  /// The next job if one waits, or else null. It does not run the loop.
+  Job try_pop();
   /// Drops the jobs that wait. The loop must have stopped.
   void close();
 
  private:
   void add(Job job);
+  /// The caller holds mutex_.
+  Job take();
 
   EventLoop* const loop_;
   std::mutex mutex_;  // Guards the rest.

@@ -16,6 +16,8 @@ constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
 constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 /// What a replica prepares for so many records stays in its core's cache until it applies them.
 constexpr std::size_t kRecordsInRun = 512;
+/// Jobs that wait are run without a turn of the loop for this long, so that they share its messages.
+constexpr auto kLongestStreak = 1ms;
 
 }  // namespace
 
@@ -115,9 +117,13 @@ void Applier::run_jobs() {
   context_.is_coordinator() ? give_way() : host::request_short_slice();
   try {
     for (auto job = jobs_.pop(); job && !stop_.raised(); job = jobs_.pop()) {
-      std::exchange(job, nullptr)();
-      const std::lock_guard lock(mutex_);
-      ++trouble_.jobs_finished;
+      const auto until = std::chrono::steady_clock::now() + kLongestStreak;
+      while (job) {
+        std::exchange(job, nullptr)();
+        if (std::chrono::steady_clock::now() < until && !stop_.raised()) job = jobs_.try_pop();
+        const std::lock_guard lock(mutex_);
+        ++trouble_.jobs_finished;
+      }
     }
   } catch (...) {
     asio::post(context_.io, [error = std::current_exception()] { std::rethrow_exception(error); });
