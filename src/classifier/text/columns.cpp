@@ -51,7 +51,8 @@ Values bytes_that_fit(std::uint8_t value, std::uint8_t mask) {
 }
 
 // `rest` has every column but the addresses.
-std::unique_ptr<WideMatch> ipv6_match(Address source, Address destination, const Match& rest) {
+[[gnu::noinline]] std::unique_ptr<WideMatch> ipv6_match(Address source, Address destination,
+                                                        const Match& rest) {
   auto wide = std::make_unique<WideMatch>(
       WideMatch{Family::kIpv6, {source, rest.source_length}, {destination, rest.destination_length}});
   WideMatch& match = *wide;
@@ -74,7 +75,7 @@ std::unique_ptr<WideMatch> ipv6_match(Address source, Address destination, const
 
 }  // namespace
 
-std::unique_ptr<WideMatch> read_columns(Fields& fields, RuleText& text) {
+[[gnu::flatten]] std::unique_ptr<WideMatch> read_columns(Fields& fields, RuleText& text) {
   Match match;
   fields.skip('@');
   const IpAddress source = fields.address("source address");
