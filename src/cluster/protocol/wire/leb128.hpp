@@ -14,14 +14,16 @@ inline void append_leb128(std::string& out, std::uint64_t value) {
 
 /// Nothing if the number has more than 64 bits. `next_byte` throws if the input ends.
 template <class NextByte>
-std::optional<std::uint64_t> read_leb128(NextByte next_byte) {
+[[gnu::always_inline]] inline std::optional<std::uint64_t> read_leb128(NextByte next_byte) {
   std::uint64_t value = 0;
-  for (unsigned shift = 0;; shift += 7) {
+#pragma GCC unroll 9
+  for (unsigned shift = 0; shift < 63; shift += 7) {
     const std::uint8_t byte = next_byte();
-    if (shift == 63 && byte > 1) return std::nullopt;
     value |= std::uint64_t{byte & 0x7fU} << shift;
     if (byte < 0x80) return value;
   }
+  const std::uint64_t last = next_byte();
+  return last <= 1 ? std::optional(value | last << 63) : std::nullopt;
 }
 
 }  // namespace gracetree::protocol
