@@ -14,7 +14,10 @@ template <typename Result>
 class InOrder {
  public:
   InOrder(unsigned threads, std::function<void(Result)> take)
-      : threads_(threads_for(threads, kMostThreads)), take_(std::move(take)) {}
+      : threads_(threads_for(threads, kMostThreads)), take_(std::move(take)) {
+    // A core whose piece ends before the oldest would otherwise stand idle.
+    if (threads == 0 && threads_ > 1) threads_ = std::min(2 * threads_, kMostThreads);
+  }
 
   // A piece should take a millisecond or more, since it gets a thread of its own. With no thread to be had,
   // it runs on the caller's.
