@@ -73,7 +73,9 @@ TEST(Codec, EveryMatchComesBack) {
     Encoder(bytes).match(match);
     Decoder in(bytes);
     Details none;
-    ASSERT_EQ(in.match(none), match);
+    Match decoded;
+    in.match(decoded, none);
+    ASSERT_EQ(decoded, match);
     ASSERT_TRUE(in.done());
     ASSERT_EQ(parse_match(format_match(match)), match);
   }

@@ -50,11 +50,12 @@ void encode_rule(Encoder& out, const ImageRule& rule, Context& last) {
   last = {line.key.number, step, rule.bytes};
 }
 
-ImageRule decode_rule(Decoder& in, Context& last) {
+// `rule` must be as new.
+void decode_rule(Decoder& in, Context& last, ImageRule& rule) {
   const unsigned has = in.byte();
   require_format(has < 2 * kHasNotes, "a rule has an unknown field");
-  RuleLine line;
-  line.key.match = in.match(line.details);
+  RuleLine& line = rule.line;
+  in.match(line.key.match, line.details);
   if ((has & kHasStep) != 0) last.step = in.number();
   if ((has & kHasAction) != 0) line.action = in.number();
   line.version = (has & kHasVersion) != 0 ? in.number() : (has & kFirstVersion) != 0 ? 1 : 0;
@@ -65,7 +66,7 @@ ImageRule decode_rule(Decoder& in, Context& last) {
                      last.bytes <= kMaxRuleBytes,
                  "a rule's number or size is out of range");
   line.key.number = last.number += last.step;
-  return {std::move(line), last.bytes};
+  rule.bytes = last.bytes;
 }
 
 bool states_an_absence(const PackedDetails& details) {
@@ -213,11 +214,11 @@ std::vector<ImageRule> ImagePiece::decode() const {
     in.speak(vocabulary);
     Context last{block.number_before};
     for (std::uint32_t i = 0; i < block.rules; ++i) {
-      ImageRule rule = decode_rule(in, last);
-      require_format(last.step != 0 || (i != 0 && rules.back().line.key < rule.line.key),
+      ImageRule& rule = rules.emplace_back();
+      decode_rule(in, last, rule);
+      require_format(last.step != 0 || (i != 0 && rules.end()[-2].line.key < rule.line.key),
                      "the rules are out of order");
       has_notes = has_notes || rule.line.details.has_notes();
-      rules.push_back(std::move(rule));
     }
     require_format(in.done() && last.number == block.last_number, "a block is not what its header says");
   }

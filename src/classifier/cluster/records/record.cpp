@@ -46,7 +46,7 @@ void decode_edit(Decoder& in, RuleEdit& edit) {
   require_format(has < 2 * kHasNotes && (has & 3) < kOperations.size(), "an edit is of an unknown kind");
   edit.operation = kOperations[has & 3];
   edit.number = in.number();
-  if ((has & kHasMatch) != 0) edit.match = in.match(edit.details);
+  if ((has & kHasMatch) != 0) in.match(edit.match.emplace(), edit.details);
   if ((has & kHasAction) != 0) edit.action = in.number();
   if ((has & kHasVersion) != 0) edit.version = in.number();
   if ((has & kHasBytes) != 0) edit.bytes = in.number();

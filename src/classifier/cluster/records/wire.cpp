@@ -97,7 +97,7 @@ void Encoder::wide_match(const PackedDetails& wide) {
   }
 }
 
-Match Decoder::wide_match(unsigned shape, Details& details) try {
+[[gnu::noinline]] Match Decoder::wide_match(unsigned shape, Details& details) try {
   require_format(shape < 2 * kWideHasFlags, "a match has an unknown field");
   WideMatch wide{.family = static_cast<Family>(shape & 3), .fragment = static_cast<Fragment>(shape >> 2 & 7)};
   for (Prefix* prefix : {&wide.source, &wide.destination}) {
@@ -176,12 +176,15 @@ void Encoder::match(const Match& match, const PackedDetails* details) {
   }
 }
 
-Match Decoder::match(Details& details) {
+[[gnu::flatten]] void Decoder::match(Match& into, Details& details) {
   const unsigned shape = byte();
   const unsigned rest = byte();
   require_format(rest < (vocabulary_ == Vocabulary::kDetails ? kWide + 1 : kHasIcmpCode),
                  "a match has an unknown field");
-  if (rest == kWide) return wide_match(shape, details);
+  if (rest == kWide) {
+    into = wide_match(shape, details);
+    return;
+  }
   Match match;
   get_prefix(*this, shape & 3, match.source, match.source_length);
   get_prefix(*this, shape >> 2 & 3, match.destination, match.destination_length);
@@ -202,7 +205,7 @@ Match Decoder::match(Details& details) {
     match.icmp_code_mask = byte();
   }
   require_format(match.valid(), "a match is not valid");
-  return match.canonical();
+  into = match.canonical();
 }
 
 }  // namespace gracetree::classifier

@@ -73,8 +73,9 @@ class Decoder {
     return {std::exchange(next_, next_ + length), length};
   }
 
-  // Valid and canonical. Sets `details` only if the match is wide.
-  Match match(Details& details);
+  // Reads a valid and canonical match in place, since copying it would take longer than reading it. Sets
+  // `details` only if the match is wide.
+  void match(Match& into, Details& details);
   // Adds notes to the details of this match.
   void notes(const Match& match, Details& details);
 
