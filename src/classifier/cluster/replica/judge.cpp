@@ -92,9 +92,11 @@ bool Judge::fits(const Conditions& conditions, const Totals& before,
   if (!conditions.spare || !sizes || !sizes_ || !with_old_)
     return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
   // A table of an earlier release may be past the room already.
-  const std::uint64_t used = sizes->footprint();
-  return sizes_->footprint() <= std::max(conditions.room, used) &&
-         with_old_->footprint() <= std::max(conditions.room + *conditions.spare, used);
+  const auto within = [&old = *sizes](std::uint64_t bytes, std::uint64_t room) {
+    return bytes <= room || bytes <= old.footprint();
+  };
+  return within(sizes_->footprint(), conditions.room) &&
+         within(with_old_->footprint(), conditions.room + *conditions.spare);
 }
 
 Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {

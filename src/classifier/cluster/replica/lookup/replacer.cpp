@@ -26,7 +26,8 @@ void clear_rest(const Draft& draft, std::size_t bytes) {
   std::array<const Bucket*, kMostPrefetched> homes;
   std::size_t new_matches = 0;
   for (const RuleEdit& edit : edits) {
-    if (const auto home = edit.match ? likely_home(index, *edit.match) : std::nullopt)
+    if (!edit.match || edit.operation == Operation::kErase) continue;
+    if (const auto home = likely_home(index, *edit.match))
       homes[new_matches++] = &index.buckets[home->bucket];
   }
   for (const Bucket* home : std::span(homes).first(new_matches)) prefetch_to_write(home);
