@@ -41,7 +41,7 @@ enum class Rejection : std::uint8_t {
   kTableExists = 10,   // a table has the new name
   kTooManyTables = 11,    // see kMaxNamedTables
   kTooManyCounters = 12,  // see kMaxCounters
-  kSessionEnded = 13,     // see RuleClient::begin_session()
+  kSessionEnded = 13,     // this client has an ended session or an outdated table, so make another
 };
 
 enum class Effect : std::uint8_t {

@@ -21,6 +21,9 @@ namespace {
 
 constexpr std::string_view kTooLarge =
     "the change's new blocks would pass retired_limit_bytes, or its record is too long; make it in parts";
+constexpr std::string_view kOutdatedTable =
+    "this host was behind, and opened a table that has been deleted; another may have its name, so start "
+    "again";
 
 std::string describe(Rejection rejection, std::uint64_t revision) {
   switch (rejection) {
@@ -108,12 +111,11 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
 
 // Another host may have just given the name to a new table. With no root this soon gives up, so that the
 // host's own rules can still be read.
-Table open_latest(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
-                  std::chrono::milliseconds timeout, std::string_view name) {
-  Table main = open_when_joined(config.members[host], client, timeout, kMainTableName);
-  if (name == kMainTableName) return main;
-  std::ignore = cluster::Client(config, host, {.timeout = timeout}).submit({});
-  return open_when_joined(config.members[host], client, timeout, name);
+bool learn_latest_table(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
+                        std::chrono::milliseconds timeout, std::string_view name) {
+  if (name == kMainTableName) return true;
+  open_when_joined(config.members[host], client, timeout, kMainTableName);
+  return static_cast<bool>(cluster::Client(config, host, {.timeout = timeout}).submit({}));
 }
 
 RuleScope checked(RuleScope scope) {
@@ -254,7 +256,8 @@ class RuleClient::Impl {
         owned_client(std::make_unique<cluster::Client>(config, host, options)),
         client(*owned_client),
         loader(config, host),
-        table(open_latest(config, host, client, timeout, scope.table)),
+        has_latest_table(learn_latest_table(config, host, client, timeout, scope.table)),
+        table(open_when_joined(member, client, timeout, scope.table)),
         shared(SharedState::of(table)),
         limits(table.domain(), config) {}
 
@@ -375,7 +378,20 @@ class RuleClient::Impl {
     }
     on_their_way.remove(blocks);
     if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
+    explain_missing_table(change);
     return change;
+  }
+
+  // The end of an outdated table does not show that no table has its name.
+  void explain_missing_table(ChangeReceipt& receipt) const {
+    if (receipt.rejection == Rejection::kNoTable && !has_latest_table)
+      receipt = refusal(Rejection::kSessionEnded, 0, std::string(kOutdatedTable));
+  }
+
+  void require_own(const Table& current) const {
+    if (current.id() == table.id() && current.exists()) return;
+    if (has_latest_table) refuse_table(scope.table);
+    throw cluster::Error(std::string(kOutdatedTable));
   }
 
   const cluster::Config cluster_file;
@@ -386,6 +402,7 @@ class RuleClient::Impl {
   std::unique_ptr<cluster::Client> owned_client;
   cluster::Client& client;
   const cluster::Loader loader;
+  const bool has_latest_table;  // or else the name may have passed to another before the client was made
   const Table table;
   const SharedState& shared;
   const Table main = Table::open(table.domain()).value_or(table);
@@ -557,6 +574,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   const std::string header = impl_->header(options.if_revision);
   ChangeReceipt receipt =
       interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id()}));
+  impl_->explain_missing_table(receipt);
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);
   receipt.revision = value.revision(impl_->table.revision());
@@ -567,7 +585,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
 RuleClient::Listing RuleClient::list() {
   const Table current = open_when_joined(impl_->member, impl_->client, impl_->timeout, impl_->scope.table);
   Listing listing = list_rules(current, impl_->timeout);
-  if (current.id() != table().id() || !current.exists()) refuse_table(impl_->scope.table);
+  impl_->require_own(current);
   return listing;
 }
 
