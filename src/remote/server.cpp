@@ -145,7 +145,7 @@ class Server final : public v1::Rules::Service {
       in.clear_scope();
       stream->SendInitialMetadata();
       service::ReceiptQueue queue;
-      // It takes every receipt, also once the client has gone, so no callback outlasts the queue.
+      // This thread takes every receipt, also once the client has gone, so no callback outlasts the queue.
       const std::jthread answerer([&](const std::stop_token& stop) {
         const std::stop_callback closing(stop, [&] { queue.close(); });
         v1::Receipts out;

@@ -8,7 +8,7 @@ using State = Membership::State;
 bool HostRole::awaits_checkpoint() const {
   if (!host_) return true;
   const auto host = host_->status();
-  // One that refuses the log will get nothing from it, and says why.
+  // A host that refuses the log will get nothing from it, and says why.
   return host.awaits_checkpoint || (host.problem.empty() && !replica_.keeper()->has_caught_up());
 }
 

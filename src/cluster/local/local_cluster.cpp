@@ -139,8 +139,8 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
       host::sleep_for(kPoll);
     }
   } catch (const Error& error) {
-    // Those that run may be the quorum, or hosts for which every free would wait. But without a coordinator
-    // they are of no use.
+    // The agents that run may be the quorum, or hosts for which every free would wait. But without a
+    // coordinator they are of no use.
     if (!keeps_a_coordinator(config, started)) {
       for (auto& [member, child] : started) {
         if (!child.exit_status()) ::kill(child.pid(), SIGTERM);
