@@ -31,15 +31,9 @@ struct BestLanes {
 };
 
 struct Portable {
-  static KeySet at_most(const PerKey& values, const PerKey& limits) {
+  static KeySet at_least(const PerKey& values, std::uint32_t least) {
     KeySet keys = 0;
-    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] <= limits[key] ? 1U : 0U) << key;
-    return keys;
-  }
-
-  static KeySet odd(const PerKey& values) {
-    KeySet keys = 0;
-    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] & 1) << key;
+    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] >= least ? 1U : 0U) << key;
     return keys;
   }
 
@@ -88,21 +82,11 @@ struct Avx2 {
     return static_cast<std::uint32_t>(_mm256_movemask_ps(_mm256_castsi256_ps(lanes)));
   }
 
-  [[gnu::target("avx2")]] static std::uint32_t at_most(__m256i values, __m256i limits) {
-    return top_bits(_mm256_cmpeq_epi32(values, _mm256_min_epu32(values, limits)));
-  }
-
-  [[gnu::target("avx2")]] static KeySet at_most(const PerKey& values, const PerKey& limits) {
+  [[gnu::target("avx2")]] static KeySet at_least(const PerKey& values, std::uint32_t least) {
+    const __m256i leasts = _mm256_set1_epi32(static_cast<int>(least));
     KeySet keys = 0;
     for (unsigned key = 0; key < kKeysAtOnce; key += 8)
-      keys |= at_most(load(&values[key]), load(&limits[key])) << key;
-    return keys;
-  }
-
-  [[gnu::target("avx2")]] static KeySet odd(const PerKey& values) {
-    KeySet keys = 0;
-    for (unsigned key = 0; key < kKeysAtOnce; key += 8)
-      keys |= top_bits(_mm256_slli_epi32(load(&values[key]), 31)) << key;
+      keys |= top_bits(_mm256_cmpeq_epi32(leasts, _mm256_min_epu32(leasts, load(&values[key])))) << key;
     return keys;
   }
 
@@ -168,12 +152,11 @@ Candidate better_of(Candidate a, Candidate b) {
 
 // The best in a leaf and in those that follow it. Entries worse than `limit` may be passed over.
 template <std::size_t kWords, typename Machine>
-Candidate best_from(TreeMemory<kWords> memory, std::uint32_t target, const Key<kWords>& key,
-                    const Score& limit) {
-  Candidate best = best_in<kWords, Machine>(memory.leaf(target), key);
+Candidate best_from(TreeMemory<kWords> memory, const Leaf<kWords>& head, const Key<kWords>& key,
+                    Score limit) {
+  Candidate best = best_in<kWords, Machine>(head, key);
   // Few leaves lead on, and few of a long run hold the key.
-  for (Edge next = memory.leaf(target).next.load();
-       next.target != 0 && next.bound <= std::min(best.score, limit);)
+  for (Edge next = head.next.load(); next.target != 0 && next.bound <= std::min(best.score, limit);)
     [[unlikely]] {
       const Leaf<kWords>& leaf = memory.leaf(next.target);
       if (Machine::lanes(leaf, key) != 0) best = better_of(best, best_in<kWords, Machine>(leaf, key));
@@ -182,164 +165,172 @@ Candidate best_from(TreeMemory<kWords> memory, std::uint32_t target, const Key<k
   return best;
 }
 
-// With kLarge, each line is asked for in one pass over the keys and read in the next. A core can wait for a
-// hundred prefetches at once, but only for a dozen loads whose values it needs.
+// A walk is one key's way down one tree. With kLarge, each line is asked for in one pass over the walks and
+// read in the next. A core can wait for a hundred prefetches at once, but only for a dozen loads whose values
+// it needs.
 template <std::size_t kWords, typename Machine, bool kLarge>
 class Descent {
  public:
   Descent(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys, Candidates& found)
-      : memory_(forest.memory<kWords>()),
-        slots_(slots),
-        keys_(keys),
-        found_(found),
-        is_divided_(!forest.division.hashed().empty()),
-        lists_sources_(forest.lists_ipv6_sources) {}
+      : memory_(forest.memory<kWords>()), forest_(forest), slots_(slots), keys_(keys), found_(found) {}
 
-  // The first tree settles most keys, and goes alone. The others go a few at a time.
-  void run(const Forest::Roots& roots) const {
+  // The first tree settles most keys, and goes alone. The others go together.
+  void run() const {
+    const Forest::Roots& roots = forest_.roots[Forest::family_of(kWords)];
     const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
     fill(found_.scores, Candidate::kNone);
     fill(found_.positions, 0);
-    for (std::size_t tree = 0, most = 1; tree < kMostTrees; most = kTreesAtOnce) {
-      std::array<Walk, kTreesAtOnce> walks;
-      std::size_t count = 0;
-      for (; tree < kMostTrees && count < most; ++tree) {
-        const Edge root = roots[tree].load();
-        if (root.target == 0) tree = kMostTrees;
-        count += root.target != 0 && enter(root, all, walks[count]) ? 1 : 0;
-      }
-      if (count == 0) break;
-      descend(std::span(walks).first(count));
-      for (Walk& walk : std::span(walks).first(tests_sources_first() ? count : 0)) test_sources(walk);
-      for (const Walk& walk : std::span(walks).first(count)) test_leaves(walk);
+    Walks walks;
+    Progress progress;
+    const Edge first = roots[0].load();
+    if (first.target == 0) return;
+    enter<Round::kFirst>(first, all, walks, progress);
+    finish<Round::kFirst>(walks, std::exchange(progress, {}));
+    for (const SharedEdge& shared : std::span(roots).subspan(1)) {
+      const Edge root = shared.load();
+      if (root.target == 0) break;
+      const KeySet keys = all & Machine::at_least(found_.scores, root.bound);
+      if (keys == 0) continue;
+      if (progress.count + std::popcount(keys) > kMostWalks)
+        finish<Round::kLater>(walks, std::exchange(progress, {}));
+      enter<Round::kLater>(root, keys, walks, progress);
     }
-    alignas(64) PerKey worst;
-    fill(worst, kWorstScore);
-    found_.keys = Machine::at_most(found_.scores, worst);
+    if (progress.count != 0) finish<Round::kLater>(walks, progress);
   }
 
  private:
-  static constexpr std::size_t kTreesAtOnce = 4;
   static constexpr std::size_t kPieces = Leaf<kWords>::kPieces;
+  static constexpr std::size_t kMostWalks = 64;
+  using WalkSet = std::uint64_t;
 
-  // The keys' places in one tree.
-  struct alignas(64) Walk {
-    PerKey targets, bounds;
-    PerKey edges;  // the offsets of those that the keys `at_edges` are to read
-    KeySet at_edges, at_leaves;
-    bool is_one_leaf;
+  // In the first round, each key has the walk with its own number, and no entry has a rival.
+  enum class Round : std::uint8_t { kFirst, kLater };
+
+  struct Walks {
+    template <Round kRound>
+    std::size_t key(std::size_t walk) const {
+      return kRound == Round::kFirst ? walk : keys[walk];
+    }
+
+    std::array<std::uint32_t, kMostWalks> keys;
+    std::array<std::uint32_t, kMostWalks> places;  // an edge's offset, and then its target
+  };
+
+  struct Progress {
+    std::size_t count = 0;
+    WalkSet at_edges = 0;
+    WalkSet arrived = 0;  // at a node or a leaf that may have a better entry
+    WalkSet leaves = 0;   // whose targets are leaves
   };
 
   // Most packets match nothing in a block list, and half of a leaf's lines are enough to tell.
-  bool tests_sources_first() const { return kLarge && kWords == kIpv6Words && lists_sources_; }
+  bool tests_sources_first() const { return kLarge && kWords == kIpv6Words && forest_.lists_ipv6_sources; }
 
-  SharedEdge& edge_for(std::size_t key, const Node<kWords>& masks, Node<kWords>& node) const {
-    return node.children()[masks.template child_for<Machine::extract>(keys_[key])];
-  }
-
-  static void read(const SharedEdge& shared, std::size_t key, Walk& walk) {
-    const Edge edge = shared.load();
-    walk.targets[key] = edge.target;
-    walk.bounds[key] = edge.bound;
-  }
-
-  void approach(SharedEdge& edge, std::size_t key, Walk& walk) const {
-    if (!kLarge) return read(edge, key, walk);
-    prefetch_line(&edge);
-    walk.edges[key] = static_cast<std::uint32_t>(reinterpret_cast<std::byte*>(&edge) - memory_.base);
-  }
-
-  // False if no key needs the tree.
-  bool enter(Edge root, KeySet keys, Walk& walk) const {
-    fill(walk.bounds, root.bound);
-    keys &= Machine::at_most(walk.bounds, found_.scores);
-    if (keys == 0) return false;
-    fill(walk.targets, root.target);
-    walk.at_leaves = root.is_leaf() ? keys : 0;
-    walk.at_edges = root.is_leaf() ? 0 : keys;
-    walk.is_one_leaf = root.is_leaf();
-    if (root.is_leaf()) return true;
+  template <Round kRound>
+  void enter(Edge root, KeySet keys, Walks& walks, Progress& progress) const {
+    const WalkSet added = (host::bit(std::popcount(keys)) - 1) << progress.count;
+    const auto for_each_added = [&](auto visit) {
+      if (kRound == Round::kFirst) return for_each_below(keys_.size(), visit);
+      host::for_each_bit(keys, [&](std::uint32_t key) {
+        walks.keys[progress.count] = key;
+        visit(progress.count++);
+      });
+    };
+    if (root.is_leaf()) {
+      for_each_added([&](std::size_t walk) { walks.places[walk] = root.target; });
+      progress.arrived |= added;
+      progress.leaves |= added;
+      return;
+    }
     Node<kWords>& node = memory_.node(root.target);
     const Node<kWords> masks = node;  // a copy, which stays in registers
-    for_each_key(keys, [&](std::size_t key) { approach(edge_for(key, masks, node), key, walk); });
-    return true;
+    for_each_added([&](std::size_t walk) { pass<kRound>(node, masks, walk, walks, progress); });
+    if (kLarge) progress.at_edges |= added;
   }
 
-  void descend(std::span<Walk> walks) const {
+  template <Round kRound>
+  void pass(Node<kWords>& node, const Node<kWords>& masks, std::size_t walk, Walks& walks,
+            Progress& progress) const {
+    SharedEdge& edge =
+        node.children()[masks.template child_for<Machine::extract>(keys_[walks.template key<kRound>(walk)])];
+    if (!kLarge) return follow<kRound>(edge, walk, walks, progress);
+    prefetch_line(&edge);
+    walks.places[walk] = static_cast<std::uint32_t>(reinterpret_cast<std::byte*>(&edge) - memory_.base);
+  }
+
+  template <Round kRound>
+  void follow(const SharedEdge& shared, std::size_t walk, Walks& walks, Progress& progress) const {
+    const Edge edge = shared.load();
+    const Score limit = kRound == Round::kFirst ? kWorstScore : found_.scores[walks.keys[walk]];
+    walks.places[walk] = edge.target;
+    progress.arrived |= WalkSet{edge.bound <= limit} << walk;
+    progress.leaves |= WalkSet{edge.is_leaf()} << walk;
+    if (!kLarge) return;
+    const std::uint32_t target =
+        kRound == Round::kFirst ? edge.target : if_at_most(edge.bound, limit, edge.target, 0U);
+    tests_sources_first() ? prefetch_sources(memory_, target) : prefetch_leaf(memory_, target);
+  }
+
+  template <Round kRound>
+  void finish(Walks& walks, Progress progress) const {
     for (;;) {
-      KeySet at_nodes = 0;
-      for (Walk& walk : walks) {
-        for_each_key(kLarge ? walk.at_edges : 0, [&](std::size_t key) {
-          read(*reinterpret_cast<const SharedEdge*>(memory_.base + walk.edges[key]), key, walk);
-        });
-        const KeySet going_on = walk.at_edges & Machine::at_most(walk.bounds, found_.scores);
-        for_each_key(kLarge ? going_on : 0, [&](std::size_t key) {
-          tests_sources_first() ? prefetch_sources(memory_, walk.targets[key])
-                                : prefetch_leaf(memory_, walk.targets[key]);
-        });
-        walk.at_leaves |= going_on & Machine::odd(walk.targets);
-        at_nodes |= walk.at_edges = going_on & ~walk.at_leaves;
-      }
-      if (at_nodes == 0) return;
-      for (Walk& walk : walks) {
-        for_each_key(walk.at_edges, [&](std::size_t key) {
-          Node<kWords>& node = memory_.node(walk.targets[key]);
-          approach(edge_for(key, node, node), key, walk);
-        });
-      }
+      host::for_each_bit(kLarge ? progress.at_edges : 0, [&](std::size_t walk) {
+        follow<kRound>(*reinterpret_cast<const SharedEdge*>(memory_.base + walks.places[walk]), walk, walks,
+                       progress);
+      });
+      progress.at_edges = progress.arrived & ~progress.leaves;
+      if (progress.at_edges == 0) break;
+      progress.arrived &= progress.leaves;
+      host::for_each_bit(progress.at_edges, [&](std::size_t walk) {
+        Node<kWords>& node = memory_.node(walks.places[walk]);
+        pass<kRound>(node, node, walk, walks, progress);
+      });
     }
+    WalkSet at_leaves = progress.arrived;
+    if (tests_sources_first()) {
+      at_leaves = with_addresses_held<kRound, kPieces / 2>(at_leaves, walks);
+      host::for_each_bit(at_leaves, [&](std::size_t walk) { prefetch_leaf(memory_, walks.places[walk]); });
+    }
+    // In a divided forest most packets are for hashed rules, and match no entry.
+    if (!forest_.division.hashed().empty())
+      at_leaves = with_addresses_held<kRound, kPieces>(at_leaves, walks);
+    for_each_key(at_leaves, [&](std::size_t walk) {
+      test_leaf<kRound>(memory_.leaf(walks.places[walk]), walks.template key<kRound>(walk));
+    });
   }
 
   // A third of the whole test, which turns away most keys that match nothing.
-  template <std::size_t kTested>
-  KeySet with_addresses_held(const Walk& walk) const {
-    KeySet keys = 0;
-    for_each_key(walk.at_leaves, [&](std::size_t key) {
-      const Leaf<kWords>& leaf = memory_.leaf(walk.targets[key]);
+  template <Round kRound, std::size_t kTested>
+  WalkSet with_addresses_held(WalkSet at_leaves, const Walks& walks) const {
+    WalkSet held = 0;
+    for_each_key(at_leaves, [&](std::size_t walk) {
+      const Leaf<kWords>& leaf = memory_.leaf(walks.places[walk]);
       const std::uint32_t reasons =
-          leaf.next.load().target | (Machine::template may_hold<kTested>(leaf, keys_[key]) ? 1 : 0);
-      keys |= (reasons != 0 ? 1U : 0U) << key;
+          leaf.next.load().target |
+          (Machine::template may_hold<kTested>(leaf, keys_[walks.template key<kRound>(walk)]) ? 1 : 0);
+      held |= WalkSet{reasons != 0} << walk;
     });
-    return keys;
+    return held;
   }
 
-  void test_sources(Walk& walk) const {
-    if (walk.is_one_leaf) return;  // such as a default rule's, which is in the cache
-    walk.at_leaves = with_addresses_held<kPieces / 2>(walk);
-    for_each_key(walk.at_leaves, [&](std::size_t key) { prefetch_leaf(memory_, walk.targets[key]); });
-  }
-
-  void test_leaves(const Walk& walk) const {
-    const KeySet keys = is_divided_ ? with_addresses_held<kPieces>(walk) : walk.at_leaves;
-    if (keys == 0) return;
-    Candidates own;
-    fill(own.scores, kNoScore);
-    fill(own.positions, 0);
-    for_each_key(keys, [&](std::size_t key) {
-      const Candidate best =
-          best_from<kWords, Machine>(memory_, walk.targets[key], keys_[key], found_.scores[key]);
-      own.scores[key] = best.score;
-      own.positions[key] = best.position;
-      if (kLarge)
-        prefetch_line(slots_ +
-                      if_at_most(best.score, kWorstScore, static_cast<std::uint32_t>(best.position), 0U));
-    });
-    // As better_of(), in a form that compilers vectorize.
-    for (std::size_t key = 0; key < kKeysAtOnce; ++key) {
-      const Score score = own.scores[key], before = found_.scores[key];
-      const SlotPosition position = own.positions[key], kept = found_.positions[key];
-      const SlotPosition newer = score == before ? Candidate::kTied : position;
-      found_.positions[key] = score <= before ? newer : kept;
-      found_.scores[key] = std::min(score, before);
-    }
+  template <Round kRound>
+  void test_leaf(const Leaf<kWords>& leaf, std::size_t key) const {
+    const Score before = kRound == Round::kFirst ? Candidate::kNone : found_.scores[key];
+    auto [score, position] = best_from<kWords, Machine>(memory_, leaf, keys_[key], before);
+    if (kLarge) prefetch_line(slots_ + if_at_most(score, before, static_cast<std::uint32_t>(position), 0U));
+    // As better_of(), with no branch.
+    if (kRound == Round::kLater)
+      position = if_at_most(score, before, if_at_most(before, score, Candidate::kTied, position),
+                            found_.positions[key]);
+    found_.scores[key] = std::min(score, before);
+    found_.positions[key] = position;
   }
 
   const TreeMemory<kWords> memory_;
+  const Forest& forest_;
   const Slot* const slots_;
   const std::span<const Key<kWords>> keys_;
   Candidates& found_;
-  const bool is_divided_;  // most packets are then for hashed rules, and match no entry
-  const bool lists_sources_;
 };
 
 // Calls `test(leaf's target)` for each tree in which the key may do as well as `limit`, which that may lower.
@@ -371,10 +362,10 @@ void on_this_machine(Work work) {
 template <std::size_t kWords>
 void find_candidates(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys,
                      Candidates& found) {
-  const Forest::Roots& roots = forest.roots[Forest::family_of(kWords)];
   on_this_machine([&]<typename Machine>(Machine) {
-    forest.is_large ? Descent<kWords, Machine, true>(forest, slots, keys, found).run(roots)
-                    : Descent<kWords, Machine, false>(forest, slots, keys, found).run(roots);
+    forest.is_large ? Descent<kWords, Machine, true>(forest, slots, keys, found).run()
+                    : Descent<kWords, Machine, false>(forest, slots, keys, found).run();
+    found.keys = ~Machine::at_least(found.scores, Candidate::kNone);
   });
 }
 
@@ -399,8 +390,9 @@ Candidate find_candidate(const Forest& forest, const Key<kWords>& key) {
   on_this_machine([&]<typename Machine>(Machine) {
     Candidate best;
     descend_alone<kWords, Machine>(forest, key, best.score, [&](Edge edge) {
-      best =
-          better_of(best, best_from<kWords, Machine>(forest.memory<kWords>(), edge.target, key, best.score));
+      best = better_of(
+          best, best_from<kWords, Machine>(forest.memory<kWords>(), forest.memory<kWords>().leaf(edge.target),
+                                           key, best.score));
     });
     found = best;
   });

@@ -12,13 +12,21 @@ inline constexpr std::size_t kKeysAtOnce = 32;
 using KeySet = std::uint32_t;
 
 template <typename Visit>
-void for_each_key(std::uint64_t keys, Visit visit) {
-  if (keys == KeySet(~0U)) {
-#pragma GCC unroll 4
-    for (std::size_t key = 0; key < kKeysAtOnce; ++key) visit(key);
-    return;
+void for_each_below(std::size_t count, Visit visit) {
+  std::size_t key = 0;
+  for (; key + 2 <= count; key += 2) {
+    visit(key);
+    visit(key + 1);
   }
-  for (; keys != 0; keys &= keys - 1) visit(static_cast<unsigned>(std::countr_zero(keys)));
+  if (key < count) visit(key);
+}
+
+// The end of a full burst's loop is easier to predict.
+template <typename Visit>
+void for_each_key(std::uint64_t keys, Visit visit) {
+  if (keys != KeySet(~0U)) return host::for_each_bit(keys, visit);
+#pragma GCC unroll 4
+  for (std::size_t key = 0; key < kKeysAtOnce; ++key) visit(key);
 }
 
 // The best entry that holds a key.

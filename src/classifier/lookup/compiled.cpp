@@ -68,21 +68,21 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
 
   const Index index = index_;  // a copy, which stays in registers
   std::array<const StoredRule*, kKeysAtOnce> versions;
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < count; ++i) {
+  for_each_below(count, [&](std::size_t i) {
     versions[i] = version_at(index, found.positions[i]);
     prefetch_line(versions[i]);
     if (kWords == kIpv6Words && versions[i] != nullptr) prefetch_line(versions[i] + 1);
-  }
+  });
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
-    for_each_key(found.keys, [&](std::size_t i) {
+    const auto one = [&](std::size_t i) {
       if (is_answer(versions[i], scoring, found.scores[i], packets[places(i)])) [[likely]] {
         answers[places(i)] = &versions[i]->rule;
       } else {
         unsettled |= host::bit(i);
       }
-    });
+    };
+    found.keys == host::bit(count) - 1 ? for_each_below(count, one) : host::for_each_bit(found.keys, one);
   };
   // The usual case gets a loop of its own.
   forest_.scoring.narrowness_bits == 0 ? check({}) : check(forest_.scoring);
@@ -131,8 +131,8 @@ template const Rule* ForestSearch::find_alone(const WidePacket&) const;
 [[gnu::noinline]] void ForestSearch::find_positions(Candidates& found) const {
   const NumberIndex numbers = index_.numbers();
   const auto number_of = [&](std::size_t i) { return forest_.scoring.number_of(found.scores[i]); };
-  for_each_key(found.keys, [&](std::size_t i) { prefetch_line(&numbers.home(number_of(i))); });
-  for_each_key(found.keys, [&](std::size_t i) {
+  host::for_each_bit(found.keys, [&](std::size_t i) { prefetch_line(&numbers.home(number_of(i))); });
+  host::for_each_bit(found.keys, [&](std::size_t i) {
     unsigned rules = 0;
     numbers.any_for_number(number_of(i), [&](SlotPosition position) {
       found.positions[i] = position;
