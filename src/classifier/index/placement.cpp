@@ -18,24 +18,31 @@ struct Choice {
   Probe home{};
 };
 
+std::uint8_t round_down(std::uint8_t length, unsigned step) {
+  return static_cast<std::uint8_t>(length / step * step);
+}
+
 bool is_crowded(const Index& index, Probe home) {
   unsigned rules = 0;
   return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
 }
 
-// Whether the tuple uses as much of each address as the rule's first rung; see ladder(). In a coarser one,
-// many packets that the rule cannot match would read it. So the order in which rules come matters little.
-bool is_fine_enough(const Tuple& tuple, const Match& match) {
-  return tuple.source >= match.source_length / 8 * 8 && tuple.destination >= match.destination_length / 8 * 8;
+// The tuples that take the rule, and use as much of each address as its first rung; see ladder(). In a
+// coarser one, many packets that the rule cannot match would read it. So the order in which rules come
+// matters little.
+TupleSet fine_takers(const Index& index, const Match& match) {
+  const Tuple own = Tuple::of(match);
+  return tuples_between(index, {round_down(own.source, 8), round_down(own.destination, 8)}, own);
 }
 
-Choice most_specific(const Index& index, const Match& match) {
-  Choice best;
-  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (tuple.bits() > best.bits && is_fine_enough(tuple, match)) best = {number, tuple.bits()};
-    return false;
+// Among equals, the first. There is at least one.
+Choice most_specific(const Index& index, TupleSet tuples) {
+  unsigned best = 0;
+  host::for_each_bit(tuples, [&](unsigned number) {
+    const unsigned bits = Tuple::unpack(index.header->tuples[number].packed.load()).bits();
+    best = std::max(best, bits * kMaxTuples + (kMaxTuples - 1 - number));
   });
-  return best;
+  return {kMaxTuples - 1 - best % kMaxTuples, static_cast<int>(best / kMaxTuples)};
 }
 
 Probe home_of(const Index& index, const Match& match, unsigned tuple) {
@@ -44,18 +51,16 @@ Probe home_of(const Index& index, const Match& match, unsigned tuple) {
 
 // The most specific tuple with room under the rule's key, or failing that the most specific of all.
 Choice best_listed(const Index& index, const Match& match) {
-  Choice best = most_specific(index, match);
-  if (best.bits < 0) return best;
-  best.home = home_of(index, match, best.number);
-  best.crowded = is_crowded(index, best.home);
-  if (!best.crowded) return best;
-  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    if (!is_fine_enough(tuple, match) || (!best.crowded && tuple.bits() <= best.bits)) return false;
-    if (const Probe home = home_under(index, match, number, tuple); !is_crowded(index, home))
-      best = {number, tuple.bits(), false, home};
-    return false;
-  });
-  return best;
+  Choice first;
+  for (TupleSet left = fine_takers(index, match); left != 0;) {
+    Choice choice = most_specific(index, left);
+    choice.home = home_of(index, match, choice.number);
+    choice.crowded = is_crowded(index, choice.home);
+    if (!choice.crowded) return choice;
+    if (first.bits < 0) first = choice;
+    left ^= host::bit(choice.number);
+  }
+  return first;
 }
 
 // The rule's tuple, as index.hpp defines it. Tuples that are listed later cannot change it, so the way that
@@ -65,19 +70,14 @@ unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerp
   unsigned oldest = known.value_or(0);
   std::uint32_t rank = known ? index.header->tuples[oldest].age_rank : kMaxTuples;
   if (rank == 0) return oldest;
-  for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
+  host::for_each_bit(tuples_between(index, {}, Tuple::of(match)), [&](unsigned number) {
     const std::uint32_t own = index.header->tuples[number].age_rank;
-    if (own < rank && home_under(index, match, number, tuple).fingerprint == fingerprint) {
+    if (own < rank && home_of(index, match, number).fingerprint == fingerprint) {
       oldest = number;
       rank = own;
     }
-    return rank == 0;
   });
   return oldest;
-}
-
-std::uint8_t round_down(std::uint8_t length, unsigned step) {
-  return static_cast<std::uint8_t>(length / step * step);
 }
 
 // Tuples for a rule, from one that many other rules can share to the rule's own.
@@ -197,8 +197,9 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
 
 [[gnu::flatten]] std::optional<Probe> likely_home(const Index& index, const Match match) {
   if (match.is_wide()) return index.wide_home(match);
-  const Choice choice = most_specific(index, match);
-  return choice.bits >= 0 ? std::optional(home_of(index, match, choice.number)) : std::nullopt;
+  const TupleSet tuples = fine_takers(index, match);
+  return tuples != 0 ? std::optional(home_of(index, match, most_specific(index, tuples).number))
+                     : std::nullopt;
 }
 
 [[gnu::flatten]] unsigned tuple_of(const Index& index, Ref held) {

@@ -6,8 +6,12 @@
 #include <vector>
 
 #include "classifier/index/index.hpp"
+#include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
+
+// The listed tuples whose lengths are at least those of `least`, and which take a rule that fixes `most`.
+TupleSet tuples_between(const Index& index, Tuple least, Tuple most);
 
 // A slot, and what it held.
 struct Place {
@@ -56,11 +60,9 @@ bool walk(const Index& index, Probe home, Visit visit) {
 template <typename Visit>
 bool for_each_taker(const Index& index, const Match& match, Visit visit) {
   if (match.is_wide()) return visit(kWideTuple, Tuple{});
-  const std::uint64_t own = Tuple::of(match).pack();
-  for (unsigned number = 0; number < kMaxTuples; ++number) {
-    const std::uint64_t packed = index.header->tuples[number].packed.load();
-    if (packed == 0) break;
-    if (Tuple::takes(packed, own) && visit(number, Tuple::unpack(packed))) return true;
+  for (TupleSet left = tuples_between(index, {}, Tuple::of(match)); left != 0; left &= left - 1) {
+    const auto number = static_cast<unsigned>(std::countr_zero(left));
+    if (visit(number, Tuple::unpack(index.header->tuples[number].packed.load()))) return true;
   }
   return false;
 }
