@@ -38,8 +38,12 @@ class TreeEditor {
     for (SharedEdge& root : roots_) {
       if (root.load().target == 0) return;
       if (!is_in(root)) continue;
-      for_each_edge(root, {}, SIZE_MAX, [this](SharedEdge& edge, const Cell& cell) {
-        if (edge.load().is_leaf()) erase_from_cell(edge, cell);
+      for_each_edge(root, {}, SIZE_MAX, [&](SharedEdge& edge, const Cell& cell) {
+        if (!edge.load().is_leaf()) return true;
+        erase_beyond(edge.load());
+        // A key enters the first tree with no entry, so a higher bound there would only take a line from the
+        // readers.
+        if (&root != roots_.data()) raise_bound(edge, cell);
         return true;
       });
       if (identity_ == Identity::kWithPosition) return;
@@ -261,10 +265,13 @@ class TreeEditor {
     return offset != 0;
   }
 
-  void erase_from_cell(SharedEdge& edge, const Cell& cell) const {
-    const Edge seen = edge.load();
-    OwnLeaf* const leaf = leaf_with_entry(seen);
+  void erase_beyond(Edge edge) const {
+    OwnLeaf* const leaf = leaf_with_entry(edge);
     if (leaf != nullptr) leaf->scores[lane_of_entry(*leaf)].store(kNoScore, host::kRelease);
+  }
+
+  void raise_bound(SharedEdge& edge, const Cell& cell) const {
+    const Edge seen = edge.load();
     const OwnLeaf& head = memory_.leaf(seen.target);
     if (seen.bound != entry_.score || head.next.load().is_leaf()) return;
     Score bound = kNoScore;

@@ -12,7 +12,10 @@ constexpr std::uint64_t kAllEdits = UINT32_MAX;
 // Taking 2 MiB of new memory costs up to milliseconds in a virtual machine, so those steps are far apart.
 constexpr std::uint64_t kEditsForUnit = 1024;
 constexpr std::uint64_t kFewestErasures = 64;
-constexpr std::uint64_t kWearOfErasure = 32;
+constexpr std::uint64_t kWearOfErasure = 512;
+constexpr std::uint64_t kWearOfHarmlessErasure = 16;
+// A new index leaves the forest without positions until its next plan, which a small table would often await.
+constexpr std::uint64_t kWearBehindSmallForest = 1;
 
 // An edit copies this many buckets, and a renewal begins when one rule in this many has been erased. A small
 // index is cheaper to copy, and its lookups depend more on the sieve and the bounds.
@@ -77,8 +80,11 @@ void Rebuilder::release(const Index& index, const Place& place) const {
   }
   const bool is_searched = !Follower(table_, processor_).has_trees();
   const bool harms = is_searched && (!index.is_large() || index.sifts() || passed > kLongWalk);
+  const std::uint64_t added = harms              ? kWearOfErasure
+                              : index.is_large() ? kWearOfHarmlessErasure
+                                                 : kWearBehindSmallForest;
   std::atomic<std::uint64_t>& wear = turn_.desk().wear;
-  wear.store(wear.load(std::memory_order_relaxed) + (harms ? kWearOfErasure : 1), std::memory_order_relaxed);
+  wear.store(wear.load(std::memory_order_relaxed) + added, std::memory_order_relaxed);
 }
 
 // Searches of a number that has lost most of its rules pay for the rebuild that makes them quick again.
@@ -99,7 +105,7 @@ bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
   const std::uint64_t half = index.bucket_count / 2;
   return wear / kWearOfErasure >
              std::max(std::max<std::uint64_t>(rules, index.bucket_count) / pace_of(index), kFewestErasures) ||
-         (index.is_large() && rules < half && wear > half) ||
+         (index.is_large() && rules < half && wear / kWearOfHarmlessErasure > half) ||
          index.header->number_costs.forks > index.bucket_count / 3 * 2;
 }
 
