@@ -9,6 +9,7 @@ namespace gracetree::classifier {
 namespace {
 
 constexpr std::uint64_t kCachedBytes = 512 << 10;
+constexpr std::size_t kEntriesWorthAThread = 1 << 14;
 
 // A radix sort by a 32-bit key. Rule numbers seldom need more than two passes.
 template <typename Item, typename KeyOf>
@@ -54,7 +55,6 @@ Scoring scoring_for(std::span<const RuleKey> keys) {
 // The position is compared last, so the same rules give the same trees in any index.
 template <std::size_t kWords>
 Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned threads) {
-  constexpr std::size_t kEntriesWorthAThread = 1 << 14;
   Scratch<std::uint64_t> order(entries.size());
   for (std::size_t index = 0; index < order.size(); ++index)
     order[index] = std::uint64_t{entries[index].score} << 32 | index;
@@ -63,9 +63,9 @@ Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned th
   in_parallel_runs(threads, order.size(), kEntriesWorthAThread, [&](std::size_t first, std::size_t end) {
     for (; first < end; ++first) result[first] = entries[static_cast<std::uint32_t>(order[first])];
   });
-  for (auto first = result.begin(), end = first; first != result.end(); first = end) {
-    end = std::find_if(first, result.end(), [&](const auto& entry) { return entry.score != first->score; });
-    std::sort(first, end);
+  for (std::size_t first = 0, end = 1; first < order.size(); first = end++) {
+    while (end < order.size() && (order[end] ^ order[first]) >> 32 == 0) ++end;
+    if (end - first > 1) std::ranges::sort(std::span(result).subspan(first, end - first));
   }
   return result;
 }
@@ -78,12 +78,6 @@ bool are_sources(std::span<const Entry<kIpv6Words>> entries) {
 }
 
 }  // namespace
-
-void ForestDraft::reserve(std::uint64_t rules) {
-  if (is_divided()) return;
-  keys_.reserve(rules);
-  std::get<Family<kIpv4Words>>(families_).copied.reserve(rules);
-}
 
 // Each size of block takes a span of the heap, so small forests have few sizes.
 std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const {
@@ -118,24 +112,47 @@ void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
   for_each_place(index, take, part, parts);
 }
 
-// Nearly all of a divided forest's work is to tell which rules are hashed.
+// Each thread lists the rules of its part that belong in trees, and then copies them to their places.
 void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned threads) {
   constexpr std::uint64_t kRulesWorthAThread = 1 << 15;
-  if (!is_divided()) {
-    reserve(rules);
-    return copy_part(index, 0, 1);
-  }
-  const unsigned parts = threads_for(threads, rules / kRulesWorthAThread);
-  std::vector<std::vector<Place>> for_trees(parts);
-  in_parallel(parts, {}, [&](unsigned part) {
+  constexpr std::size_t kRulesAhead = 16;
+  struct alignas(64) Part {
+    Scratch<Place> places;
+    std::array<std::size_t, 2> entries{};  // of each family: how many, and then where the next goes
+    std::size_t first_key = 0;
+  };
+  std::vector<Part> parts(threads_for(threads, rules / kRulesWorthAThread));
+  in_parallel(parts.size(), {}, [&](unsigned number) {
+    Part& part = parts[number];
     const auto take = [&](const Place& place) {
-      if (!sift(index, place.held)) for_trees[part].push_back(place);
+      if (sift(index, place.held)) return;
+      part.places.push_back(place);
+      for_each_entry(index.stored(place.held), {}, {}, [&]<std::size_t kWords>(const Entry<kWords>&) {
+        ++part.entries[Forest::family_of(kWords)];
+      });
     };
-    for_each_place(index, take, part, parts);
+    for_each_place(index, take, number, parts.size());
   });
-  for (const std::vector<Place>& places : for_trees) {
-    for (const Place& place : places) copy(index, place);
-  }
+  std::size_t keys = 0;
+  for (Part& part : parts) part.first_key = std::exchange(keys, keys + part.places.size());
+  keys_.resize(keys);
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
+    std::size_t count = 0;
+    for (Part& part : parts) count += std::exchange(part.entries[Forest::family_of(kWords)], count);
+    family.copied.resize(count);
+  });
+  in_parallel(parts.size(), {}, [&](unsigned number) {
+    Part& part = parts[number];
+    for (std::size_t i = 0; i < part.places.size(); ++i) {
+      if (i + kRulesAhead < part.places.size()) prefetch_line(index.rule(part.places[i + kRulesAhead].held));
+      const StoredRule& version = index.stored(part.places[i].held);
+      keys_[part.first_key + i] = version.rule.key;
+      for_each_entry(version, static_cast<Score>(part.first_key + i), part.places[i].position,
+                     [&]<std::size_t kWords>(const Entry<kWords>& entry) {
+                       family_of(entry).copied[part.entries[Forest::family_of(kWords)]++] = entry;
+                     });
+    }
+  });
   rules_ = rules;
 }
 
@@ -143,7 +160,11 @@ void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {
   threads_ = threads;
   scoring_ = scoring_for(keys_);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
-    for (Entry<kWords>& entry : family.copied) entry.score = scoring_.of(keys_[entry.score]);
+    in_parallel_runs(threads, family.copied.size(), 4 * kEntriesWorthAThread,
+                     [&](std::size_t first, std::size_t end) {
+                       for (; first < end; ++first)
+                         family.copied[first].score = scoring_.of(keys_[family.copied[first].score]);
+                     });
     if (!keep_going()) return;
     family.by_score = sorted(family.copied, threads);
     family.plans = plan_trees<kWords>(family.by_score, keep_going, threads);

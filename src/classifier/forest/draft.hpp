@@ -17,10 +17,9 @@ class ForestDraft {
   std::uint64_t index_id() const { return index_id_; }
   bool is_divided() const { return !division_.hashed().empty(); }
 
-  void reserve(std::uint64_t rules);
   // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
   void copy_part(const Index& index, unsigned part, unsigned parts);
-  // The same for a whole index that nobody changes, in place of reserve() too.
+  // The same for a whole index that nobody changes.
   void copy_all(const Index& index, std::uint64_t rules, unsigned threads);
   // If the work is ended, the draft is of no use.
   // write() uses as many threads.

@@ -30,7 +30,7 @@ class Layout {
   Edge add_vertex(std::uint32_t number) {
     const auto& vertex = plan_.vertices[number];
     const Ids list = std::span(plan_.lists).subspan(vertex.first, vertex.count);
-    if (vertex.node.mask != Key<kWords>{}) {
+    if (vertex.is_node()) {
       const auto [edge, out] = begin_node(vertex.node);
       return {edge.target, add_children(vertex, out)};
     }
@@ -90,7 +90,7 @@ class Layout {
     prefetch_line(&plan_.vertices[children[3 * kChildrenAhead]]);
     prefetch_line(plan_.lists.data() + plan_.vertices[children[2 * kChildrenAhead]].first);
     const auto& near = plan_.vertices[children[kChildrenAhead]];
-    if (!writes() || near.node.mask != Key<kWords>{}) return;
+    if (!writes() || near.is_node()) return;
     for (const std::uint32_t id : std::span(plan_.lists).subspan(near.first, near.count)) {
       prefetch_line(&entries_[id].score);
       prefetch_line(&entries_[id].position);

@@ -46,7 +46,9 @@ class TreePlanner {
   // Leaves the deferred entries in `ids`. Nothing, with `ids` unchanged, if a tree that defers passes its
   // allowance or the work is ended.
   std::optional<TreePlan<kWords>> plan(std::vector<std::uint32_t>& ids, const Pattern<kWords>& cell = {}) {
-    Pieces pieces(ids.size());
+    Pieces& pieces = cuts_[0].pieces;
+    make_room(pieces, 2 * ids.size());  // for the second halving
+    pieces.resize(ids.size());
     in_parallel_runs(threads_, ids.size(), kPiecesWorthAThread, [&](std::size_t first, std::size_t end) {
       for (; first < end; ++first) {
         pieces[first] = {entries_[ids[first]].fixed, ids[first], 0};
@@ -59,7 +61,7 @@ class TreePlanner {
     if (failed_) return std::nullopt;
     // An entry may have reached some tips before it was deferred.
     for (auto& vertex : plan_.vertices) {
-      if (vertex.node.mask != Key<kWords>{}) continue;
+      if (vertex.is_node()) continue;
       std::uint32_t* const first = plan_.lists.data() + vertex.first;
       vertex.count =
           std::remove_if(first, first + vertex.count, [this](auto id) { return deferred_[id]; }) - first;
@@ -106,13 +108,13 @@ class TreePlanner {
   // Returns the vertex.
   std::uint32_t grow(std::span<Piece<kWords>> pieces, const Pattern<kWords>& cell, unsigned depth,
                      double allowance) {
-    pieces = {pieces.begin(), std::remove_if(pieces.begin(), pieces.end(),
-                                             [this](const auto& piece) { return deferred_[piece.id]; })};
+    const auto is_deferred = [this](const auto& piece) { return deferred_[piece.id]; };
+    if (depth != 0) pieces = {pieces.begin(), std::remove_if(pieces.begin(), pieces.end(), is_deferred)};
     if (failed_ || pieces.empty()) return 0;
     if (pieces.size() <= kLeafLanes || depth == kMostDepth) return add_tip(pieces);
     Cut& cut = cuts_[depth];
     cut.mask = cell.mask;
-    cut.pieces.assign(pieces.begin(), pieces.end());
+    if (depth != 0) cut.pieces.assign(pieces.begin(), pieces.end());  // the root's are in place
     cut.size = pieces.size();
     cut.cells.assign(1, {0, static_cast<std::uint32_t>(pieces.size()), cell.value});
     choose_mask(cut, depth, allowance);
@@ -149,7 +151,9 @@ class TreePlanner {
     float least_gain = 0;
     for (auto bits = std::bit_width(size) + (is_large || !limits_.defers() ? 0 : 2); bits > 0; --bits) {
       failed_ = size > kPiecesWorthAPoll && !keep_going_();
-      const auto [bit, gain] = best_bit(cut, candidates);
+      typename BitChoice<kWords>::Best best;
+      vectorized([&] { best = best_bit(cut, candidates); });
+      const auto [bit, gain] = best;
       if (failed_ || gain <= least_gain) return;
       if (least_gain == 0) least_gain = gain * (is_large ? 0.1F : 0.02F);
       halve(cut, bit, limits_.halvings + (depth != 0 ? kMoreHalvingsBelowRoot : 0));
@@ -162,13 +166,16 @@ class TreePlanner {
   }
 
   typename BitChoice<kWords>::Best best_bit(Cut& cut, const Key<kWords>& candidates) const {
-    constexpr std::size_t kDraws = 256, kPiecesInDraw = 16;
+    constexpr std::size_t kDraws = 256, kPiecesInDraw = 16, kCellsForDraw = 64;
     BitChoice<kWords> choice(candidates, limits_.decay);
     // A cell is drawn in proportion to its size.
     const std::size_t step = cut.size <= kDraws * kPiecesInDraw ? 1 : cut.size / kDraws;
     std::size_t undrawn = 0;
-    for (const auto& cell : cut.cells) {
-      if ((undrawn += cell.count) < step) continue;
+    // Of very many cells, each that is looked at stands for several. An even stride would fix a bit.
+    const std::size_t stride = cut.cells.size() / (kDraws * kCellsForDraw) | 1;
+    for (std::size_t number = 0; number < cut.cells.size(); number += stride) {
+      const auto& cell = cut.cells[number];
+      if ((undrawn += cell.count * stride) < step) continue;
       const std::size_t draws = undrawn / step;
       undrawn %= step;
       const auto sampled = std::min<std::size_t>({cell.count, draws * kPiecesInDraw, choice.kMostSampled});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,8 @@ template <std::size_t kWords>
 struct TreePlan {
   // With a mask, a node whose children are listed from `first` on. With none, a tip with `count` entries.
   struct Vertex {
+    bool is_node() const { return std::reduce(node.mask.begin(), node.mask.end(), 0ULL, std::bit_or{}) != 0; }
+
     Node<kWords> node{};
     std::uint32_t first = 0, count = 0;
   };
