@@ -82,7 +82,9 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
         unsettled |= host::bit(i);
       }
     };
-    found.keys == host::bit(count) - 1 ? for_each_below(count, one) : host::for_each_bit(found.keys, one);
+    if (found.keys == host::bit(count) - 1) return for_each_below(count, one);
+    for (std::size_t i = 0; i < count; ++i) answers[places(i)] = nullptr;
+    host::for_each_bit(found.keys, one);
   };
   // The usual case gets a loop of its own.
   forest_.scoring.narrowness_bits == 0 ? check({}) : check(forest_.scoring);

@@ -47,11 +47,10 @@ class ForestSearch {
   // Takes up to kBatch packets, and searches among all versions.
   template <typename AnyPacket>
   void find_all(std::span<const AnyPacket> packets, const Rule** answers) const {
-    if (packets.size() == 1 || (packets.size() < kFewForVectors && !forest_.is_large && hashed_.empty())) {
+    if (packets.size() == 1 || (packets.size() == 2 && !forest_.is_large && hashed_.empty())) {
       for (const AnyPacket& packet : packets) *answers++ = find_alone(packet);
       return;
     }
-    std::fill_n(answers, packets.size(), nullptr);
     if (hashed_.empty()) return search_trees(packets, answers);
     for (std::size_t first = 0; first < packets.size(); first += kInBoth)
       search_both(packets.subspan(first, std::min(kInBoth, packets.size() - first)), answers + first);
@@ -79,7 +78,6 @@ class ForestSearch {
     }
   }
 
-  // These leave an answer as it is if no entry holds the packet.
   void search_trees(std::span<const Packet> packets, const Rule** answers) const;
   void search_trees(std::span<const WidePacket> packets, const Rule** answers) const;
 
