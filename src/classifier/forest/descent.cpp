@@ -31,9 +31,15 @@ struct BestLanes {
 };
 
 struct Portable {
-  static KeySet at_least(const PerKey& values, std::uint32_t least) {
+  static KeySet at_most(const PerKey& values, const PerKey& limits) {
     KeySet keys = 0;
-    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] >= least ? 1U : 0U) << key;
+    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] <= limits[key] ? 1U : 0U) << key;
+    return keys;
+  }
+
+  static KeySet odd(const PerKey& values) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] & 1) << key;
     return keys;
   }
 
@@ -82,11 +88,21 @@ struct Avx2 {
     return static_cast<std::uint32_t>(_mm256_movemask_ps(_mm256_castsi256_ps(lanes)));
   }
 
-  [[gnu::target("avx2")]] static KeySet at_least(const PerKey& values, std::uint32_t least) {
-    const __m256i leasts = _mm256_set1_epi32(static_cast<int>(least));
+  [[gnu::target("avx2")]] static std::uint32_t at_most(__m256i values, __m256i limits) {
+    return top_bits(_mm256_cmpeq_epi32(values, _mm256_min_epu32(values, limits)));
+  }
+
+  [[gnu::target("avx2")]] static KeySet at_most(const PerKey& values, const PerKey& limits) {
     KeySet keys = 0;
     for (unsigned key = 0; key < kKeysAtOnce; key += 8)
-      keys |= top_bits(_mm256_cmpeq_epi32(leasts, _mm256_min_epu32(leasts, load(&values[key])))) << key;
+      keys |= at_most(load(&values[key]), load(&limits[key])) << key;
+    return keys;
+  }
+
+  [[gnu::target("avx2")]] static KeySet odd(const PerKey& values) {
+    KeySet keys = 0;
+    for (unsigned key = 0; key < kKeysAtOnce; key += 8)
+      keys |= top_bits(_mm256_slli_epi32(load(&values[key]), 31)) << key;
     return keys;
   }
 
@@ -174,33 +190,37 @@ class Descent {
   Descent(const Forest& forest, const Slot* slots, std::span<const Key<kWords>> keys, Candidates& found)
       : memory_(forest.memory<kWords>()), forest_(forest), slots_(slots), keys_(keys), found_(found) {}
 
-  // The first tree settles most keys, and goes alone. The others go together.
+  // The first tree settles most keys, and goes alone. The others go a few at a time.
   void run() const {
     const Forest::Roots& roots = forest_.roots[Forest::family_of(kWords)];
-    const auto all = static_cast<KeySet>(host::bit(keys_.size()) - 1);
     fill(found_.scores, Candidate::kNone);
     fill(found_.positions, 0);
     Walks walks;
     Progress progress;
     const Edge first = roots[0].load();
+    found_.keys = 0;
     if (first.target == 0) return;
-    enter<Round::kFirst>(first, all, walks, progress);
+    enter<Round::kFirst>(first, all(), walks, progress);
     finish<Round::kFirst>(walks, std::exchange(progress, {}));
     for (const SharedEdge& shared : std::span(roots).subspan(1)) {
       const Edge root = shared.load();
       if (root.target == 0) break;
-      const KeySet keys = all & Machine::at_least(found_.scores, root.bound);
+      const KeySet keys = no_better_than(root.bound);
       if (keys == 0) continue;
-      if (progress.count + std::popcount(keys) > kMostWalks)
-        finish<Round::kLater>(walks, std::exchange(progress, {}));
       enter<Round::kLater>(root, keys, walks, progress);
+      // Their leaves may spare the keys the next trees. But in a large forest, more walks overlap more
+      // misses.
+      if (progress.count > (kLarge ? kMostWalks - keys_.size() : keys_.size() / 2))
+        finish<Round::kLater>(walks, std::exchange(progress, {}));
     }
     if (progress.count != 0) finish<Round::kLater>(walks, progress);
+    found_.keys = all() ^ no_better_than(Candidate::kNone);
   }
 
  private:
   static constexpr std::size_t kPieces = Leaf<kWords>::kPieces;
   static constexpr std::size_t kMostWalks = 64;
+  static constexpr int kFewKeys = 12;
   using WalkSet = std::uint64_t;
 
   // In the first round, each key has the walk with its own number, and no entry has a rival.
@@ -223,11 +243,21 @@ class Descent {
     WalkSet leaves = 0;   // whose targets are leaves
   };
 
+  KeySet all() const { return static_cast<KeySet>(host::bit(keys_.size()) - 1); }
+
+  KeySet no_better_than(Score score) const {
+    alignas(64) PerKey scores;
+    fill(scores, score);
+    return all() & Machine::at_most(scores, found_.scores);
+  }
+
   // Most packets match nothing in a block list, and half of a leaf's lines are enough to tell.
   bool tests_sources_first() const { return kLarge && kWords == kIpv6Words && forest_.lists_ipv6_sources; }
 
   template <Round kRound>
   void enter(Edge root, KeySet keys, Walks& walks, Progress& progress) const {
+    if (!kLarge && !root.is_leaf() && std::popcount(keys) > kFewKeys)
+      return enter_many<kRound>(root, keys, walks, progress);
     const WalkSet added = (host::bit(std::popcount(keys)) - 1) << progress.count;
     const auto for_each_added = [&](auto visit) {
       if (kRound == Round::kFirst) return for_each_below(keys_.size(), visit);
@@ -246,6 +276,29 @@ class Descent {
     const Node<kWords> masks = node;  // a copy, which stays in registers
     for_each_added([&](std::size_t walk) { pass<kRound>(node, masks, walk, walks, progress); });
     if (kLarge) progress.at_edges |= added;
+  }
+
+  // As enter(), with vectors to tell which keys go on. The vectors' loads wait for the stores before them,
+  // which is not worth it for a few keys.
+  template <Round kRound>
+  void enter_many(Edge root, KeySet keys, Walks& walks, Progress& progress) const {
+    Node<kWords>& node = memory_.node(root.target);
+    const Node<kWords> masks = node;
+    alignas(64) PerKey targets, bounds;
+    if (keys != KeySet(~0U)) {
+      fill(targets, 0);
+      fill(bounds, 0);
+    }
+    const std::size_t first = progress.count;
+    for_each_key(keys, [&](std::size_t key) {
+      const Edge edge = node.children()[masks.template child_for<Machine::extract>(keys_[key])].load();
+      const std::size_t walk = kRound == Round::kFirst ? key : progress.count++;
+      if (kRound == Round::kLater) walks.keys[walk] = key;
+      walks.places[walk] = targets[key] = edge.target;
+      bounds[key] = edge.bound;
+    });
+    progress.arrived |= Machine::extract(Machine::at_most(bounds, found_.scores), keys) << first;
+    progress.leaves |= Machine::extract(Machine::odd(targets), keys) << first;
   }
 
   template <Round kRound>
@@ -365,7 +418,6 @@ void find_candidates(const Forest& forest, const Slot* slots, std::span<const Ke
   on_this_machine([&]<typename Machine>(Machine) {
     forest.is_large ? Descent<kWords, Machine, true>(forest, slots, keys, found).run()
                     : Descent<kWords, Machine, false>(forest, slots, keys, found).run();
-    found.keys = ~Machine::at_least(found.scores, Candidate::kNone);
   });
 }
 
