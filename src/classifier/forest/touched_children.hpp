@@ -15,22 +15,22 @@ class TouchedChildren {
   TouchedChildren(const Entry<kWords>& entry, const Node<kWords>& node, const Pattern<kWords>& cell)
       : entry_(entry), cell_(cell) {
     Pattern<kWords> fixed = entry.fixed;
+    std::uint64_t of_ranges = 0;
     for (unsigned side = 0; side < entry.ports.size(); ++side) {
       const auto [low, high] = entry.ports[side];
       const std::uint64_t shared = 0xFFFF & 0xFFFF << std::bit_width<std::uint32_t>(low ^ high);
       fixed.mask.back() |= shared << 16 * side;
       fixed.value.back() |= (low & shared) << 16 * side;
+      if (high - low + shared != 0xFFFF) of_ranges |= std::uint64_t{0xFFFF} << 16 * side;
     }
-    std::uint32_t step = 1;
+    first_ = node.child_for(fixed.value);
+    auto steps = ~static_cast<std::uint32_t>(node.child_for(fixed.mask));
     for (std::uint8_t word = kWords; word-- > 0;) {
-      const std::uint64_t ones = node.mask[word] & fixed.value[word];
       cell_.mask[word] |= node.mask[word] & fixed.mask[word];
-      cell_.value[word] |= ones;
-      host::for_each_bit(node.mask[word], [&](unsigned bit) {
-        first_ += (ones >> bit & 1) * step;
-        if ((fixed.mask[word] >> bit & 1) == 0)
-          free_[free_count_++] = {step, word, static_cast<std::uint8_t>(bit)};
-        step *= 2;
+      cell_.value[word] |= node.mask[word] & fixed.value[word];
+      host::for_each_bit(node.mask[word] & ~fixed.mask[word], [&](std::uint8_t bit) {
+        free_[free_count_++] = {steps & -steps, word, bit, word == kWords - 1 && (of_ranges >> bit & 1) != 0};
+        steps &= steps - 1;
       });
     }
   }
@@ -40,7 +40,7 @@ class TouchedChildren {
   // A bound on their number.
   std::size_t fewest() const {
     return std::size_t{1} << std::count_if(free_.begin(), free_.begin() + free_count_,
-                                           [](const FreeBit& bit) { return !bit.is_of_port(); });
+                                           [](const FreeBit& bit) { return !bit.is_of_range; });
   }
 
   // Calls `visit(child, cell)` for each, in order, while that returns true.
@@ -52,10 +52,9 @@ class TouchedChildren {
  private:
   // A bit of the node's mask that the entry does not fix.
   struct FreeBit {
-    bool is_of_port() const { return word == kWords - 1 && bit < kSignsShift; }
-
     std::uint32_t step;  // what it adds to a child's number
     std::uint8_t word, bit;
+    bool is_of_range;  // of ports that is no prefix, so that one value of the bit may lie outside it
   };
 
   // Tries both values of the highest of `left` bits.
@@ -65,7 +64,7 @@ class TouchedChildren {
     const FreeBit free = free_[left - 1];
     const auto try_side = [&](std::size_t number) {
       const bool touched =
-          !free.is_of_port() || entry_.has_port_within(free.bit / 16, cell_.mask.back(), cell_.value.back());
+          !free.is_of_range || entry_.has_port_within(free.bit / 16, cell_.mask.back(), cell_.value.back());
       return !touched || for_each_from(left - 1, number, visit);
     };
     const std::uint64_t flag = host::bit(free.bit);

@@ -39,9 +39,15 @@ class SharedEdge {
   host::Word bits_ = std::bit_cast<std::uint64_t>(Edge{});
 };
 
-// As x86's pext, a run of bits at a time.
-constexpr std::uint64_t extract_bits(std::uint64_t word, std::uint64_t mask) {
+// x86's pext, or else the same a run of bits at a time.
+inline std::uint64_t extract_bits(std::uint64_t word, std::uint64_t mask) {
   std::uint64_t bits = 0;
+#ifdef GRACETREE_CLASSIFIER_X86
+  if (vectors_in_use != Vectors::kBaseline) {
+    asm volatile("pext %2, %1, %0" : "=r"(bits) : "r"(word), "r"(mask));
+    return bits;
+  }
+#endif
   for (int filled = 0; mask != 0;) {
     const int start = std::countr_zero(mask);
     const std::uint64_t rest = mask & (mask + (mask & -mask));
