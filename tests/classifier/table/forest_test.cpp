@@ -5,6 +5,7 @@
 
 #include "classifier/forest/compiler.hpp"
 #include "classifier/generate/fill.hpp"
+#include "classifier/lookup/hashed.hpp"
 #include "classifier/write/turn.hpp"
 #include "fixture.hpp"
 #include "gracetree/classifier/compiler.hpp"
@@ -81,7 +82,7 @@ TEST_P(Forests, AgreeWithAScanAtEverySize) {
   for (const std::size_t size : {1, 8, 9, 60, 500, 2000}) {
     grow_to(size);
     ASSERT_NO_FATAL_FAILURE(plan_anew()) << size;
-    for (const std::size_t count : {1, 33, 2000}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
+    for (const std::size_t count : {1, 3, 13, 33, 2000}) ASSERT_NO_FATAL_FAILURE(expect_scan(count));
   }
   expect_no_leak();
 }
@@ -156,6 +157,61 @@ TEST_F(OneForest, AgreesWithAModelThroughEdits) {
     }
   }
   expect_no_leak();
+}
+
+TEST_F(OneForest, ASmallTableKeepsItsIndexWhileTreesServe) {
+  grow_to(100);
+  ASSERT_NO_FATAL_FAILURE(plan_anew());
+  const auto move_often = [this] {
+    for (int moves = 0; moves < 1000; ++moves, processor_.collect()) {
+      ASSERT_TRUE(writer_.apply({Operation::kInsert, {7, {.source = 7, .source_length = 32}}}));
+      ASSERT_TRUE(writer_.apply({Operation::kErase, {7, {.source = 7, .source_length = 32}}}));
+    }
+  };
+  ASSERT_NO_FATAL_FAILURE(move_often());  // which ends the index's growth
+  const std::uint64_t index = table_.index().id();
+  ASSERT_NO_FATAL_FAILURE(move_often());
+  EXPECT_TRUE(is_served());
+  EXPECT_EQ(table_.index().id(), index);
+}
+
+TEST_F(OneForest, ARulesTuplesAreThoseThatTakeIt) {
+  for (int rules = 1; rules <= 500; ++rules) {
+    grow_to(rules);
+    const Tuple own = Tuple::of(policy_.match().match);
+    TupleSet takers = 0, long_takers = 0;
+    for (unsigned number = 0; number < table_.index().tuples_to_search(); ++number) {
+      const std::uint64_t tuple = table_.index().header->tuples[number].packed;
+      if (!Tuple::takes(tuple, own.pack())) continue;
+      takers |= host::bit(number);
+      if (Tuple::unpack(tuple).source == own.source) long_takers |= host::bit(number);
+    }
+    ASSERT_EQ(tuples_between(table_.index(), {}, own), takers);
+    ASSERT_EQ(tuples_between(table_.index(), {own.source}, own), long_takers);
+  }
+}
+
+TEST_F(OneForest, SeveralThreadsCopyRulesOfBothFamilies) {
+  Policy wide(Kind::kWide, 7);
+  std::vector<NewRule> rules;
+  for (std::uint32_t i = 1; i <= 66'000; ++i) {
+    const Packed host{{.source = i << 8, .destination = i, .source_length = 32, .destination_length = 32}};
+    const auto [match, details] = i <= 65'800 ? host : wide.match();
+    rules.push_back({sealed_rule({i, match}), kMinRuleBytes, details});
+  }
+  TableBuilder builder(table_, rules.size(), {.threads = 2});
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  ASSERT_TRUE(is_served());
+  ASSERT_TRUE(forest().division.hashed().empty());
+  const Guard guard(processor_);
+  for (const NewRule& host : std::span(rules).first(65'800))
+    ASSERT_EQ(table_.lookup(host.rule.key.match.first_packet())->key, host.rule.key);
+  table_.for_each([&](const Rule& rule, Ref) {
+    if (rule.key.number <= 65'800) return;
+    const WidePacket packet = wide.packet_near(rule);
+    EXPECT_EQ(table_.lookup_wide(packet), HashSearch(table_.index(), {}).find(packet, kAnyVersion));
+  });
 }
 
 TEST_F(OneForest, AGeneratedTableGetsTreesOnlyForRulesOfManyOtherShapes) {
