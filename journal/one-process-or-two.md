@@ -26,7 +26,7 @@ In a third run the hypervisor held the cores for 150 s, and every variant's p50 
 | One process and one loop, with a thread that only flushes | 1.14, 1.18 | 3.5, 4.2 | 80, 85 | 1.04, 0.85 | 5.7, 3.8 | 2,130, 2,050 |
 | The floor; bare flushes | 0.42, 0.44 | 4.1, 1.0 | | 0.61, 0.57 | 2.8, 1.7 | 5,510, 5,170 |
 
-**Under load, one process is no quicker than two.** A change waits for one and a half cycles of the store. On one thread, the host's work joins that cycle: the disk idled for about 300 µs of each, where
+**Under load, one process is no quicker than two.** A change waits for one and a half cycles of the store. On one thread, the host's work joins that cycle: in a trace it kept the disk idle for about 300 µs, where
 two processes apply one batch while they flush the next. With a thread that only flushes, the two wakeups are back.
 
 At low rates one process gains about 15%, and under load it saves a fifth of the CPU time. It meets no aim that two processes miss: a writer that waits gets 38 to 45% of bare flushes, against 32 to 38.
@@ -54,6 +54,8 @@ The client's gap was tried with the first two, on the real disk, in 14 phases:
 A gap of about one commit costs less than it seems to, since its message tends to find the store free: records are gathered once, and not twice. On the quiet machine it cost 3 to 7% in time, and saved
 18% of the CPU time. Callers that wrote their own records every 100 µs made two processes slower, at 1.30 ms against 1.20, for 82% of a core against 63.
 
+The highest rate is level, or a little lower. In nine phases each, the C client's median was 2.19 million a second before, 2.13 now, and 2.09 with the socket's default buffer. The worst phases were 1.93, 1.60 and 1.57.
+
 The socket's name is abstract, so that the same processes reach it as reach the port, and it leaves no file. Three coordinators keep TCP: people cut such a cluster's links with a firewall, to rehearse failures.
 
 ## What stops each aim
@@ -61,6 +63,6 @@ The socket's name is abstract, so that the same processes reach it as reach the 
 | Aim | What is left |
 |---|---|
 | Twice the floor at 50,000 a second | The aim leaves one more floor, 0.43 ms, for everything else. Half the gap takes 0.2, and a change then passes five stages of 40 to 150 µs |
-| Half of bare flushes for a writer that waits | With a flush of 190 µs, the five stages may take 190, and take 350. A caller that read its own receipt would save one wakeup, about 40 µs in a trace. It was not built |
-| 0.5.0's CPU time | The flushes alone are a fifth of the agents' time, and there are several times as many. The rest of the profile is flat: no function outside the kernel has 2% |
+| Half of bare flushes for a writer that waits | With a flush of 190 µs, the five stages may take 190, and take 350. A caller that read its own receipt would save one wakeup. A writer that submits from its callback does save it, and took 547, 588 and 711 µs against 615, 668 and 819. That would give about 40%, so it was not built |
+| 0.5.0's CPU time | The flushes alone were a fifth of the agents' time, and there are several times as many as in 0.5.0. The rest of the profile is flat: no function outside the kernel has 2% |
 | 3.0 ms with three coordinators | Nothing here changes it. Two commits in flight would save at most 0.8 ms of 5, and were not built |
