@@ -439,7 +439,7 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   Result result = result_of(swap(header_.root, header_.root.load(), root));
   leap();  // or else whoever has taken the turn does
   if (result) desk_.wear = desk_.debris = 0;
-  if (result) header_.tail().huge_pages.note_reserved(after_.bytes);
+  if (result) header_.tail().huge_pages.note_loaded(after_.bytes);
   Follower(table_, processor_).after_change(after_);
   result.revision = result ? after_.revision : before_.revision;
   return result;
