@@ -5,7 +5,6 @@
 
 #include <csignal>
 
-#include "cluster/io/child.hpp"
 #include "harness/fleet/serials.hpp"
 #include "harness/runner/core_plan.hpp"
 #include "harness/runner/machine_limits.hpp"
@@ -48,16 +47,12 @@ MemberProcesses::~MemberProcesses() {
 
 std::vector<std::string> MemberProcesses::command_of(PartId part) const {
   if (part == kAgent && station_.launch.shipped_agent) {
-    std::vector<std::string> agent{workload::this_program().replace_filename("gracetree"),
-                                   "agent",
-                                   "--name",
-                                   station_.name(),
-                                   "--cluster",
-                                   std::filesystem::path(station_.launch_file).replace_extension(".toml")};
-    // As packaging/gracetree-agent@.service.in starts it. Without the privilege, nice warns and goes on.
-    if (!station_.launch.shares_machine)
-      agent.insert(agent.begin(), {cluster::find_program("nice"), "-n", "-10"});
-    return agent;
+    return {workload::this_program().replace_filename("gracetree"),
+            "agent",
+            "--name",
+            station_.name(),
+            "--cluster",
+            std::filesystem::path(station_.launch_file).replace_extension(".toml")};
   }
   std::vector<std::string> command{workload::this_program(),        kPartCommand, station_.launch_file,
                                    std::to_string(station_.member), "--board",    board_.path()};

@@ -18,7 +18,6 @@ constexpr std::chrono::milliseconds kSlice{5};
 
 void work_in_background(const Context& context) {
   host::request_long_slice(kSlice);
-  if (!context.is_coordinator() && ::getpriority(PRIO_PROCESS, 0) < 0) ::setpriority(PRIO_PROCESS, 0, 0);
   const auto& own = context.member().housekeeping_cores;
   const auto& cores = own.empty() ? context.config.housekeeping_cores : own;
   if (cores.empty()) return;

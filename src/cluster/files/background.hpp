@@ -6,8 +6,7 @@
 namespace gracetree::cluster {
 
 /// The calling thread, and those that it starts, keep to the member's housekeeping cores if it has any, and
-/// never take a core from a running thread. On a host they give up a raised priority, which would cost
-/// readers their share. It is only a wish, which the system may turn down.
+/// never take a core from a running thread. It is only a wish, which the system may turn down.
 void work_in_background(const Context& context);
 
 /// The calling thread, and those that it starts, also get only a tenth of a core that another thread wants.

@@ -1,10 +1,5 @@
 // A host's cache saves time, and never changes an answer.
 #include <fmt/format.h>
-#include <sys/resource.h>
-
-#include <fstream>
-#include <future>
-#include <set>
 
 #include "cluster/files/cached_log.hpp"
 #include "cluster/files/checkpoint_shelf.hpp"
@@ -159,28 +154,6 @@ TEST_F(HostCaches, AreNotRenewedWhileTheHostLags) {
   EXPECT_FALSE(eventually([&] { return has_later(folder()); }, 2s));
   replica().blocks = false;
   EXPECT_TRUE(eventually([&] { return has_later(folder()); }));
-}
-
-std::set<int> nice_values_of(std::string_view thread_name) {
-  std::set<int> values;
-  for (const std::string& thread : list_directory("/proc/self/task")) {
-    std::string name;
-    std::ifstream(fs::path("/proc/self/task") / thread / "comm") >> name;
-    if (name == thread_name) values.insert(::getpriority(PRIO_PROCESS, std::stoi(thread)));
-  }
-  return values;
-}
-
-TEST_F(HostCaches, AreWrittenWithoutTheAgentsRaisedPriority) {
-  const auto start_raised = [this] {
-    const bool may = ::setpriority(PRIO_PROCESS, 0, -1) == 0;
-    if (may) rig_.start(host_);
-    return may;
-  };
-  if (!std::async(std::launch::async, start_raised).get())
-    GTEST_SKIP() << "raising a priority is not allowed";
-  EXPECT_TRUE(eventually([] { return nice_values_of("gt-cache") == std::set{0}; }));
-  EXPECT_TRUE(eventually([] { return nice_values_of("gt-apply") == std::set{-1}; }));
 }
 
 TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
