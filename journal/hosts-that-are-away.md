@@ -76,6 +76,23 @@ The last two ran at once, on the same four cores. For six minutes three simulato
 reached 1.0 s, and agents' memory rose by up to 150 MiB. Over the last ten minutes it was level: 118 to 133 MiB private on a healthy host, 354 on the stalled one, and 140 to 245 on a coordinator, whose
 disk held 420 to 820. A load and a rollback worked, all hosts had caught up 1.7 s after the repair, and no reader had a wrong answer.
 
+### On the real disk
+
+`bench/away/disk` now records each second's slowest flush, what the disk took, and what the members wrote. Other work compiled and tested on the same disk throughout.
+
+| Run | Result |
+|---|---|
+| Four hosts away for 30 minutes (0d15ae1d) | **None of 93 million failed.** The healthy wait paused for 1.70 s. A load and a rollback worked, all had caught up 8.0 s after the repair, and no reader had a wrong answer |
+| Its p99 in the median 10 s | 26 ms over the first ten minutes, against 25 to 27 in force before the faults. Over the whole run it was 36 ms, and 100 in the last five minutes: tests, and then the next run, shared its cores |
+| Its memory and disk | Level from the 15th minute, and up to 26 MiB more once the cores were shared: 98 MiB private on the writer's host, 315 on the stalled one, and 750 to 813 on a coordinator's disk |
+| One site cut off (fdd6dda5) | **121,122 of 54 million failed**, all in the stall below. It was stopped after 18 minutes |
+
+The members' own writes did not stall the disk. They wrote 66 MB a second: each etcd 15, each coordinator's archive and checkpoints 6, and each host's cache 1. The median second's slowest flush took 4 ms.
+None took over 47 ms around the two large trims, nor over 85 ms in the first 20 minutes.
+
+There was one stall, which both runs met. For about 6 s flushes took up to 0.5 s, while the disk took several times what the members wrote, and 2.2 GB were discarded. Both roots stepped down for 1.4 s, and the healthy wait reached 2.9 s.
+The same coordinators became the roots again. "etcd has no quorum" means only that a probe took over 0.5 s, and holds back no write. We changed no timeout: such commits leave no verdict within 1 s either.
+
 ## Left open
 
 - A slow host that still answers holds the log until that is three quarters full, and the root reads it from the store for that host.

@@ -21,6 +21,7 @@ a single large record would wait until it was refused.
 
 **Result** In four such runs neither writer was refused. The audit's `cluster-silence` on two cores that compilers shared passed one run of five, and one of two before the fix. Its 30 large records in 35 s then need
 about all of the CPU that there is, so `synchronize` takes over 2 s and writers are still refused. Taking turns does not cure that.
+Two later runs on two cores failed in the same way, with seeds 772700 and 527609 and no flush over 21 ms.
 
 **Cost** A writer of only large records no longer has the next one at the root when a commit ends. Small records still wait for the large commit that is under way, which took 0.3 to 0.7 s there.
 

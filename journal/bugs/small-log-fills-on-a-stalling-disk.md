@@ -1,10 +1,19 @@
-# A small log filled for a moment in a healthy cluster
+# A small log fills for a moment in a healthy cluster
 
-**Open.** The audit's `cluster-torrent` failed on cec97b1 with seed 262177, beside other runs on the same disk.
+**Partly fixed.** The audit's `cluster-torrent` still fails with seed 262177.
 
-**Symptom.** It offers 12 MB a second to a log of 24 MiB. With every member well, 205 records were refused as `kStoreFull`, all but one within 0.4 s, and one host's memory grew by 21 MB. Nothing was lost or wrong.
+**Symptom.** It offers 12 MB a second to a log of 24 MiB. With every member well, about 200 to 340 records were refused as `kStoreFull`, and a host's memory grew by over 20 MB. Nothing was lost or wrong.
 
-**Likely cause.** In 16 of the first 42 seconds some verdict took 250 to 440 ms, which points to the disk. Trimming waits for a checkpoint's flushes on the coordinators, and a few such stalls use up the log's two seconds.
-The record does not show when checkpoints ended, so a slowdown from [writing them beside the applier](../frozen-checkpoints.md) is not ruled out.
+**Wrong guesses.** We blamed a stalling disk, but it failed at the 28th second again with no flush over 21 ms. [Checkpoints beside the applier](../frozen-checkpoints.md) play no part, since the audit's replica has no `freeze`.
 
-**Next.** Log each checkpoint's times in that run, and compare with a3eb422 on a quiet disk.
+**Cause.** That seed twice draws two records of 8 MiB about half a second apart. They leave room for 0.57 s of the stream. But checkpoints began at least 0.55 s apart, whatever the log's size,
+and the way from one to a trim has four more waits for a tick of 0.1 s.
+
+**Fix.** The pause ends once the log has grown by an eighth of its limit. In one run each on a quiet disk, breaches of `verdicts` fell from 337 to 2, and memory stayed within its bound.
+The two that remain came at the times of the second large records.
+
+**Test.** `Policy.PausesAfterACheckpointUnlessTheLogFillsMeanwhile`.
+
+**Next.** Start the copy, and report it, without waiting for ticks. That has not been tried.
+
+**On shared cores.** Two runs before the fix had other clusters on their four cores. Most of their 13,057 and 2,440 refusals that we looked at were `kBusy`. In one, nothing was committed for 0.6 s, with no slow flush. That was not explained.

@@ -44,6 +44,14 @@ TEST_F(Policy, ACostlyCheckpointPutsOffOnlyEarlyOnes) {
   EXPECT_TRUE(writes(policy, config_.checkpoint_bytes + 1));
 }
 
+TEST_F(Policy, PausesAfterACheckpointUnlessTheLogFillsMeanwhile) {
+  CheckpointPolicy policy(config_, 0);
+  EXPECT_TRUE(writes(policy, 200 * kMiB));
+  now_ += 100ms;
+  EXPECT_FALSE(writes(policy, 200 * kMiB + config_.log_limit / 8 - 1));
+  EXPECT_TRUE(writes(policy, 200 * kMiB + config_.log_limit / 8));
+}
+
 TEST_F(Policy, TheRootWritesOnlyIfNoStandbyDoes) {
   CheckpointPolicy policy(config_, 0);
   own_.is_root = true;

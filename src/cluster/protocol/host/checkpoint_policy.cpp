@@ -7,6 +7,8 @@ namespace {
 constexpr int kRest = 50;
 /// A byte of log takes about this many times as long to replay as a byte of a checkpoint does to restore.
 constexpr std::uint64_t kReplayCost = 2;
+/// The pause between two checkpoints may use up one part in this many of the log's room.
+constexpr std::uint64_t kPausesInLog = 8;
 constexpr Duration kCopyAgainAfter = std::chrono::seconds(5);
 /// A coordinator whose snapshot never returns must not stop trimming for good.
 constexpr Duration kLongestWrite = std::chrono::seconds(120);
@@ -86,8 +88,11 @@ bool CheckpointPolicy::should_write(const KeeperNews& own, const Ledger& ledger,
   }
   if (!due_since_) due_since_ = now;
   const Duration turn = any_writing ? kLongestWrite : 2 * rank * config_.link_timeout;
-  if (now - *due_since_ < turn || now - started_at_ < config_.link_timeout) return false;
+  const bool pauses = now - started_at_ < config_.link_timeout &&
+                      applied.offset < started_offset_ + config_.log_limit / kPausesInLog;
+  if (now - *due_since_ < turn || pauses) return false;
   started_at_ = now;
+  started_offset_ = applied.offset;
   due_since_.reset();
   return true;
 }

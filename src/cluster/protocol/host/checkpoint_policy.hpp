@@ -62,6 +62,7 @@ class CheckpointPolicy {
   Position needed_;
   std::optional<Time> due_since_;
   Time started_at_ = kLongAgo;
+  std::uint64_t started_offset_ = 0;
   Time rested_at_ = kLongAgo;
 };
 
