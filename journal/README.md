@@ -81,6 +81,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Waiting for a core](waiting-for-a-core.md)
 - [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)
+- [Pulses of inserts and deletes](pulses.md)
 - [Tagged fields in the protocol](tagged-fields.md)
 
 ## Members and their failures

@@ -48,3 +48,20 @@ That guess was wrong. On a machine of its own, a sampler read each agent thread'
 
 Each run had one wait of 81 to 85 ms in which the host's loading thread was in `blkdev_issue_discard`, and the log's flush behind it. A stored file is named by its contents, so loading the same file again replaces the earlier
 copy, whose 850 MB were freed at once. Removed files were already freed in steps. Now replaced copies and the drafts of failed loads are too. The measured reload is of the same file; one of another file never had this wait.
+
+## What a reload spends
+
+A reload took 34 s against 0.5.0's 27, and reading its text 1.5 times as long. The guess was a slower parser. But on the same cores the parser was already the faster: the difference is the three cores of six that are left alone.
+These are for 8 million lines on three busy cores, in four turns.
+
+| Each row adds to the last | User ns a line | Seconds |
+|---|---|---|
+| 0.5.0 | 433, 380, 383, 389 | 2.02, 1.45, 1.42, 1.47 |
+| 0d15ae1 | 341, 299, 288, 315 | 1.63, 1.18, 1.20, 1.26 |
+| Each number is read in one pass | 276, 211, 214, 257 | 1.49, 0.96, 0.99, 1.15 |
+| The columns are one function, and each core has two pieces in flight | 242, 194, 226, 244 | 1.17, 0.93, 1.05, 1.13 |
+
+The last row is within the noise. Huge pages for the parsed lines raised the kernel's time by half, and were not kept.
+Four fifths of the samples in `ImagePiece::decode` were copies that missed store forwarding, so rules are now decoded in place. That was not timed by itself.
+
+In a profile of a whole reload, over half of what is left is the kernel clearing the new tables' pages, which on a virtual machine includes the hypervisor's faults. Only more cores would shorten that.
