@@ -56,3 +56,18 @@ Claiming a row of closures with one swap would save 12 ns more, but a slow closu
 | The prefetch, and runs of 8,192 | 164 | 95 to 220 |
 
 With four threads, both took 182 to 151.
+
+## A third pass
+
+In a profile of one caller, glibc's allocator had about 40% of the caller's time, and the shard's mutex 17%. Variants took turns 31 times on a busy machine. These are the caller's median CPU times in ns, in each of two or three such runs.
+
+| Change | Before | After | Fate |
+|---|---|---|---|
+| The caller prefetches its vector 16 closures ahead | 145, 148, 148 | 136, 144, 138 | Kept |
+| A lock that a plain store releases, in place of the mutex | The same | 137, 139, 136 | Kept |
+| Both | The same | 121, 127, 130 | With 24 callers on three cores, which share shards, 160 became 119 |
+| The caller reserves half as much again as the last round took | 145, 145 | 139, 134 | Dropped. Wall time rose in one run and fell in the other |
+| The worker reserves that for it | The same | 182, 168 | Dropped |
+
+At 67db2728 on 32 vCPUs, four callers took 242, 231, 241, 235, 228, 209, 221, 221 and 203 ns, and one took 172, 108, 126, 122, 142, 110, 122, 161 and 123. **The median of 228 misses 180.** The older code did not run
+beside these, so only the 20 ns above are known to be the change's. What is left is mostly the bare queue's 120 to 200.

@@ -14,6 +14,36 @@ This is 792eef5, with a thread for each processor, in the runs of c0a7e87. Times
 | Day | 0.3.0 | 6.7 (7.9) | 40 (188) | 22 (24) | 0.36 | | 402 (379) | 97.5% (97.3) |
 | Night | 0.3.0 | 6.9 (7.4) | 139 (145) | 18 (20) | 0.39 | | 393 (391) | 97.4% (97.3) |
 
+## Release 0.4.0 beside the peers
+
+At c0a7e87, by [the method that the manual still has](../docs/performance.md#the-main-job-with-no-disk). Times are retire-to-free in µs.
+
+In `wide.toml` every processor is in a section at once: each of 24 threads carries 171, with one lookup in a section.
+
+| Load | Tracker | p50 | p99 | Late, p99 | Cores | M reads/s | Against none |
+|---|---|---|---|---|---|---|---|
+| Day | gracetree | 79 (79) | 150 (152) | 21 (23) | 1.50 | 65.7 (61.1) | 91.6% (91.5) |
+| | DPDK | 90 (93) | 166 (197) | 37 (50) | 1.04 | 65.1 (57.8) | 91.1% (89.5) |
+| | Floor | 79 (84) | 150 (164) | 11 (14) | 0.08 | 65.0 (59.4) | |
+| Night | gracetree | 12.5 (12.7) | 56 (85) | 22 (25) | 1.64 | 68.4 (62.5) | 90.8% (90.6) |
+| | DPDK | 22.3 (22.5) | 73 (113) | 15 (20) | 0.74 | 67.9 (61.8) | 95.6% (95.5) |
+| | Floor | 13.2 (13.6) | 65 (74) | 16 (17) | 0.08 | 67.3 (62.1) | |
+| Day, with 250,000 expedited requests a second | gracetree | 76 (78) | 156 (180) | 18 (24) | 1.80 | 66.6 (60.6) | |
+
+In `day.toml` and `night.toml`, 4,096 threads take turns on 28 cores, with 32 lookups in a section. Peers have `--readers tuned`.
+*Held* is the mean number of readers that wait at a safe point. It reads low in gracetree's day, whose waits are long beside the phase.
+
+| Load | Tracker | p50 | p99 | Late, p99 | Cores | Held | M reads/s | Against none |
+|---|---|---|---|---|---|---|---|---|
+| Day | gracetree | 6.1 (6.9) | 45 (244) | 21 (23) | 0.35 | 2,910 | 466 (417) | 96.8% (96.7) |
+| | DPDK | 12.7 (13.6) | 61 (69) | 18 (20) | 0.46 | 4,070 | 409 (408) | 90.8% (90.6) |
+| | Concurrency Kit | 30 (30) | 101 (102) | 23 (23) | 1.25 | 4,070 | 444 (429) | |
+| | liburcu QSBR | 328 (492) | 696 (754) | 11 (24) | 0.83 | 4,060 | 409 (404) | |
+| Night | gracetree | 6.6 (7.0) | 90 (426) | 27 (27) | 0.42 | 393 | 424 (413) | 97.3% (97.2) |
+| | DPDK | 12.8 (13.3) | 57 (60) | 19 (22) | 0.46 | 383 | 437 (427) | 92.8% (92.5) |
+| | Concurrency Kit | 25 (30) | 94 (103) | 22 (22) | 1.15 | 383 | 449 (425) | |
+| | liburcu QSBR | 258 (344) | 778 (1,200) | 19 (27) | 0.82 | 383 | 415 (407) | |
+
 ## The tracker alone
 
 `build/release/gracetree-wide '.*' '.*' 1 0.6`, three times, at c0a7e87 with at most 0.03% stolen. The rare rows ran for 2 s.

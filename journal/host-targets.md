@@ -10,16 +10,16 @@ Times are in ns unless marked.
 |---|---|---|---|
 | A section every 10 µs | 25, where liburcu takes 8 | [8 more than liburcu](lingering.md#results): 50 against 42, with the clock | Met |
 | Idle and busy in C; with qsbr | 25; 40 | [9.6; 32](lingering.md#results) | Met |
-| `rcu_retire` with 4 threads | 180 | [285](deferring-cheaply.md#a-second-pass), before the prefetch and the longer rounds | **Missed** |
+| `rcu_retire` with 4 threads | 180 | [228](deferring-cheaply.md#a-third-pass) | **Missed** |
 | `defer_rcu` with 1 thread | 150 | [129](deferring-cheaply.md#a-second-pass) | Met; two runs of nine were over |
 | `defer_rcu` with 4 threads | liburcu's, 178 on another day | [151](deferring-cheaply.md#a-second-pass) | Met |
 | `synchronize_rcu` with 3 qsbr readers | liburcu's 1,175 | [844](lingering.md#results) | Met |
 | A process with one section | 5 ms | [3.9](deferring-cheaply.md); 4.1 at 55334867 (busy) | Met |
 | gdnsd with 4 threads on 2 cores, while zones reload | Within 5% of liburcu | [80,000 a second against 81,000](lingering.md#results) (busy) | Met |
 | Knot, likewise | The same | [59,000 against 60,000](lingering.md#results) (busy) | Met |
-| The night's reads in `wide.toml` | 96% | [89%](wide-reads.md#the-night), where DPDK had 94.6 | **Missed** |
-| Retire-to-free in `wide.toml` | No worse | [81 and 13.1 µs against 83 and 13.4](measurements-after-the-redesign.md#the-table-that-is-not-on-disk) | Met |
-| Retire-to-free in `night.toml` | No worse | [0.3 µs worse](lingering.md#the-nights-median) on a disturbed machine, and 0.8 before | **Missed** |
+| The night's reads in `wide.toml` | 96% | [91.5%](wide-reads.md#the-night), where DPDK had 95.1 | **Missed** |
+| Retire-to-free in `wide.toml` | No worse | [82 and 12.7 µs against 83 and 13.1](beside-the-peers.md) | Met |
+| Retire-to-free in `night.toml` | No worse | [6.6 µs against 7.0](lingering.md#the-nights-median), in twelve runs each | Met |
 | `gracetree-scale-counts 4096` | Its bounds | 336 samples, 14 writes and 257 readers | Met |
 
 ## Wakeups a second
@@ -47,7 +47,6 @@ Times are in ns unless marked.
 
 | Miss | What stops it | What was tried |
 |---|---|---|
-| `rcu_retire` | A deleter may not run in its caller, so each object goes back to glibc from another core. A bare queue takes 120 to 200 for that, and a caller here also pays for a fence and a lock | Fewer fences, prefetching, longer rounds and several workers, all kept; reusing vectors |
-| The night's reads | Climbing. A bare tree gets 92%, and even DPDK's flat scan missed 96 in those runs | Five variants. The two that gain three points make frees later |
+| `rcu_retire` | A deleter may not run in its caller, so each object goes back to glibc from another core. A bare queue takes 120 to 200 for that, and a caller here also pays for a fence and a lock | Fewer fences, prefetching, longer rounds, several workers and a cheaper lock, all kept; reusing and reserving vectors |
+| The night's reads | Climbing. A bare tree gets 92%, and even DPDK's flat scan missed 96 in those runs | Nine variants. The two that gain three points make frees later, and removing every fence gains under one |
 | `up --hosts 2` | Three etcd members take 9.7% at the heartbeat that a takeover needs | Rarer polls, kept. Timer slack reaches 9.9% in all, but slowed changes by up to a fifth |
-| `night.toml` | Not known | [Three explanations](lingering.md#the-nights-median), none of which held |

@@ -73,4 +73,25 @@ spoiled most phases' medians. The best were 7.0 µs for 0.5.0 and 7.3 now. The l
 | Sections are longer | Phases with one lookup in a section | The gap stayed |
 | The writer's own path is slower | One reader's core and one writer, with profiles | Level: p50 of 2.2 to 2.3 µs in seven runs of eight at 1 GB. At 3 GB either release varied by more than the gap, and no function was steadily slower |
 
-The cause was not found. It has shown only with many cores and two writers.
+**A gap of that size comes and goes between runs of one program.** With two writers on a core each, one core of readers and 2 GB, p50 was often either 2.2 or about 3.1 µs for a whole run, in both releases.
+The writer's own time to the end of its swap was 1.1 µs in the fast state and about 2.0 in the slow one. Its load of the newest number, which the other writer had last raised, took 140 to 160 ns with the clock in five slow runs, and 50 in a sixth that was slow too.
+So one cause is how far apart the hypervisor puts the writers' cores, and it is not the only one. Profiles of the two releases had the same stalls, and no change since 0.5.0 was found at fault. Three or six runs could not tell this spread from a regression.
+
+The writer took those lines one after another before its grace period could start. It now fetches them early. The variants took turns every 16 replacements inside one run, on a busy machine:
+
+| Fetched early | Gain by itself, in ns to the end of the swap, where transfers were slow | Fate |
+|---|---|---|
+| The newest number, the pacing bucket and the completed number, if no free of the writer's waits | 80 to 170 | Kept |
+| The nodes above an entrant, as high as its last entry climbed | 120 to 150 | Kept. Fetching them all would make every entrant take the top |
+| The writer's lane in the table | 50 to 100 | Kept |
+| The old rule, for writing and just after its heap record | None | Dropped |
+| The three that were kept | 300 to 370 | |
+
+In the fast state the first two together gained 30 to 40 ns. The releases then ran in turn twelve times each on 32 vCPUs, at 12 GB, with 1 s measured after 0.7 s:
+
+| | p50, µs | Median | Median p99; of the last eight, which were quieter |
+|---|---|---|---|
+| 0.5.0 | 7.4, 7.4, 6.4, 7.0, 5.9, 7.2, 8.0, 5.9, 7.0, 7.0, 6.8, 6.9 | 7.0 | 123; 89 |
+| 67db2728 | 7.0, 6.7, 7.0, 6.8, 6.7, 5.7, 5.4, 6.3, 6.5, 6.8, 6.3, 6.2 | 6.6 | 101; 96 |
+
+So the median is no worse. The lead of 0.4 µs is what the prefetches should give, but it lies inside 0.5.0's range.

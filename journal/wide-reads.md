@@ -78,3 +78,19 @@ The aim was 96% at night, with retire-to-free no worse. Five ideas were built ([
 **None reaches 96%, and none was kept.** The two that gain three points pay for it in retire-to-free, and gathering also breaks the bound on what one thread may read.
 In a profile, `Tree::climb` had 3.7 to 5.1% of all samples, the report 1.2 to 1.5 and the runner's loop 1.3. A thread makes 17 reports in each grace period, and most of them climb, since
 nearly every leaf has one busy processor or none. A bare tree with perfect places stays under 93%, so what stops it is climbing itself. The guess that places interleave, and so cost transfers, was wrong or made no difference.
+
+### Earlier fetches, and a bound on the fences
+
+Two threads with 171 processors each show nearly the same loss: 92.0%, against the floor's 94.6 and DPDK's 97.4, in one run each on a busy machine. In a profile, a thread spent about 0.3 µs of each grace period on
+loading words above its leaves, and 0.5 on exchanges and swaps. The aim allows 0.8 for everything. So [four more variants](../experiments/wide_reports/bounds.patch) took turns by phase there, twelve times in each of three runs.
+
+| Variant | Median reads against `none`, % |
+|---|---|
+| As it is | 91.7, 90.1, 91.2 |
+| A processor that has a report due fetches the word above its leaf a lookup early | 91.7, 91.8, 91.6 |
+| And the next above | 91.7, 90.8, 91.7 |
+| The report is a plain store, which is unsafe | 92.0, 91.0, 92.2 |
+| And so is each step of the climb | 92.4, 91.0, 91.6 |
+
+The quartiles were about a point to either side, and in three earlier runs the early fetches gained nothing. **Even a climb with no fence gains under a point,** so the profile presumably charges the fences for misses that remain without them. None was kept.
+At 67db2728 the full load [had 91.5%](beside-the-peers.md), and DPDK 95.1. Nothing that a reporter does had changed since the 89% above, which came from another machine and a smaller table.

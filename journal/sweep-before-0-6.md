@@ -1,0 +1,50 @@
+# The sweep before 0.6.0
+
+`bench/scripts/sweep OLD NEW --seed 52000 --draws 24` compared 0d15ae1d with release 0.5.0, four draws at a time, on 32 vCPUs that ran nothing else. The hypervisor kept cores waiting for 0.2, 22, 33, 43, 15 and 13 s in the six parts,
+so only the first was quiet. The answers agreed in every draw of commands. Each figure is the new cost over the old, from medians of three rounds. The sweep marked the bold ones; in the others over 1.1, old and new rounds overlap.
+
+| Seed | Rules | Edits, and writers | Load | Apply | Lookup | List |
+|---|---|---|---|---|---|---|
+| 52000 | A block list of 300,000 | Actions, 1 | 0.88 | 0.91 | 0.86 | 1.08 |
+| 52002 | 1,000 ranges | Actions, 4 | 0.48 | 1.00 | **1.61** | 1.10 |
+| 52004 | 300,000 prefixes | Inserts, 4 | **1.19** | 1.29 | 0.49 | 1.23 |
+| 52006 | 30,000 ranges | Inserts, 1 | 0.63 | 0.91 | 0.96 | 1.03 |
+| 52008 | 1,000 exact | Inserts, 1 | 0.78 | 0.95 | **1.20** | 1.22 |
+| 52010 | 300,000 exact | Inserts, 4 | 1.11 | 1.25 | 1.34 | 1.06 |
+| 52012 | 30,000 prefixes | Inserts, 4 | 0.74 | 1.27 | 0.91 | 1.10 |
+| 52014 | 1,000 exact | Matches, 1 | 1.12 | 0.89 | 1.11 | 1.07 |
+| 52016 | 1,000 exact | Matches, 1 | **1.86** | 0.82 | 1.10 | 1.07 |
+| 52018 | 1,000 ranges | Matches, 4 | 0.52 | **1.57** | 1.04 | **1.26** |
+| 52020 | 300,000 exact | Matches, 4 | 0.87 | 1.15 | 0.78 | 1.12 |
+| 52022 | 1,000 exact | Inserts, 4 | 0.87 | 1.04 | 0.81 | 1.34 |
+
+| Seed | Hosts, and processors | Changes a second | A read | p50 | p99 |
+|---|---|---|---|---|---|
+| 52001 | 1, 24 | 500 | 1.09 | 1.00 | 0.82 |
+| 52003 | 2, 8 | 500 | 1.00 | 0.63 | 0.66 |
+| 52005 | 1, 4,096 | 200,000 | Both releases failed | | |
+| 52007 | 2, 4,096 | 200,000 | 1.04 | 0.99 | 1.00 |
+| 52009 | 1, 8 | 50,000 | 1.00 | 0.90 | 0.97 |
+| 52011 | 2, 4,096 | 500 | 0.93 | 0.85 | 0.71 |
+| 52013 | 1, 256 | 200,000 | 1.06 | 1.04 | 0.42 |
+| 52015 | 2, 24 | 200,000 | 1.00 | 0.68 | 1.53 |
+| 52017 | 2, 4,096 | 500 | 1.00 | 0.64 | 0.80 |
+| 52019 | 1, 256 | 200,000 | 1.00 | **1.34** | 23 |
+| 52021 | 2, 4,096 | 500 | 1.00 | 0.55 | 0.63 |
+| 52023 | 1, 4,096 | 200,000 | 1.00 | 1.10 | 1.03 |
+
+## Causes
+
+The sweep did not run again after the commits that are named here.
+
+| Slowdown | Cause | Evidence |
+|---|---|---|
+| A small list, by 1 to 5 ms | The program takes 1 to 2 ms longer to start. The rest is unexplained | Measured with `--version`: 644 page faults against 553, and 5.2 million instructions in `main` against 2.9 |
+| Lookups just after edits of 1,000 rules: 52008, and perhaps 52002 | Worn trees, and lookups by number from an index's renewal until the next plan | Inferred. 129ed455 renews a sixteenth as often. 52002 alters only actions, which fits that less well |
+| The load of 52004, by 46 ms, and edits of 300,000 rules | Building and editing a forest, which 0.5.0 lacked at that size | Inferred from [the loads of other policies](loading-policies.md). fdd02335 and 368ecec4 shorten the two |
+| Four writers' new matches in 1,000 ranges, 52018 | Probably [edits of overlapping ranges](loading-policies.md) in a forest | Not profiled |
+| The load of 52016, 86 ms against 46 | Probably the spread of so short a command | Loads of 1,000 rules took 46 to 148 ms under 0.5.0, and 69 to 86 now. 52014 is the same kind of draw |
+| Frees in 52019, 16.6 µs against 12.4 | Probably the hypervisor, since p99 was 3.8 ms | Two small forms of the draw, nine times each on three busy cores, gave 6.3 against 6.3 and 23.0 against 25.1. Without lingering they gave 6.3 and 21.8. A third, five times under heavier load, gave 35 against 26 |
+
+**Seed 52005 is open.** Its readers make all the replacements, and half alter a match. Both releases exited with 1, and the reasons that the sweep printed were cut from the saved output. The same file passed three times of three on three cores.
+The guess is that under 95% of the scheduled replacements were made in time, with 28 cores competing for one turn. That is not shown.
