@@ -59,7 +59,7 @@ With four threads, both took 182 to 151.
 
 ## A third pass
 
-In a profile of one caller, glibc's allocator had about 40% of the caller's time, and the shard's mutex 17%. Variants took turns 31 times on a busy machine. These are the caller's median CPU times in ns, in each of two or three such runs.
+In a profile of one caller, glibc's allocator had about 45% of the caller's time, and the shard's mutex 19%. Variants took turns 31 times on a busy machine. These are the caller's median CPU times in ns, in each of two or three such runs.
 
 | Change | Before | After | Fate |
 |---|---|---|---|

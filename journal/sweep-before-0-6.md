@@ -42,7 +42,7 @@ The sweep did not run again after the commits that are named here.
 | A small list, by 1 to 5 ms | The program takes 1 to 2 ms longer to start. The rest is unexplained | Measured with `--version`: 644 page faults against 553, and 5.2 million instructions in `main` against 2.9 |
 | Lookups just after edits of 1,000 rules: 52008, and perhaps 52002 | Worn trees, and lookups by number from an index's renewal until the next plan | Inferred. 129ed455 renews a sixteenth as often. 52002 alters only actions, which fits that less well |
 | The load of 52004, by 46 ms, and edits of 300,000 rules | Building and editing a forest, which 0.5.0 lacked at that size | Inferred from [the loads of other policies](loading-policies.md). fdd02335 and 368ecec4 shorten the two |
-| Four writers' new matches in 1,000 ranges, 52018 | Probably [edits of overlapping ranges](loading-policies.md) in a forest | Not profiled |
+| Four writers' new matches in 1,000 ranges, 52018 | Probably edits of overlapping ranges in a forest | Not profiled |
 | The load of 52016, 86 ms against 46 | Probably the spread of so short a command | Loads of 1,000 rules took 46 to 148 ms under 0.5.0, and 69 to 86 now. 52014 is the same kind of draw |
 | Frees in 52019, 16.6 µs against 12.4 | Probably the hypervisor, since p99 was 3.8 ms | Two small forms of the draw, nine times each on three busy cores, gave 6.3 against 6.3 and 23.0 against 25.1. Without lingering they gave 6.3 and 21.8. A third, five times under heavier load, gave 35 against 26 |
 
