@@ -89,6 +89,7 @@ disk held 420 to 820. A load and a rollback worked, all hosts had caught up 1.7 
 
 The members' own writes did not stall the disk. They wrote 66 MB a second: each etcd 15, each coordinator's archive and checkpoints 6, and each host's cache 1. The median second's slowest flush took 4 ms.
 None took over 47 ms around the two large trims, nor over 85 ms in the first 20 minutes.
+With 8 million rules (`bench/away/return` for 110 s, too short for a trim), none took over 53 ms, and no change failed. The host that had lost its shared memory then made up 6.7 million changes in 22 s, on shared cores.
 
 There was one stall, which both runs met. For about 6 s flushes took up to 0.5 s, while the disk took several times what the members wrote, and 2.2 GB were discarded. Both roots stepped down for 1.4 s, and the healthy wait reached 2.9 s.
 The same coordinators became the roots again. "etcd has no quorum" means only that a probe took over 0.5 s, and holds back no write. We changed no timeout: such commits leave no verdict within 1 s either.

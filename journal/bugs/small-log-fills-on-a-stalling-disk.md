@@ -16,4 +16,4 @@ The two that remain came at the times of the second large records.
 
 **Next.** Start the copy, and report it, without waiting for ticks. That has not been tried.
 
-**On shared cores.** Two runs before the fix had other clusters on their four cores. Most of their 13,057 and 2,440 refusals that we looked at were `kBusy`. In one, nothing was committed for 0.6 s, with no slow flush. That was not explained.
+**On shared cores.** Two runs before the fix had other clusters on their four cores. They had 13,057 and 2,440 refusals, which began with `kBusy`. In the second, nothing was committed for 0.6 s, with no slow flush. That was not explained.
