@@ -307,3 +307,34 @@ The machine had 32 virtual cores, and was shared with other tests except in the 
 | `harness/audit/namespaces`, seed 156546, on four shared cores | 6666d43 | Every answer held through 6 power losses and 5 partitions. Once, frees flowed after 2.23 s against 2. The cause was not sought |
 | `main-job-unpinned-*`, seed 926651, on four shared cores | 6666d43 | One host held. Four failed, by [an open bug](bugs/readers-of-several-domains-stall-on-shared-cores.md) |
 | Seven other long suites, seed 169582 | 6666d43 | Six held. A careless operator [found a bug](bugs/erase-keeps-file-for-another-clusters-key.md), and its 20 seeds held with the fix |
+
+## Release 0.6.0
+
+Every part of `make audit` ran once, beside other tests and builds on 32 virtual cores. No run showed an early or repeated free, a lost record or a wrong lookup.
+
+| Part | Commit and seed | Time | Result |
+|---|---|---|---|
+| 75 runs, with the upgrades from 0.3.0, 0.4.0 and 0.5.0, and 23 forgeries, four at a time | 0d15ae1, 68970 | 15 min | 72 runs held, and every forgery was caught. The others were [`operators-away`](bugs/cut-off-host-denies-a-table-made-anew.md), [`cluster-torrent`](bugs/small-log-fills-on-a-stalling-disk.md) and [`overload-half-restored`](bugs/restore-is-slow-beside-large-checkpoints.md) |
+| The other 74 planted bugs, four at a time | 0d15ae1, 326530 | 8 min | All were caught by every check named |
+| 19 long suites, on five cores | 0d15ae1; 282305, 650112 and 681918 | 23 min | All held, with 4,574 failing calls and 44 power losses |
+| `history`, on four cores | 0d15ae1 with renames, 7393 | 16 min | Both cases held |
+| `main-job-*`, on 28 cores | 567dd15, 155087 | 6 min | Three held. `main-job-unpinned-4` failed by [its open bug](bugs/readers-of-several-domains-stall-on-shared-cores.md), as it did for 0.5.0 |
+| After the fixes: 43 runs with the six upgrades, and then 14 with `operators-away` and `cluster-torrent` | 8c53fe5; 510820, 68970 | 10 min | All held |
+
+**Three clusters on five cores miss deadlines.** With seed 149699, waits took up to 2.3 s against 2 in `cluster-silence` and `cluster-restarts`. In a second try, to find the cause, `cluster-impostor` failed too, and records were refused.
+The disk was quiet then. Each gap that was examined had a record of 8 MiB, which took 1 to 3 s there and about 0.3 s elsewhere. A standby's low priority was suspected, but no member lagged as the gaps began.
+
+### What the harnesses share
+
+The audit and the cases share `auditor/faults.py`, `network.py` and `model.py`. The fleet starts and signals its processes through the runner's `ChildProcess`.
+Each rig still starts its own agents, in a few lines: the audit logs every start for its judge, and the cases differ in sessions and in what dies with them.
+
+### Names that remain
+
+*Seal* and *witness* now mean etcd's in `src`, apart from the public `seal()`, `seal_batch` and the `.witness` file of 0.5.0. `seal()` and `Terms` are in released headers, and stay.
+These were left because other work was changing the same files:
+
+- *Turn* still has three meanings. `protocol::Turn` is in 30 files, and the classifier's `Turn`, `Desk`, `Seat`, `Grip` and `Trail` in 21.
+- `seal_batch`, `Patience`, `Verdicts::Span`, `Applier::persist`, the replica's `Mark`, the index's `Place`, keeper, spare, leeway, tier, ring and bell.
+- `ThreadState` has seven bools, and the host's protocol, the intake and etcd's restart have clusters of them too.
+- `src/cluster` has ten calls of `ensure`, and `src/classifier` none.
