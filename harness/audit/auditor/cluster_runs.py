@@ -376,10 +376,8 @@ def writers(stage):
 
 
 def torrent(stage):
-    """12 MB a second are offered to a small log, first with every host well and then with one silent.
-
-    Records of 8 MiB come only at the end: two in a row would truly fill this log, and the weighing needs a steady stream."""
-    with cluster(stage, hosts=3, load=TORRENT | dict(large_one_in=0), checkpoint_bytes=4 << 20, log_limit=24 << 20) as rig:
+    """12 MB a second are offered to a small log, first with every host well and then with one silent."""
+    with cluster(stage, hosts=3, load=TORRENT, checkpoint_bytes=4 << 20, log_limit=24 << 20) as rig:
         for series, (silent, filling, weighing) in enumerate((([], 10, 30), ([rig.host()], 5, 20))):
             writers = len(rig.hosts) - len(silent)
             stage.log("stream", bytes_per_second=writers * TORRENT["ballast_per_second"] * TORRENT["ballast_bytes"])
@@ -389,10 +387,6 @@ def torrent(stage):
                     for machine in rig.machines:
                         machine.agent.order("weigh", series)
                     time.sleep(1)
-                if silent:
-                    large = [host.start_writer(ballast_per_second=0, large_one_in=300) for host in rig.hosts]
-                    time.sleep(CALM)
-                    stage.quit(large)
         time.sleep(2 * CALM)
 
 

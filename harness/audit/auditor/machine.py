@@ -9,7 +9,7 @@ from .record import text
 from .stage import Stuck, insist, wait_for
 
 CLUSTER_CLIENT, RULES_CLIENT = "gracetree-audit-cluster", "gracetree-audit-rules"
-WORKER = dict(readers=3, sleepers=2, writes_per_second=400, large_one_in=3000)
+WORKER = dict(readers=3, sleepers=2, writes_per_second=400)
 
 
 def segments_of(member):

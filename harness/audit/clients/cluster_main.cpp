@@ -333,13 +333,11 @@ class Worker : Member {
   void write(Word thread) {
     Dice dice = client.dice(thread);
     const Word period_us = 4'000'000 / client.number("writes_per_second");
-    const Word large_one_in = client.number("large_one_in");
     for (Word id = client.id() << 32; client.running(); sleep_us(dice.below(2 * period_us))) {
       for (Word left = 1 + dice.below(7); left > 0; --left) {
         // Now and then a record of about the largest size, or just past it.
-        const Word length = large_one_in != 0 && dice.one_in(large_one_in)
-                                ? cluster::kMaxRecordBytes + 8 - dice.below(32)
-                                : sizeof id + dice.below(400);
+        const Word length =
+            dice.one_in(3000) ? cluster::kMaxRecordBytes + 8 - dice.below(32) : sizeof id + dice.below(400);
         submit(thread, ++id, length);
       }
     }
