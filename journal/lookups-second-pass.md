@@ -40,6 +40,7 @@ Sets of 100,000 did not show that. The layout's prefetches had gone the same way
 
 ## Each target
 
+[A third pass](lookups-third-pass.md#each-target) has later figures.
 A quiet machine ran 290c7a11 and 0.5.0 in turn three times, and its cores waited at most 0.05 s. Four sets ran at once, with the driver and changes of
 [the earlier runs](measurements-after-the-redesign.md#lookups-under-changes) and rounds of 0.25 s. No answer was wrong. Rates are millions of lookups a second.
 
