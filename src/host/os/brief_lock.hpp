@@ -4,6 +4,7 @@
 
 #include "host/os/atomics.hpp"
 #include "host/os/clock.hpp"
+#include "host/os/race_detector.hpp"
 
 namespace gracetree::host {
 
@@ -12,8 +13,12 @@ class BriefLock {
   void lock() noexcept {
     if (held_.exchange(true, kAcquire)) [[unlikely]]
       wait();
+    note_acquire(this);
   }
-  void unlock() noexcept { held_.store(false, kRelease); }  // pairs with the next holder's exchange
+  void unlock() noexcept {
+    note_release(this);
+    held_.store(false, kRelease);  // pairs with the next holder's exchange
+  }
 
  private:
   static constexpr Duration kSpin = 2us;

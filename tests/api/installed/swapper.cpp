@@ -1,4 +1,4 @@
-// usage: swapper memb|helpers|qsbr|standard|c|slots-guarded|slots-busy [early]
+// usage: swapper memb|helpers|qsbr|standard|c|slots-guarded|slots-busy [early], or swapper pairs
 // Two readers, and a writer that frees by callback and after waiting. With `early` it does not wait.
 #include <gracetree/gracetree.h>
 #include <urcu/urcu-memb.h>
@@ -87,6 +87,22 @@ void swap_pointers(const rcu_flavor_struct& rcu, bool early) {
   rcu.unregister_thread();
 }
 
+// The second retirement of a pair joins a queue that is not empty. Only that queue's lock then orders it
+// before the worker, since the relaxed wait orders nothing for the sanitizer.
+void retire_in_pairs() {
+  static std::atomic<long> deleted;
+  const auto count = [](const Item* item) {
+    delete item;
+    deleted.fetch_add(1, std::memory_order_relaxed);
+  };
+  for (long retired = 2; retired <= kSwaps; retired += 2) {
+    gracetree::rcu_retire(new Item, count);
+    gracetree::rcu_retire(new Item, count);
+    while (deleted.load(std::memory_order_relaxed) < retired) rest(20);
+  }
+  gracetree::rcu_barrier();
+}
+
 // Blocks of the domain's heap, which are used again. Every other one is overwritten by a handler first.
 bool swap_slots(bool busy) {
   using namespace gracetree;
@@ -155,7 +171,9 @@ int main(int count, char** arguments) {
   const bool early = count > 2;
   if (name.starts_with("slots"))
     return (early ? overwrite_a_slot_early : swap_slots)(name == "slots-busy") ? 0 : 1;
-  if (name == "standard") {
+  if (name == "pairs") {
+    retire_in_pairs();
+  } else if (name == "standard") {
     swap_pointers(standard(), early);
   } else if (name == "c") {
     domain = gracetree_open(nullptr, nullptr);
