@@ -22,6 +22,7 @@ PREFIXES = {1: "dst", 2: "src"}
 NUMBERS = {3: ("proto", 255), 4: ("sport dport", 65535), 5: ("dport", 65535), 6: ("sport", 65535),
            7: ("icmp-type", 255), 8: ("icmp-code", 255), 10: ("length", 65535), 11: ("dscp", 63)}
 PROTOCOL, PORTS, TCP_FLAGS, FRAGMENT = 3, {4, 5, 6}, 9, 12
+TCP, UDP = 6, 17
 FRAGMENT_BITS = {"no": 0, "later": 2, "first": 4}
 COMMUNITIES, ACTION_TYPES, TRAFFIC_RATE = {16, 25}, {0x80, 0x81, 0x82}, 6
 
@@ -61,16 +62,22 @@ def terms_of(component: Json) -> list[str]:
     raise ValueError(f"no term says what its component of type {kind} does")
 
 
+def protocols_with_ports(component: Json | None) -> list[str]:
+    """Only TCP and UDP meet a route's ports, whereas a rule takes other protocols' ports for 0."""
+    numbers = [str(each) for each in (TCP, UDP) if not component or holds(component["value"], compares, each)]
+    return [f"proto {','.join(numbers)}"] if numbers else []
+
+
 def rules_of(path: Json) -> list[str]:
     actions = [each for attribute in path["attrs"] if attribute["type"] in COMMUNITIES
                for each in attribute["value"] if each["type"] in ACTION_TYPES]
     if any(each["subtype"] != TRAFFIC_RATE or each["rate"] != 0 for each in actions):
         raise ValueError("it neither discards nor accepts")
-    components = path["nlri"]["value"]
-    choices = [terms_of(component) for component in components]
-    kinds = {component["type"] for component in components}
-    if kinds & PORTS and PROTOCOL not in kinds:
-        choices.append(["proto tcp,udp"])
+    components = {component["type"]: component for component in path["nlri"]["value"]}
+    choices = [protocols_with_ports(components.pop(PROTOCOL, None))] if components.keys() & PORTS else []
+    choices += map(terms_of, components.values())
+    if not all(choices):
+        raise ValueError("no packet meets it")
     return [f"{path['family']} {' '.join(terms)} action {0 if actions else 1}" for terms in itertools.product(*choices)]
 
 
@@ -138,10 +145,15 @@ def main() -> None:
     while True:
         try:
             mirror.follow(read_routes(shlex.split(arguments.gobgp)))
-        except (gracetree.Unavailable, subprocess.SubprocessError) as failure:
+        except subprocess.CalledProcessError as failure:
+            print(f"gobgp failed: {failure.output.decode().strip()}", file=sys.stderr)
+        except (gracetree.Unavailable, subprocess.TimeoutExpired) as failure:
             print(failure, file=sys.stderr)
         time.sleep(1)
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except (gracetree.Error, OSError) as mistake:
+        sys.exit(str(mistake))

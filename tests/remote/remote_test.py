@@ -45,8 +45,8 @@ class Fleet(unittest.TestCase):
                         for host in ("host0", "host1")]
         self.addresses = ",".join(server.stdout.readline().split()[2].rstrip(",") for server in self.servers)
 
-    def start(self, *words):
-        process = self.enterContext(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, text=True, bufsize=1))
+    def start(self, *words, stderr=None):
+        process = self.enterContext(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, stderr=stderr, text=True, bufsize=1))
         self.addCleanup(process.kill)
         return process
 
@@ -289,6 +289,8 @@ class Python(Fleet):
 class FlowSpec(Fleet):
     def test_routes_become_rules_that_expire_without_the_example(self):
         api = f"unix://{os.getcwd()}/bgp"
+        command = (sys.executable, SOURCE / "examples/flowspec_rules.py", *self.as_client("detector"),
+                   "--life", "3", "--gobgp", f"gobgp --target {api}")
         self.start("gobgpd", "--api-hosts", api, "--pprof-disable")
         with socket.create_server(("127.0.0.1", 0)) as free:
             port = free.getsockname()[1]
@@ -302,10 +304,14 @@ class FlowSpec(Fleet):
                       "ipv4-flowspec add match destination 10.0.1.0/24 tcp-flags =S &!A port !=80 then discard",
                       "ipv4-flowspec add match destination 10.0.2.0/24 then rate-limit 100",
                       "ipv4-flowspec add match destination 10.0.3.0/24 protocol udp tcp-flags =S then discard",
+                      "ipv4-flowspec add match destination 10.0.4.0/24 protocol icmp tcp port <1024 then discard",
+                      "ipv4-flowspec add match destination 10.0.5.0/24 port <5&>9 then discard",
                       "ipv6-flowspec add match destination 2001:db8::/48 fragment is-fragment then discard"):
             self.assertTrue(gobgp(f"rib -a {route}"))
-        example = self.start(sys.executable, SOURCE / "examples/flowspec_rules.py", *self.as_client("detector"),
-                             "--table", "ddos", "--life", "3", "--gobgp", f"gobgp --target {api}")
+        refused = subprocess.run(command, capture_output=True, text=True, timeout=200)
+        self.assertRegex(refused.stderr, '(?m)^client detector may not change the table "flowspec"')
+        with open("complaints", "w") as complaints:
+            example = self.start(*command, "--table", "ddos", stderr=complaints)
         client = self.connect()
 
         def actions(*packets):
@@ -316,6 +322,8 @@ class FlowSpec(Fleet):
                    "dst 10.0.1.1 sport 80 dport 80 tcp-flags syn", "dst 10.0.1.1 dport 22 tcp-flags syn,ack",
                    "dst 10.0.2.1", "dst 2001:db8::1 fragment later")
         self.await_that(lambda: actions(*packets) == [0, None, 1, 0, None, None, None, 0])
+        self.await_that(lambda: actions("dst 10.0.4.1 proto tcp dport 22", "dst 10.0.4.1 proto icmp") == [0, None])
+        self.assertRegex(Path("complaints").read_text(), "left out .*10.0.5.0/24.*: no packet meets it")
         self.assertTrue(gobgp(f"rib -a ipv4-flowspec del {reflectors}"))
         self.await_that(lambda: actions(*packets[:3]) == [None, None, 1])
         example.kill()
