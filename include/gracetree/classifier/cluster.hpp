@@ -196,7 +196,8 @@ class RuleClient {
   // author has ended.
   ChangeReceipt begin_session(std::uint64_t previous = 0);
 
-  // Any client may change the tables. One whose own table is deleted gets kNoTable from then on.
+  // Any client may change the tables. One whose own table is deleted gets kNoTable from then on, or
+  // kSessionEnded if it was made while its host could not catch up.
   ChangeReceipt create_table(std::string_view name);
   ChangeReceipt delete_table(std::string_view name);
 

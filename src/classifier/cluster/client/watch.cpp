@@ -2,6 +2,7 @@
 #include "gracetree/classifier/watch.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/records/record.hpp"
@@ -64,9 +65,7 @@ class RuleWatch::Impl {
     for (auto after = source_->cursor; source_->history.read(after, head, record_); source_->cursor = after) {
       if (head.table != table.id() || head.revision <= revision_) continue;
       if (head.revision != revision_ + 1) refuse_gap(head.revision - 1);
-      // A host that is no member will hear no more.
-      if (!names_.contains(head.origin) && !learn_names() && state == Membership::State::joined)
-        return std::nullopt;
+      if (!names_.contains(head.origin) && must_wait_for_names(state)) return std::nullopt;
       source_->cursor = after;
       ++revision_;
       return change_of(head);
@@ -93,13 +92,16 @@ class RuleWatch::Impl {
     return change;
   }
 
-  // The agent knows from the log the hosts that the cluster file lacks. False if it cannot answer yet.
-  bool learn_names() try {
-    cluster::Session agent(config_, config_.index_of(member_.name), {.timeout = kAgentTimeout});
+  // Asks the agent, which knows from the log the hosts that the cluster file lacks. No answer is waited for
+  // in a process that lacks the agent's folder, or on a host that is no member.
+  bool must_wait_for_names(Membership::State state) try {
+    const cluster::MemberIndex host = config_.index_of(member_.name);
+    if (::access(config_.directory_of(host).c_str(), X_OK) != 0) return false;
+    cluster::Session agent(config_, host, {.timeout = kAgentTimeout});
     names_.merge(agent.call({{"verb", "names"}}).get<MemberNames>());
-    return true;
-  } catch (const cluster::Error&) {
     return false;
+  } catch (const cluster::Error&) {
+    return state == Membership::State::joined;
   }
 
   const std::string& name_of(cluster::MemberId id) {
