@@ -65,3 +65,5 @@ The last row is within the noise. Huge pages for the parsed lines raised the ker
 Four fifths of the samples in `ImagePiece::decode` were copies that missed store forwarding, so rules are now decoded in place. That was not timed by itself.
 
 In a profile of a whole reload, over half of what is left is the kernel clearing the new tables' pages, which on a virtual machine includes the hypervisor's faults. Only more cores would shorten that.
+
+At 12 GB a reload [fell from 37 to 31 s](pulses.md#result). 0.5.0 was not timed again, and took 27 in earlier runs.

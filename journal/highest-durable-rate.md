@@ -81,3 +81,20 @@ So beside busy readers, one writing thread of this benchmark cannot reliably off
 - A new block of 256 bytes is four cold lines, of which a rule uses one. Not clearing the other three would save up to an eighth of the applier's time.
 - In a pulse the applier is busy for over half the time, and each edit takes the phase and the ring from every reader. [One epoch for several edits](applying-replacements.md#in-stages) would end that.
 - Applying is only two fifths of a leaf's time, at about 1 µs a change, since each batch finds the caches cold. The rest is for each batch: waking, TLS, decoding and the report.
+
+## The driver was the first limit
+
+[A trace](pulses.md) showed the writer 1.7 to 2.1 s behind its own schedule at the median, while the rest of the path took 15 to 45 ms. The driver's readers polled two variables on the writer's stack, each callback was allocated,
+and each change read the clock twice. With those three mended together, nearly the same code took 1.26 to 1.33 million a second where it had taken 0.95 to 1.01, on another machine of the same kind. **That is no gain of the product's,**
+and 0.5.0 was not timed with the mended driver.
+
+Now the host's applier binds. It is busy for 88 to 97% of the time, and changes queue in front of it. A replacement takes 610 to 650 ns and its free 25 to 33, where the aim leaves 667 for everything. With one reader it took 420.
+[Three runs](pulses.md#result) took 1.17 to 1.40 million, so **the aim is still missed.**
+
+| Change | Gain by itself |
+|---|---|
+| The LEB128 loop is unrolled | 80 of a record's 2,020 instructions |
+| A record's sums and checks are inline | Not timed by itself |
+| A new block's last three lines are cleared with non-temporal stores, and not fetched. Not kept | None: 212, 289 and 184 ns became 218, 296 and 185, in turns within a run |
+
+Not clearing those lines at all was not tried: they stand for a rule's payload, so that would shrink the job. Decoding on the loop's thread, about a tenth of the applier's time, is the next step.

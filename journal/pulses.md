@@ -47,3 +47,23 @@ at 400,000 a second so that the thread was about as busy as above:
 The last is as quick or a little quicker here, but takes more CPU, and adds [wakeups](agent-hops.md) to every change at the usual rates.
 
 One epoch for a group of records was not built. It would save little more than that tenth. It would also need a successor to tell from one mark that several records have taken effect, and their frees to share one position.
+
+## Result
+
+0d15ae1 and 4a56213 took turns three times, with 12 GB, 4,096 readers and the trace. The later commit also has [shorter hops](one-process-or-two.md). Pairs are p50 / p99 in ms until in force. No answer was wrong.
+
+| | 0d15ae1 | 4a56213 |
+|---|---|---|
+| Seconds that the hypervisor kept cores waiting | 76, 32, 19 | 32, 82, 4.7 |
+| Pulses for 5 s | 8.9 / 35, 7.4 / 22, 6.5 / 29 | 6.3 / 24, 14 / 55, 2.9 / 9.3 |
+| Their ns to apply an edit | 2,789, 2,740, 2,646 | 2,342, 2,392, 2,429 |
+| Their ms in commits of over 5 ms | 58, 20, 23 | 100, 618, 7 |
+| Thousands of replacements taken a second, of 1,500 for 8 s | 1,304, 1,329, 1,262 | 1,361, 1,174 (for 30 s), 1,400 |
+| Their p99 | 73, 73, 64 | 73, 106, 61 |
+| Their ns to apply | 653, 639, 700 | 614, 646, 609 |
+| Seconds of a reload | 60 (the machine's first use of that memory), 37, 37 | 31, 31, 29 |
+| 50,000 a second in it: p99; the longest | 33, 12, 29; 79, 24, 62 | 13, 21, 7.0; 45, 67, 21 |
+| 50,000 a second for 3 s | | 3.7 / 14, 2.7 / 10, 1.2 / 2.7 |
+| 200 a second for 2 s | | 1.8 / 11, 2.7 / 15, 1.3 / 3.8 |
+
+**The aim is met only in the one quiet run.** In the other two, even 200 changes a second had a p99 over 10 ms. An edit still takes half a core at this rate, so a stall of the disk or the hypervisor takes about as long again to drain.
