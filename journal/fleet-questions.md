@@ -38,5 +38,7 @@ The narrow tree has won on rate in whole runs, which differ by 15% anyway. Local
 | Which shape of tree, and which batch period, should be the default? | 110, the size of the targets | The others, taking turns in one run |
 | Do the fixes for failures that add up, and for slow links, hold with real links? | 110 | The second round's 3.0 and 1.5 s |
 | Does the rule table's recorded history hold through real power losses and partitions? | 10 | |
+| In one late run on 110, commits took three times as long. Was that the build or the machines? | 11 | The commits of earlier runs |
 | How far from the floor is a wait for the slowest of 997 hosts, and do they make 2 billion reads a second? | 1,000 | The floor, in turn, three times each |
 | What do the healthy hosts wait with ten away, and when the root and a relay die too? | 1,000 | The same run's calm phase |
+| Does the wider root also pay at 1,000, where it has 24 children? | 1,000 | The old shape, taking turns in one run |
