@@ -42,3 +42,5 @@ The narrow tree has won on rate in whole runs, which differ by 15% anyway. Local
 | How far from the floor is a wait for the slowest of 997 hosts, and do they make 2 billion reads a second? | 1,000 | The floor, in turn, three times each |
 | What do the healthy hosts wait with ten away, and when the root and a relay die too? | 1,000 | The same run's calm phase |
 | Does the wider root also pay at 1,000, where it has 24 children? | 1,000 | The old shape, taking turns in one run |
+
+No more than 500 machines could be had, so the last three were put to 500.
