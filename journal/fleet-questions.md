@@ -39,6 +39,7 @@ The narrow tree has won on rate in whole runs, which differ by 15% anyway. Local
 | Do the fixes for failures that add up, and for slow links, hold with real links? | 110 | The second round's 3.0 and 1.5 s |
 | Does the rule table's recorded history hold through real power losses and partitions? | 10 | |
 | In one late run on 110, commits took three times as long. Was that the build or the machines? | 11 | The commits of earlier runs |
+| Eleven machines left that open, and the other rounds on 110 had a priority that is not shipped. Is the final build slower? | 110 | 0d15ae1d and the floor, in turn, three times each |
 | How far from the floor is a wait for the slowest of 997 hosts, and do they make 2 billion reads a second? | 1,000 | The floor, in turn, three times each |
 | What do the healthy hosts wait with ten away, and when the root and a relay die too? | 1,000 | The same run's calm phase |
 | Does the wider root also pay at 1,000, where it has 24 children? | 1,000 | The old shape, taking turns in one run |
