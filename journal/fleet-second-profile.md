@@ -116,4 +116,4 @@ bench/fleet/machine SITE INDEX DATA OUT job faults 50000:45 50000:20 50000:280 5
 ```
 
 A round takes 75 s at 110. The phases are calm, failing, away, the root's death, a relay's, and the return. Spare the third machine, which gathers the report, and the writers' hosts,
-which `gracetree rules watch` shows. After a power loss, run the same command again. Neither script has run on more than 110.
+which `gracetree rules watch` shows. After a power loss, run the same command again. Both have since run [on 500](fleet-on-500-machines.md).

@@ -8,7 +8,8 @@ choice is a setting, and the question is the defaults.
 
 ## Choice
 
-Fanout 8, two children of the root, one wave at a time, and relaying through busy hosts. The last section has the
+[A wide root and narrow relays](#a-wide-root-and-narrow-relays) is the shape today. An earlier choice was
+fanout 8, two children of the root, one wave at a time, and relaying through busy hosts. "After the profile" has the
 measurements that decided it. The simulator's tables come first because they set the earlier defaults (the root as wide
 as any relay, four waves, a 25 ms ceiling), and were wrong about pacing.
 
@@ -131,3 +132,45 @@ whose waves are much longer than their commits.
 than the simulator gave, though an agent waits only 0.2 ms for its core; the likely cause is that the machine's tunnel
 also shares the core with readers. It costs a fifth of the machines at this size, so it stays a choice: such a host
 needs only `near_root` and no readers.
+
+## A wide root and narrow relays
+
+This is today's default. The slowest host sets a fleet's rate, and seats go by the order of joining, so that host is often a relay. The root has no readers.
+
+Here the shapes took turns in one run, three times each, by `gracetree settings set`. A turn lasted 4 or 5 s, after 2 s to settle. Coordinators had four cores.
+No change of shape refused anything at 50,000 a second.
+
+| Hosts | The root's children, and a relay's | Taken of 500,000 a second, in thousands | p50 at 50,000, in ms |
+|---|---|---|---|
+| 107 | 5 and 5, the earlier default | 418, 429, 342 | 42, 60, 48 |
+| | **12 and 3** | 498, 425, 448 | 63, 56, 46 |
+| | 16 and 2 | 430, 396, 359 | |
+| | 27 and 3, which is two levels | 413, 470, 389 | 51, 49, 41 |
+| | The same with a batch every 10 ms | | 70, 41, 40 |
+| | 54 and 2 | 337, 292, 335 | 62, 46, 37 |
+| | All under the root | | 56, 45, 41 |
+| 497 | 8 and 8, the earlier default | 108, 93, 137 | 159, 107, 112 |
+| | **20 and 5** | 122, 101, 138 | 116, 115, 224 |
+
+The new shape gains 15% of rate at 107 hosts, and 7% at 497. We had hoped that fewer levels would also cut the wait. They do not, within the noise: even with no relay at all, a wave takes 30 ms.
+The new shape's mean p50 was higher at both sizes, by less than the spread of its turns. With 54 children the root is the limit.
+
+**The cost** is the root's bytes to hosts, which rise 2.4 times at 107. The simulator's root has one core and sends at most 200 MB/s, and there the new shape loses. `gracetree-sim steps --loaded`, with
+`--fanout 0` against 5, takes 35,000 a second against 58,000 of 200-byte records, and 1,700 against 2,800 of 4 KB. So set `fanout` if the coordinators are that small.
+
+A first version switched shapes above 20 hosts. Three overload tests with 24 hosts then failed, and relays had only gone from four children to three. So up to 84 hosts keep their old tree.
+A site's fanout now follows its own size. With `--fanout 0`, all 15 drills held at 997 hosts, with and without sites, and the five that were run at 10,000 held too.
+
+## A raised priority
+
+On a shared core the agent is one thread among a host's readers. In one run on 107 hosts, its loop and its applying thread switched between nice values of 0 and -10 every 3 s.
+
+| | 0 | -10 |
+|---|---|---|
+| The median of each 0.1 s's slowest free, in three parts of the run, in ms | 54, 84, 77 | 47, 73, 66 |
+| Taken of 650,000 a second | 460,000 | 528,000 |
+
+So we gave the unit `Nice=-10`. The next 107 hosts were slower. Offered 500,000 a second for 60 s, they named healthy readers as stalled 11 times, and made 3% fewer reads. At 50,000 the slowest local grace period took
+3.5 to 4.2 ms, and p50 was still 1.6 times the floor's. Without the priority, one run on those hosts named no reader, and its grace period took 1.8 ms. It also took only 166,000 a second against 270,000, but its commits were four times as slow.
+
+A reader that loses its core inside a section holds every free, so the agent must not win by that much. The change is now [an experiment](../experiments/raised-agent/README.md). A milder value was not tried.
