@@ -1,7 +1,7 @@
 # Growing, failing and profiling a fleet, on 11 to 110 machines
 
-These runs answer [the second round of questions](fleet-questions.md#the-second-round), and took 70 core-hours on seven clusters. The figures of record are in
-[performance.md](../docs/performance.md#a-fleet). Hosts have one virtual core, and their packets pass through a tunnel on that core. Pairs are p50 / p99 in ms.
+These runs answer [the second round of questions](fleet-questions.md#the-second-round), and took 70 core-hours on seven clusters. The main figures are
+[at the end](#the-figures-for-c634c323). Hosts have one virtual core, and their packets pass through a tunnel on that core. Pairs are p50 / p99 in ms.
 A run is a single one unless it says otherwise. The profiles, the procedures and the 100 newcomers had temporary builds of 95f74d7c to 0ca38fd3, the hosts away had dc3cb192, and the last runs c634c323.
 
 **The main finding is a negative one.** 0.5.0 had never run on separate machines. Run in turn with this release, it has the same wait, the same share of a core and
@@ -117,3 +117,13 @@ bench/fleet/machine SITE INDEX DATA OUT job faults 50000:45 50000:20 50000:280 5
 
 A round takes 75 s at 110. The phases are calm, failing, away, the root's death, a relay's, and the return. Spare the third machine, which gathers the report, and the writers' hosts,
 which `gracetree rules watch` shows. After a power loss, run the same command again. Both have since run [on 500](fleet-on-500-machines.md).
+
+## The figures for c634c323
+
+| 110 machines | Result | 0.5.0 | The floor |
+|---|---|---|---|
+| Three runs of 15 s, in turn | 32 / 99, 38 / 159, 35 / 116 | 40 / 112, 40 / 149, 34 / 108 | 21 / 66, 21 / 132, 21 / 142 |
+| A leaf's agent in those, of a core | 10 to 12% | 10 to 11% | |
+| Offered 500,000 a second, for 60, 15 and 10 s | 411,000 taken, at 579 / 1,141 | 390,000, at 470 / 839 | 498,000, at 87 / 902 |
+
+The phases with hosts away are [beside the later ones](fleet-on-500-machines.md#hosts-away).

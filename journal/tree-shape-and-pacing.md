@@ -155,6 +155,8 @@ No change of shape refused anything at 50,000 a second.
 The new shape gains 15% of rate at 107 hosts, and 7% at 497. We had hoped that fewer levels would also cut the wait. They do not, within the noise: even with no relay at all, a wave takes 30 ms.
 The new shape's mean p50 was higher at both sizes, by less than the spread of its turns. With 54 children the root is the limit.
 
+**The gain did not repeat** on [another 107 hosts](fleet-on-500-machines.md#110-machines), whose coordinators took twice as long to commit. Whole runs there averaged 367,000 a second with the new shape, and 370,000 with the old.
+
 **The cost** is the root's bytes to hosts, which rise 2.4 times at 107. The simulator's root has one core and sends at most 200 MB/s, and there the new shape loses. `gracetree-sim steps --loaded`, with
 `--fanout 0` against 5, takes 35,000 a second against 58,000 of 200-byte records, and 1,700 against 2,800 of 4 KB. So set `fanout` if the coordinators are that small.
 
