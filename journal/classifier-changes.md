@@ -68,7 +68,7 @@ turns from rivals that are still running, while a fourth process stops and kills
 
 A second reading then found three more that 14 minutes of that test had not. The worst was self-inflicted: a replacement had read the phase on both sides of
 the desk's flags, and the second read was removed as redundant. A whole turn could then pass between the two loads, and the swap land in a retired index.
-Random pauses do not find a window of one instruction; the tests in `tests/classifier/turn` stop a writer there.
+Random pauses do not find a window of one instruction; the tests in `tests/classifier/writer_lock` stop a writer there.
 
 Three swaps cannot be made to fail, and hold a turn that is never taken: the switch to a new table, a replica's replacement in place with
 exact totals (a replica has no rivals), and changes under another tracker, whose readers would not be safe from recovery's frees.
@@ -122,7 +122,7 @@ large table is seconds of work, in steps that take milliseconds without a sign o
 A replacement that has failed 72 times queues after all, or a writer that takes turn after turn would starve it. `faults.toml` still holds its pace.
 The three firm turns remain exceptions to the rule that nobody waits.
 
-`models/turn.pml` has two writers that take the turn from each other at any step, and a replacement in place. It found no fault, in 3.5 million states, and finds five
+`models/writer_lock.pml` has two writers that take the turn from each other at any step, and a replacement in place. It found no fault, in 3.5 million states, and finds five
 planted ones. With death at every step it also passed, in 10 million states and 1.7 GB, so the kept form kills at four. It has no rebuild, where two of the faults above lay.
 
 ## A race that ThreadSanitizer reported in the agent

@@ -57,7 +57,7 @@ a crash, and could tear a backup that was being listed. A check in the command l
 
 ## The block that a soak leaked
 
-Two early failures of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` had also shown one block too many, with no cause found. Reading every late write
+Two early failures of `Pairs.AWriterThatLosesItsLockDoesNoHarm` had also shown one block too many, with no cause found. Reading every late write
 of a writer that has lost its turn gave one way to that symptom. A mark of death that lands late kills a version that is in no journal, so nobody unlinks it: a
 rule is lost, and its block stays. That is the counter that came round, in [classifier-changes.md](classifier-changes.md). With that fault planted again,
 three runs of three lost rules, and two of them showed one extra block for each lost rule. That looked like the answer, but a match of symptoms is no proof, and reading had covered only the table. Many short runs then

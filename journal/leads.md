@@ -34,4 +34,4 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Host | Late threads may keep a narrow set of cores after a cpuset has shrunk and grown again |
 | Commands | Root's agent or `up` is not refused if all of `state/` is missing, and its files then bar the owner. With a refused `log.sqlite-wal`, plain `status` advises starting a coordinator that runs. `host join` may say "try again" just after a reboot |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
-| Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsTurnDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
+| Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |

@@ -20,10 +20,10 @@ void time_counting(const Settings& settings, std::uint32_t counted, std::uint32_
   for (std::uint32_t index = 0; index < generator.size(); ++index) {
     RuleEdit edit{Operation::kInsert, Generator::number(index), generator.key(index).match};
     if (index < counted) edit.details = Details(Notes{.counter = true});
-    require_right(
-        replica
-            ->decide({cluster::Position{index + 1}, encode_change({.room = 1 << 30, .spare = 0}, {&edit, 1})})
-            .took_effect());
+    require_right(replica
+                      ->decide({cluster::Position{index + 1},
+                                encode_change({.room = 1 << 30, .retired_reserve = 0}, {&edit, 1})})
+                      .took_effect());
     replica->release(cluster::Position{index + 1});
   }
   Random random(settings.seed);

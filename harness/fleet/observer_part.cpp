@@ -1,7 +1,7 @@
 // Watches `gracetree agent` from another process, through the installed client and the member's domain.
 //
 // No fault pauses or kills this process alone, so it sees how far a stopped agent has come.
-#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "harness/fleet/member_domain.hpp"
@@ -74,8 +74,8 @@ class ShippedAgent final : public Observed {
       if (gate > board_.frees.latest()) board_.frees.add(gate, now);
       if (!board_.ready || now < next_tick) continue;
       next_tick = now + kTickPeriod;
-      board_.last_update =
-          static_cast<std::uint64_t>(classifier::Mark::unpack(stored_totals(domain_).mark).position);
+      board_.last_update = static_cast<std::uint64_t>(
+          classifier::AppliedPosition::unpack(stored_totals(domain_).mark).position);
       if (!part_.workload.machine.is_coordinator(part_.member)) note_lag(now);
     }
   }

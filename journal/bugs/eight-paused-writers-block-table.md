@@ -9,7 +9,7 @@
 **Fix.** The phase names a place. When paused writers keep the desks of all, a rival puts a spare desk, a region, in one of them.
 
 **Test.** `tests/cases/classifier/eight-paused-writers-block-table`, and
-`Turns.MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain` and `Pairs.AnyNumberOfPausedWritersArePassed`.
+`WriterLocks.MorePausedHoldersThanWorkspacesArePassedAndTheirSpareWorkspacesAreUsedAgain` and `Pairs.AnyNumberOfPausedWritersArePassed`.
 
 **On the way.** More bits for the desk would have had to come from the epoch or the count of handovers, and neither can wrap sooner. The
 Spin model has no spare desks; the stress test is their check.

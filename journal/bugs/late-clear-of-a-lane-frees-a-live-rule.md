@@ -7,7 +7,7 @@
 **Cause.** A turn that has passed a paused replacement clears its lane, by a swap from the announced block. If that block had been retired before the turn's section
 began, nothing held it. It could be freed, reused for the same rule and announced again, and a late swap then wiped the new announcement. A rebuild missed that replacement.
 
-**Fix.** The lane is cleared only if the block was found in its slot during the section. Otherwise it lapses with its epoch, which is all that `models/turn.pml` relies on.
+**Fix.** The lane is cleared only if the block was found in its slot during the section. Otherwise it lapses with its epoch, which is all that `models/writer_lock.pml` relies on.
 
 **Test.** The case `classifier/late-clear-of-a-lane-frees-a-live-rule`.
 

@@ -11,7 +11,7 @@ The refusal reached the caller only if the change could not do without a new ind
 
 **Fix.** Only a refused retirement refuses the start. A late link makes the holder's own link conflict, and the change is tried again.
 
-**Test.** `Turns.AnIndexThatIsLinkedLateRefusesNoChange`.
+**Test.** `WriterLocks.AnIndexThatIsLinkedLateRefusesNoChange`.
 
 **On the way.** About 2,000 runs did not repeat it, also with threads put to sleep at random: a holder that sleeps between the two reads loses its
 turn, and tries again. A short spin there that kept the turn made 24 runs of 25 fail, most with the first failure's very output. That failure did not

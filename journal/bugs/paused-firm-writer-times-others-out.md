@@ -9,7 +9,7 @@
 **Fix.** A late switch now fails, because recovery changes the tag of the pointer to the old root. `kOnlyInserter` is an ordinary writer,
 since all totals are now exact. **`keep_old` is still open.**
 
-**Test.** `Turns.ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails` and `Pairs.AnyNumberOfPausedWritersArePassed`.
+**Test.** `WriterLocks.ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails` and `Pairs.AnyNumberOfPausedWritersArePassed`.
 `tests/cases/classifier/paused-keep-old-writer-blocks-others` shows what is open.
 
 **On the way.** Passing a `keep_old` writer was designed and given up. Its swap fails only if its slot changes, and every bit of a slot is

@@ -17,7 +17,7 @@ It took many cores to start, and then never ended.
 | Step | p50 | p99 |
 |---|---|---|
 | 0.5.0 | 8.5 s | 9.6 s |
-| Waiters book their looks, 10 µs apart, and one at a time passes a holder (`TurnQueue`) | 19 to 138 ms; 1 s in one run of five | 1.4 to 3.1 s |
+| Waiters book their looks, 10 µs apart, and one at a time passes a holder (`LockQueue`) | 19 to 138 ms; 1 s in one run of five | 1.4 to 3.1 s |
 | `prepare_to_retire` before the lock; allowances from noted room; one wait for all lanes | 29 ms | 490 ms |
 | Rare writers share queues, and a writer's first allocations keep no neighbours | 8 to 37 ms | 86 to 199 ms |
 | The same machine, with writers of their own | 18 to 34 ms | 147 to 166 ms |
@@ -29,5 +29,5 @@ Its p99 went from 9 s to 6 ms, and to 9 to 17 ms when a fifth of the replacement
 **What remains** A change that needs the turn still waits for its holder, and a busy processor then waits in its section. A change
 is not a safe point, so it cannot leave. The wait ends after 0.2 ms if the holder is paused.
 
-**Tests** `harness/workloads/flow-cache.toml`, which the seeded fault runs include; `Turns.AWritersFirstChangeTakesItsQueueBeforeItsLaneOrTurn`,
-`TurnQueue.*` and `Queues.ThousandsOfRareWritersShareAFew`.
+**Tests** `harness/workloads/flow-cache.toml`, which the seeded fault runs include; `WriterLocks.AWritersFirstChangeTakesItsQueueBeforeItsLaneOrLock`,
+`LockQueue.*` and `Queues.ThousandsOfRareWritersShareAFew`.

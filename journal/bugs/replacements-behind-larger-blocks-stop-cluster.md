@@ -11,7 +11,7 @@ as `kOutgrown`; see [room.md](../room.md). Writers count a staged table's blocks
 outlived its domain learns the size from its first such rejection.
 
 **Test.** `tests/cases/classifier/replacements-behind-larger-blocks-stop-cluster`, and
-`Room.ReplacementsThatFindLargerBlocksAreTakenOnlyWithinALeeway`.
+`Room.ReplacementsThatFindLargerBlocksAreTakenOnlyWithinAnAllowance`.
 
 **On the way.** Rejecting every such replacement would have failed the streams that run across an ordinary load.
 

@@ -9,6 +9,6 @@ on up to what the old index holds.
 
 **Fix.** A rebuild whose index has become too small is dropped, and a later one starts afresh.
 
-**Test.** `Turns.AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled`.
+**Test.** `WriterLocks.AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled`.
 
 **Cost.** One comparison in each change during a rebuild.

@@ -14,6 +14,6 @@ The other robust mutexes are safe: the roster's are behind the turnstile, and on
 
 **Not used.** The turnstile would have cost system calls for every change. Reading the word before each try only narrows the window.
 
-**Test.** `tests/cases/classifier/table-turn-stolen-across-pid-namespaces`, and `Turns.AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree`.
+**Test.** `tests/cases/classifier/table-turn-stolen-across-pid-namespaces`, and `WriterLocks.AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree`.
 
 **Cost.** An opener that waits for another's upgrade of a table from before format 3 takes a processor's place meanwhile. Speed was not measured.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**On the way.** A raw system call got past the simulated clock of `Turns.APausedHolderIsPassedWhenTheManualSays`, which hung. So the wait for the turn makes one `nanosleep`, and lets a signal end it.
+**On the way.** A raw system call got past the simulated clock of `WriterLocks.APausedHolderIsPassedWhenTheManualSays`, which hung. So the wait for the turn makes one `nanosleep`, and lets a signal end it.

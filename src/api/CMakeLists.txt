@@ -1,4 +1,4 @@
-target_sources(gracetree PRIVATE c_api.cpp c_inlined_calls.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp tiers.cpp)
+target_sources(gracetree PRIVATE c_api.cpp c_inlined_calls.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp domain_chain.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 

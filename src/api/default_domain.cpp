@@ -17,7 +17,7 @@
 #include <string>
 #include <thread>
 
-#include "api/tiers.hpp"
+#include "api/domain_chain.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/machine.hpp"
 #include "host/os/service_thread.hpp"
@@ -106,12 +106,12 @@ void wind_down() {
     if (users != 0) return;
     const Helpers* const shown = helpers.load();
     if (shown != nullptr) shown->finish();
-    tiers::await_deleters(kLongestHold);
-    pending = tiers::has_pending() || (shown != nullptr && shown->pending() != 0);
+    domain_chain::await_deleters(kLongestHold);
+    pending = domain_chain::has_pending() || (shown != nullptr && shown->pending() != 0);
   }
   if (const Helpers* shown = helpers.load()) shown->finish();
-  tiers::stop_idle_threads();
-  if (users != 0) tiers::start_threads();  // A newcomer may have found them still running.
+  domain_chain::stop_idle_threads();
+  if (users != 0) domain_chain::start_threads();  // A newcomer may have found them still running.
 }
 
 void serve_wind_downs() {
@@ -126,7 +126,7 @@ void end_use() {
   if (own.role != Role::user) return;
   own.role = Role::none;
   const bool was_last = --users == 0;
-  if (!was_last || !tiers::exist()) return;
+  if (!was_last || !domain_chain::exist()) return;
   const bool is_served = wind_downs++ != 0;
   if (is_served) return;
   const host::CancellationHeld held;
@@ -139,31 +139,31 @@ void end_use() {
     }
   };
   try {
-    host::start_service("gracetree-end", tiers::service_cores(), start).join();
+    host::start_service("gracetree-end", domain_chain::service_cores(), start).join();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): `started` says so
   }
   if (started) return;
   wind_downs = 0;
-  tiers::stop_idle_threads();
+  domain_chain::stop_idle_threads();
 }
 
 [[gnu::noinline]] void join() {
   const host::CancellationHeld held;
   // An online thread's wrapper of malloc() reads with no region.
   const bool online = own.busy;
-  if (online) tiers::open_fallback_section();
+  if (online) domain_chain::open_fallback_section();
   note_user();
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
-  Processor* const processor = tiers::take_place(name[0] == '\0' ? "thread" : name.data());
+  Processor* const processor = domain_chain::take_place(name[0] == '\0' ? "thread" : name.data());
   handler_fence();
   own.processor = processor;
   for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
   if (own.busy) processor->busy();
-  if (online) tiers::close_fallback_section();
+  if (online) domain_chain::close_fallback_section();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   update_fast_path();
-  if (!own.exiting) tiers::start_threads();
+  if (!own.exiting) domain_chain::start_threads();
 }
 
 Processor& own_processor() {
@@ -177,19 +177,20 @@ void forget_parent() {
   const InCall marked;
   own.processor = nullptr;
   handler_fence();
-  tiers::forget();
+  domain_chain::forget();
   users = own.role == Role::user ? 1 : 0;
   wind_downs = 0;
   note_user();
   if (std::exchange(own.online_in_fallback, false)) own.busy = true;
   own.inherited = thread_regions.open > 0 || own.busy;
-  if (own.inherited) tiers::open_watched_section("it has not left the section in which it called fork()");
+  if (own.inherited)
+    domain_chain::open_watched_section("it has not left the section in which it called fork()");
   update_fast_path();
 }
 
 void end_inherited_section() {
   if (!std::exchange(own.inherited, false)) return;
-  tiers::close_watched_section();
+  domain_chain::close_watched_section();
   update_fast_path();
 }
 
@@ -209,7 +210,7 @@ void end_thread(void* /*key_value*/) {
   const InCall marked;
   if (own.online_in_fallback) {
     own.online_in_fallback = false;
-    if (own.inherited) tiers::close_watched_section();
+    if (own.inherited) domain_chain::close_watched_section();
     own.inherited = true;
   }
   if (own.inherited && own.exiting) end_inherited_section();
@@ -242,11 +243,11 @@ void require(Status status, const char* call) {
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
   update_fast_path();
-  tiers::await_deleters(kLongestHold);
+  domain_chain::await_deleters(kLongestHold);
 }
 
 void open_inner_region() noexcept {
-  if (own.processor == nullptr) return tiers::open_fallback_section();
+  if (own.processor == nullptr) return domain_chain::open_fallback_section();
   if (own.covered == 0) {
     if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 deep");
     InterruptToken& token = own.tokens[own.interrupts++];
@@ -258,7 +259,7 @@ void open_inner_region() noexcept {
 }
 
 void close_inner_region() noexcept {
-  if (own.processor == nullptr) return tiers::close_fallback_section();
+  if (own.processor == nullptr) return domain_chain::close_fallback_section();
   if (--own.covered != 0) return;
   handler_fence();
   own.processor->exit_interrupt(own.tokens[own.interrupts - 1]);
@@ -295,9 +296,9 @@ void wait_own(Status (*wait)(), const char* call) noexcept {
   handler_fence();
 }
 
-void synchronize_own() noexcept { wait_own(tiers::synchronize, "rcu_synchronize"); }
+void synchronize_own() noexcept { wait_own(domain_chain::synchronize, "rcu_synchronize"); }
 
-void barrier_own() noexcept { wait_own(tiers::barrier, "rcu_barrier"); }
+void barrier_own() noexcept { wait_own(domain_chain::barrier, "rcu_barrier"); }
 
 ThreadRegions& own_regions() noexcept { return thread_regions; }
 
@@ -318,12 +319,12 @@ bool section_in_flux() noexcept {
 // The caller has blocked signals. A handler that goes online leaves the processor alone if it must.
 void set_own_mode(Mode mode) noexcept {
   if (std::exchange(own.online_in_fallback, false)) {
-    tiers::close_watched_section();
+    domain_chain::close_watched_section();
     if (mode == Mode::idle && (!own.busy || section_in_flux())) return;
   }
   if (mode == Mode::busy && section_in_flux() && own.processor != nullptr) {
     own.online_in_fallback = true;
-    return tiers::open_watched_section(
+    return domain_chain::open_watched_section(
         "it went online in a signal handler, and has not gone offline or quiescent");
   }
   const InCall marked;
@@ -359,25 +360,25 @@ void become_own_helper() noexcept {
 const Options& own_options() {
   const InCall marked;
   note_user();
-  return tiers::options();
+  return domain_chain::options();
 }
 
 void show_own_helpers(const Helpers& shown) {
   const InCall marked;
   helpers = &shown;
-  tiers::start_threads();
-  host::Attachment::of(tiers::first_domain()).count_callbacks = shown.pending;
+  domain_chain::start_threads();
+  host::Attachment::of(domain_chain::first_domain()).count_callbacks = shown.pending;
 }
 
 // A leak checker counts each thread that is left. A later use starts them again.
-[[gnu::destructor(101)]] void stop_threads() { tiers::stop_idle_threads(); }
+[[gnu::destructor(101)]] void stop_threads() { domain_chain::stop_idle_threads(); }
 
 }  // namespace
 
 void schedule_own(std::function<void()>&& deleter, std::size_t bytes, const void* object) {
   const InCall marked;
   note_user();
-  if (!tiers::schedule(std::move(deleter), bytes, object)) {
+  if (!domain_chain::schedule(std::move(deleter), bytes, object)) {
     own.passed_cap = true;
     update_fast_path();
   }

@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "support.hpp"
 
@@ -36,7 +36,7 @@ class Race : public testing::Test {
     EXPECT_EQ(table_.totals().rules, table_.summary().rules);
   }
 
-  // Writers keep taking each other's turns, as they otherwise do only on a crowded machine.
+  // Writers keep taking the lock from each other, as they otherwise do only on a crowded machine.
   const std::chrono::nanoseconds usual_ = std::exchange(paused_after, std::chrono::microseconds(2));
   Domain domain_ = small_domain();
   Table table_ = Table::create(domain_);

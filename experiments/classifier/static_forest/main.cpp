@@ -41,8 +41,8 @@ void compare(const std::vector<Match>& matches, const std::vector<Packet>& packe
   Processor processor(table.domain(), "reader");
   const Index index = table.index();
   std::vector<PlacedRule> rules;
-  for_each_place(index, [&](const Place& place) {
-    rules.push_back({index.rule(place.held)->key, place.position});
+  for_each_indexed(index, [&](const IndexEntry& entry) {
+    rules.push_back({index.rule(entry.held)->key, entry.position});
   });
   const ForestDraft draft = build_forest(rules).value();
   const Draft block = processor.allocate_extent(draft.bytes());

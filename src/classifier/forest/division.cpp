@@ -16,9 +16,10 @@ constexpr std::uint64_t kSampledRules = 1 << 14;
 // Calls `visit(tuple, key)`.
 template <typename Visit>
 void for_each_sampled(const Index& index, std::uint64_t rules, Visit visit) {
-  for_each_place(
-      index, [&](const Place& place) { visit(tuple_of(index, place.held), index.rule(place.held)->key); }, 0,
-      static_cast<unsigned>(rules / kSampledRules + 1));
+  for_each_indexed(
+      index,
+      [&](const IndexEntry& indexed) { visit(tuple_of(index, indexed.held), index.rule(indexed.held)->key); },
+      0, static_cast<unsigned>(rules / kSampledRules + 1));
 }
 
 // Each sampled rule's tuple, with its number as the floor, in order of number.

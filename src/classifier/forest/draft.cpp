@@ -98,18 +98,18 @@ bool ForestDraft::sift(const Index& index, Ref held) {
   return hashed.has_value();
 }
 
-void ForestDraft::copy(const Index& index, const Place& place) {
-  for_each_entry(index.stored(place.held), static_cast<Score>(keys_.size()), place.position,
+void ForestDraft::copy(const Index& index, const IndexEntry& indexed) {
+  for_each_entry(index.stored(indexed.held), static_cast<Score>(keys_.size()), indexed.position,
                  [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
-  keys_.push_back(index.rule(place.held)->key);
+  keys_.push_back(index.rule(indexed.held)->key);
 }
 
 void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
-  const auto take = [&](const Place& place) {
+  const auto take = [&](const IndexEntry& indexed) {
     ++rules_;
-    if (!sift(index, place.held)) copy(index, place);
+    if (!sift(index, indexed.held)) copy(index, indexed);
   };
-  for_each_place(index, take, part, parts);
+  for_each_indexed(index, take, part, parts);
 }
 
 // Each thread lists the rules of its part that belong in trees, and then copies them to their places.
@@ -117,24 +117,24 @@ void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
   constexpr std::uint64_t kRulesWorthAThread = 1 << 15;
   constexpr std::size_t kRulesAhead = 16;
   struct alignas(64) Part {
-    Scratch<Place> places;
+    Scratch<IndexEntry> indexed;
     std::array<std::size_t, 2> entries{};  // of each family: how many, and then where the next goes
     std::size_t first_key = 0;
   };
   std::vector<Part> parts(threads_for(threads, rules / kRulesWorthAThread));
   in_parallel(parts.size(), {}, [&](unsigned number) {
     Part& part = parts[number];
-    const auto take = [&](const Place& place) {
-      if (sift(index, place.held)) return;
-      part.places.push_back(place);
-      for_each_entry(index.stored(place.held), {}, {}, [&]<std::size_t kWords>(const Entry<kWords>&) {
+    const auto take = [&](const IndexEntry& indexed) {
+      if (sift(index, indexed.held)) return;
+      part.indexed.push_back(indexed);
+      for_each_entry(index.stored(indexed.held), {}, {}, [&]<std::size_t kWords>(const Entry<kWords>&) {
         ++part.entries[Forest::family_of(kWords)];
       });
     };
-    for_each_place(index, take, number, parts.size());
+    for_each_indexed(index, take, number, parts.size());
   });
   std::size_t keys = 0;
-  for (Part& part : parts) part.first_key = std::exchange(keys, keys + part.places.size());
+  for (Part& part : parts) part.first_key = std::exchange(keys, keys + part.indexed.size());
   keys_.resize(keys);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     std::size_t count = 0;
@@ -143,11 +143,12 @@ void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
   });
   in_parallel(parts.size(), {}, [&](unsigned number) {
     Part& part = parts[number];
-    for (std::size_t i = 0; i < part.places.size(); ++i) {
-      if (i + kRulesAhead < part.places.size()) prefetch_line(index.rule(part.places[i + kRulesAhead].held));
-      const StoredRule& version = index.stored(part.places[i].held);
+    for (std::size_t i = 0; i < part.indexed.size(); ++i) {
+      if (i + kRulesAhead < part.indexed.size())
+        prefetch_line(index.rule(part.indexed[i + kRulesAhead].held));
+      const StoredRule& version = index.stored(part.indexed[i].held);
       keys_[part.first_key + i] = version.rule.key;
-      for_each_entry(version, static_cast<Score>(part.first_key + i), part.places[i].position,
+      for_each_entry(version, static_cast<Score>(part.first_key + i), part.indexed[i].position,
                      [&]<std::size_t kWords>(const Entry<kWords>& entry) {
                        family_of(entry).copied[part.entries[Forest::family_of(kWords)]++] = entry;
                      });

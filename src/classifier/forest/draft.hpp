@@ -42,7 +42,7 @@ class ForestDraft {
   };
 
   bool sift(const Index& index, Ref held);
-  void copy(const Index& index, const Place& place);
+  void copy(const Index& index, const IndexEntry& indexed);
 
   template <typename Work>
   void for_each_family(Work work) {

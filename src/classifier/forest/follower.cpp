@@ -34,9 +34,9 @@ bool may_have_twin(const Forest& forest, const Index& index, const Entry<kWords>
   return found || !searched;
 }
 
-void erase_rule(Forest& forest, const Index& index, const Place& place) {
+void erase_rule(Forest& forest, const Index& index, const IndexEntry& indexed) {
   const Identity identity = identity_in(forest, index);
-  forest.for_each_entry_of(index, place, [&](const auto& entry) {
+  forest.for_each_entry_of(index, indexed, [&](const auto& entry) {
     if (identity == Identity::kWithPosition || !may_have_twin(forest, index, entry))
       erase_entry(forest, entry, identity);
   });
@@ -53,15 +53,15 @@ void Follower::add(SlotPosition position) const {
   catch_up();  // the lock's holder may have left before it could see the mark
 }
 
-void Follower::remove(const Turn& turn, const Index& index, const Place& place) const {
+void Follower::remove(const WriterLock& lock, const Index& index, const IndexEntry& indexed) const {
   const std::uint64_t record =
-      LinkLog::of(*first_seen_, heap_).append({place.position, LinkLog::Event::kErased});
-  if (const Held lock = try_lock()) {
+      LinkLog::of(*first_seen_, heap_).append({indexed.position, LinkLog::Event::kErased});
+  if (const Held forest_lock = try_lock()) {
     Forest* const now = forest();
-    // Once the turn is lost, the same entries may be those of a successor's rule.
-    if (now != nullptr && now->log == first_seen_->log && turn.kept()) {
+    // Once the writer lock is lost, the same entries may be those of a successor's rule.
+    if (now != nullptr && now->log == first_seen_->log && lock.kept()) {
       if (now->applied == record && now->serves(index) && !now->is_lost()) {
-        erase_rule(*now, index, place);
+        erase_rule(*now, index, indexed);
         now->applied.store(record + 1, host::kRelease);
       }
     }

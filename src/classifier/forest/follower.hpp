@@ -1,10 +1,10 @@
 // How a table's forest follows its changes.
 //
-// A writer that has lost the turn may run on, so the forest has a lock of its own, for which no writer waits.
-// A writer logs each slot that it has filled, and then loads the forest. If it gets the lock, it applies the
-// log. Otherwise it marks the forest as missing the record, and lookups use the index until the lock's
-// holder, or after a death the next writer, has caught up. Either way that is done before the change is
-// committed.
+// A writer that has lost the writer lock may run on, so the forest has a lock of its own, for which no writer
+// waits. A writer logs each slot that it has filled, and then loads the forest. If it gets the forest's lock,
+// it applies the log. Otherwise it marks the forest as missing the record, and lookups use the index until
+// the lock's holder, or after a death the next writer, has caught up. Either way that is done before the
+// change is committed.
 //
 // The compiler swaps in a forest that is marked as missing records, and only then reads the log's count.
 // Those steps and the writer's are sequentially consistent, so one of the two sees the other's.
@@ -16,7 +16,7 @@
 #include "classifier/forest/descent.hpp"
 #include "classifier/forest/link_log.hpp"
 #include "classifier/index/search.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 
 namespace gracetree::classifier {
 
@@ -40,9 +40,9 @@ class Follower {
   void linked(SlotPosition position) const {
     if (first_seen_ != nullptr) add(position);
   }
-  // `place` is of `index`, and says what the slot held.
-  void erased(const Turn& turn, const Index& index, const Place& place) const {
-    if (first_seen_ != nullptr) remove(turn, index, place);
+  // `indexed` is of `index`, and says what the slot held.
+  void erased(const WriterLock& lock, const Index& index, const IndexEntry& indexed) const {
+    if (first_seen_ != nullptr) remove(lock, index, indexed);
   }
   // Sets Tail::wants_compiling if it is time.
   void after_change(const Totals& totals) const;
@@ -64,7 +64,7 @@ class Follower {
   }
   Held try_lock() const { return {TableAccess::locks(table_).forest, processor_}; }
   void add(SlotPosition position) const;
-  void remove(const Turn& turn, const Index& index, const Place& place) const;
+  void remove(const WriterLock& lock, const Index& index, const IndexEntry& indexed) const;
   void apply_log(Forest& forest, std::uint64_t end) const;
   bool lags(const Forest* forest) const;
 

@@ -51,27 +51,28 @@ struct alignas(64) Forest {
 
   // Calls `visit(entry)` for each entry that the forest should have for what a slot holds.
   template <typename Visit>
-  void for_each_entry_of(const Index& index, const Place& place, Visit visit) const {
-    if (!is_block(place.held) || division.place_of(index, place.held)) return;
-    for_each_entry(index.stored(place.held), scoring.of(index.rule(place.held)->key), place.position, visit);
+  void for_each_entry_of(const Index& index, const IndexEntry& indexed, Visit visit) const {
+    if (!is_block(indexed.held) || division.place_of(index, indexed.held)) return;
+    for_each_entry(index.stored(indexed.held), scoring.of(index.rule(indexed.held)->key), indexed.position,
+                   visit);
   }
 
   // As for_each_entry_of(), but a hashed rule is admitted to the sieve.
   template <typename Insert>
-  void take_in(const Index& index, const Place& place, Insert insert) {
-    if (!is_block(place.held)) return;
-    const RuleKey& key = index.rule(place.held)->key;
-    if (const std::optional<unsigned> hashed = division.place_of(index, place.held))
+  void take_in(const Index& index, const IndexEntry& indexed, Insert insert) {
+    if (!is_block(indexed.held)) return;
+    const RuleKey& key = index.rule(indexed.held)->key;
+    if (const std::optional<unsigned> hashed = division.place_of(index, indexed.held))
       return sieve().admit(key.match, *hashed);
-    for_each_entry(index.stored(place.held), scoring.of(key), place.position, insert);
+    for_each_entry(index.stored(indexed.held), scoring.of(key), indexed.position, insert);
   }
 
   // Calls `visit(block)` for each version that may have the score. False if there are too many to try.
   template <typename Visit>
   bool for_each_scored(const Index& index, Score score, Visit visit) const {
     unsigned left = 32;
-    for_each_numbered(index, scoring.number_of(score), [&](const Place& place) {
-      visit(place.held);
+    for_each_numbered(index, scoring.number_of(score), [&](const IndexEntry& indexed) {
+      visit(indexed.held);
       return --left == 0;
     });
     return left != 0 && score != kWorstScore;

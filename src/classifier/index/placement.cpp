@@ -24,7 +24,7 @@ std::uint8_t round_down(std::uint8_t length, unsigned step) {
 
 bool is_crowded(const Index& index, Probe home) {
   unsigned rules = 0;
-  return walk(index, home, [&](const Place&) { return ++rules == kCrowd; });
+  return walk(index, home, [&](const IndexEntry&) { return ++rules == kCrowd; });
 }
 
 // The tuples that take the rule, and use as much of each address as its first rung; see ladder(). In a

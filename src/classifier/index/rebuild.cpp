@@ -42,7 +42,7 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
     retire_spare();
   }
   if (index) count_wasted_searches(index);
-  const bool grows = index && wants_growth(index, rules + turn_.desk().debris);
+  const bool grows = index && wants_growth(index, rules + lock_.workspace().debris);
   const bool worn =
       index && renew && is_worn(index, rules) && !Follower(table_, processor_).is_being_compiled();
   if ((active() || grows || worn) &&
@@ -56,7 +56,7 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
     if (active()) advance(credit);
   }
   // An index is overfull only if it is small beside this change, or its rebuilds have kept failing.
-  while (is_overfull(header_.index_in(heap_), rules + turn_.desk().debris)) [[unlikely]] {
+  while (is_overfull(header_.index_in(heap_), rules + lock_.workspace().debris)) [[unlikely]] {
       Status status = header_.root.load() ? Status::ok : make_root();
       const auto expected = static_cast<std::uint32_t>(header_.identity.load());
       if (status == Status::ok && !active() && (index || expected <= rules || start(expected) != Status::ok))
@@ -70,20 +70,20 @@ Status Rebuilder::before_change(std::uint64_t rules, std::size_t edits, bool ren
 // An erasure leaves bits in the sieve, and after a long walk perhaps counts that are stuck. With neither in
 // play, it can only leave a bound too low or a tuple empty, so a large table whose matches keep changing is
 // seldom renewed. Nor is one whose lookups go through a forest.
-void Rebuilder::release(const Index& index, const Place& place) const {
+void Rebuilder::release(const Index& index, const IndexEntry& entry) const {
   constexpr unsigned kLongWalk = 4;
-  const RuleKey& key = index.rule(place.held)->key;
-  const auto [passed, may_prune] = release_slot(index, key, {place.position, place.held.tag()});
+  const RuleKey& key = index.rule(entry.held)->key;
+  const auto [passed, may_prune] = release_slot(index, key, {entry.position, entry.held.tag()});
   if (may_prune) [[unlikely]] {
-    if (const Held lock(TableAccess::locks(table_).pruning, processor_); lock)
-      prune_number(index, key, [this] { return turn_.kept(); });
+    if (const Held pruning(TableAccess::locks(table_).pruning, processor_); pruning)
+      prune_number(index, key, [this] { return lock_.kept(); });
   }
   const bool is_searched = !Follower(table_, processor_).has_trees();
   const bool harms = is_searched && (!index.is_large() || index.sifts() || passed > kLongWalk);
   const std::uint64_t added = harms              ? kWearOfErasure
                               : index.is_large() ? kWearOfHarmlessErasure
                                                  : kWearBehindSmallForest;
-  std::atomic<std::uint64_t>& wear = turn_.desk().wear;
+  std::atomic<std::uint64_t>& wear = lock_.workspace().wear;
   wear.store(wear.load(std::memory_order_relaxed) + added, std::memory_order_relaxed);
 }
 
@@ -94,14 +94,14 @@ void Rebuilder::count_wasted_searches(const Index& index) {
   if (counter.load(std::memory_order_relaxed) == 0) [[likely]]
     return;
   const std::uint64_t groups = counter.exchange(0);
-  turn_.desk().wear += groups * kWearOfErasure;
+  lock_.workspace().wear += groups * kWearOfErasure;
   state_.credit += active() ? std::min(groups, kMostCredit) : 0;
 }
 
 // By the erasure of a share of the rules, or of most of the rules that the index was made for, or by
 // more forks than its rules can need.
 bool Rebuilder::is_worn(const Index& index, std::uint64_t rules) const {
-  const std::uint64_t wear = turn_.desk().wear.load(std::memory_order_relaxed);
+  const std::uint64_t wear = lock_.workspace().wear.load(std::memory_order_relaxed);
   const std::uint64_t half = index.bucket_count / 2;
   return wear / kWearOfErasure >
              std::max(std::max<std::uint64_t>(rules, index.bucket_count) / pace_of(index), kFewestErasures) ||
@@ -126,7 +126,7 @@ void Rebuilder::repeat(Ref before, Ref after) const {
 }
 
 void Rebuilder::cancel() const {
-  turn_.set(Desk::kRebuilding, false);
+  lock_.set(Workspace::kRebuilding, false);
   if (header_.root.load()) root().current += std::uint64_t{1} << Ref::kTagShift;
 }
 
@@ -135,7 +135,7 @@ bool Rebuilder::retire_spare() const {
   if (active() || !header_.root.load()) return true;
   Slot& slot = spare();
   const Ref block = slot.load();
-  if (!block || !turn_.kept()) return true;
+  if (!block || !lock_.kept()) return true;
   const Status status = processor_.erase(slot, block, local_retirement(table_.domain()));
   if (status == Status::ok) header_.tail().old_index.note(table_.domain(), gate_);
   return status == Status::ok || status == Status::conflict;
@@ -148,17 +148,18 @@ Status Rebuilder::make_root() {
   return status == Status::ok ? processor_.replace(header_.root, {}, draft) : status;
 }
 
-// A writer that has lost the turn may yet fill the spare slot. The link below then gives a conflict.
+// A writer that has lost the writer lock may yet fill the spare slot. The link below then gives a conflict.
 Status Rebuilder::start(std::uint64_t rules) {
   const bool cleared = retire_spare();
-  // These two are of one table, as a switch needs the turn. So a late link stays within its own structure.
+  // These two are of one table, as a switch needs the writer lock. So a late link stays within its own
+  // structure.
   const Structure structure = root().structure;
   Slot& slot = spare();
-  if (!turn_.kept()) return Status::conflict;
+  if (!lock_.kept()) return Status::conflict;
   if (!cleared) return Status::over_limit;
   const IndexShape shape = IndexShape::for_rules(rules);
   const bool large = TableAccess::takes_extent(table_, shape.bytes());
-  turn_.set(Desk::kSlow, large);
+  lock_.set(Workspace::kSlow, large);
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)
                       : processor_.allocate(shape.bytes(), structure);
   if (!draft) return draft.status();
@@ -173,19 +174,19 @@ Status Rebuilder::start(std::uint64_t rules) {
   state_.index = draft.ref();
   state_.cursor = 0;
   if (const Status status = processor_.replace(slot, {}, draft); status != Status::ok) return status;
-  turn_.set(Desk::kRebuilding, true);
+  lock_.set(Workspace::kRebuilding, true);
   return Status::ok;
 }
 
 Status Rebuilder::advance(std::uint64_t edits) {
   const Index from = header_.index_in(heap_);
-  if (!turn_.kept()) return Status::conflict;
+  if (!lock_.kept()) return Status::conflict;
   const Index next = Index::at(heap_, state_.index.offset());
   // The first steps take the new index's memory, which is the slowest thing that a step does.
   for (std::uint64_t& backed = state_.backed; !is_backed(); backed += kExtentUnitBytes) {
     if (edits < kEditsForUnit) return Status::ok;
     edits -= kEditsForUnit;
-    if (!turn_.kept()) return Status::conflict;
+    if (!lock_.kept()) return Status::conflict;
     const Status status =
         table_.domain().back({reinterpret_cast<std::byte*>(next.header) + backed, kExtentUnitBytes});
     if (status != Status::ok) return status;
@@ -193,7 +194,7 @@ Status Rebuilder::advance(std::uint64_t edits) {
   std::uint32_t& cursor = state_.cursor;
   const std::uint64_t end = std::min<std::uint64_t>(cursor + edits * pace_of(from), from.bucket_count);
   while (cursor < end) {
-    if (!turn_.kept()) return Status::conflict;
+    if (!lock_.kept()) return Status::conflict;
     std::array<Ref, kMostPrefetched> blocks;
     std::size_t count = 0;
     for (; cursor < end && count + Bucket::kSlots <= blocks.size(); ++cursor) {
@@ -211,13 +212,13 @@ Status Rebuilder::finish(const Index& next) {
   Follower(table_, processor_).before_new_index();
   std::atomic<std::uint64_t>& current = root().current;
   for (std::uint64_t seen = current.load();;) {
-    if (!turn_.kept()) return Status::conflict;
+    if (!lock_.kept()) return Status::conflict;
     if (current.compare_exchange_strong(seen, state_.index.with_tag(Ref::from_bits(seen).tag()).bits()))
       break;
   }
-  turn_.set(Desk::kRebuilding, false);
-  if (!turn_.set_phase(header_.load_phase().epoch() + 1, false)) return Status::conflict;
-  turn_.desk().wear = turn_.desk().debris = 0;
+  lock_.set(Workspace::kRebuilding, false);
+  if (!lock_.set_phase(header_.load_phase().epoch() + 1, false)) return Status::conflict;
+  lock_.workspace().wear = lock_.workspace().debris = 0;
   retire_spare();
   return Status::ok;
 }

@@ -2,13 +2,13 @@
 // changes themselves, and takes the first one's place with one store. Lookups only ever read one complete
 // index.
 //
-// While it is filled, every change takes the turn, and repeats in the new index what it does to buckets that
-// have been copied. If a holder of the turn is killed or loses it, the new index may be wrong, and is
+// While it is filled, every change takes the lock, and repeats in the new index what it does to buckets that
+// have been copied. If a holder of the writer lock is killed or loses it, the new index may be wrong, and is
 // dropped.
 #pragma once
 
 #include "classifier/index/search.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 
 namespace gracetree::classifier {
 
@@ -16,15 +16,16 @@ namespace gracetree::classifier {
 // that has a gate is then accepted. So it gets the gate that is already open.
 inline Change local_retirement(const Domain& domain) { return {.disposal = {.gate = domain.gate()}}; }
 
-// For the holder of the turn, in a read section. Status::conflict says to try again in another turn.
+// For the holder of the writer lock, in a read section. Status::conflict says to take the lock anew and try
+// again.
 class Rebuilder {
  public:
-  Rebuilder(const Table& table, const Turn& turn, Processor& processor)
+  Rebuilder(const Table& table, const WriterLock& lock, Processor& processor)
       : table_(table),
         header_(TableAccess::header(table)),
         heap_(table.domain().base()),
-        turn_(turn),
-        state_(turn.desk().rebuild),
+        lock_(lock),
+        state_(lock.workspace().rebuild),
         processor_(processor) {}
 
   // Does the share of the work of a change with so many edits, and sees that the table has an index with room
@@ -39,7 +40,7 @@ class Rebuilder {
   }
 
   // Follows the erasure of what a slot of the current index held, and counts the traces that are left.
-  void release(const Index& index, const Place& place) const;
+  void release(const Index& index, const IndexEntry& entry) const;
 
   // For a table that has none.
   Status make_root();
@@ -50,7 +51,7 @@ class Rebuilder {
   bool retire_spare() const;
 
  private:
-  bool active() const { return turn_.has(Desk::kRebuilding); }
+  bool active() const { return lock_.has(Workspace::kRebuilding); }
   TableRoot& root() const { return *header_.root_in(heap_); }
   Slot& spare() const;
   void repeat(Ref before, Ref after) const;
@@ -64,8 +65,8 @@ class Rebuilder {
   const Table& table_;
   TableHeader& header_;
   std::byte* const heap_;
-  const Turn& turn_;
-  Desk::Rebuild& state_;
+  const WriterLock& lock_;
+  Workspace::Rebuild& state_;
   Processor& processor_;
   std::uint64_t gate_ = 0;
 };

@@ -14,14 +14,14 @@ namespace gracetree::classifier {
 TupleSet tuples_between(const Index& index, Tuple least, Tuple most);
 
 // A slot, and what it held.
-struct Place {
+struct IndexEntry {
   SlotPosition position{};
   Ref held;
 };
 
-// Calls `visit(place)` for each block that one of `parts` of the index points to, having prefetched it.
+// Calls `visit(entry)` for each block that one of `parts` of the index points to, having prefetched it.
 template <typename Visit>
-void for_each_place(const Index& index, Visit visit, unsigned part = 0, unsigned parts = 1) {
+void for_each_indexed(const Index& index, Visit visit, unsigned part = 0, unsigned parts = 1) {
   constexpr std::uint32_t kAhead = 8;
   const auto start_of = [&](std::uint64_t of) {
     return static_cast<std::uint32_t>(index.bucket_count * of / parts);
@@ -32,19 +32,19 @@ void for_each_place(const Index& index, Visit visit, unsigned part = 0, unsigned
     }
     for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
       if (const Ref held = index.buckets[bucket].slots[slot].load(); is_block(held))
-        visit(Place{Index::position_of(bucket, slot), held});
+        visit(IndexEntry{Index::position_of(bucket, slot), held});
     }
   }
 }
 
-// Calls `visit(place)` for each block of the bucket with the probe's fingerprint, until it returns true.
+// Calls `visit(entry)` for each block of the bucket with the probe's fingerprint, until it returns true.
 template <typename Visit>
 bool any_in_bucket(const Index& index, Probe probe, Visit visit) {
   const Bucket& bucket = index.buckets[probe.bucket];
   for (std::uint32_t bits = bucket.slots_with(probe.fingerprint); bits != 0; bits &= bits - 1) {
     const auto slot = static_cast<unsigned>(std::countr_zero(bits) / 2);
     const Ref held = bucket.slots[slot].load();
-    if (is_block(held) && visit(Place{Index::position_of(probe.bucket, slot), held})) return true;
+    if (is_block(held) && visit(IndexEntry{Index::position_of(probe.bucket, slot), held})) return true;
   }
   return false;
 }
@@ -83,27 +83,27 @@ inline std::optional<Probe> first_home(const Index& index, const Match& match) {
   return home_under(index, match, 0, Tuple::unpack(packed));
 }
 
-// Turns a visitor of places into one of the positions that the index by number gives.
+// Turns a visitor of entries into one of the positions that the index by number gives.
 template <typename Visit>
 auto at_positions(const Index& index, Visit& visit) {
   return [&](SlotPosition position) {
     const Ref held = index.slot(position).load();
-    return is_block(held) && visit(Place{position, held});
+    return is_block(held) && visit(IndexEntry{position, held});
   };
 }
 
-// The default for `fetch(place)`, which is called before each block is read so that other misses can overlap.
+// The default for `fetch(entry)`, which is called before each block is read so that other misses can overlap.
 struct NoFetch {
-  void operator()(const Place& /*place*/) const {}
+  void operator()(const IndexEntry& /*entry*/) const {}
 };
 
 // The first tuple's bucket saves a cache miss over the index by number.
 template <typename Wanted, typename Fetch = NoFetch>
-std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wanted, Fetch fetch = {}) {
-  std::optional<Place> found;
-  const auto test = [&](const Place& place) {
-    fetch(place);
-    if (index.rule(place.held)->key == key && wanted(index.stored(place.held))) found = place;
+std::optional<IndexEntry> locate(const Index& index, const RuleKey& key, Wanted wanted, Fetch fetch = {}) {
+  std::optional<IndexEntry> found;
+  const auto test = [&](const IndexEntry& entry) {
+    fetch(entry);
+    if (index.rule(entry.held)->key == key && wanted(index.stored(entry.held))) found = entry;
     return found.has_value();
   };
   const std::optional<Probe> home = first_home(index, key.match);
@@ -112,13 +112,13 @@ std::optional<Place> locate(const Index& index, const RuleKey& key, Wanted wante
   return found;
 }
 
-// These call `visit(place)` for each version with a number, or a match, until it returns true. They may give
+// These call `visit(entry)` for each version with a number, or a match, until it returns true. They may give
 // one version twice.
 template <typename Visit, typename Fetch = NoFetch>
 void for_each_numbered(const Index& index, std::uint32_t number, Visit visit, Fetch fetch = {}) {
-  const auto test = [&](const Place& place) {
-    fetch(place);
-    return index.rule(place.held)->key.number == number && visit(place);
+  const auto test = [&](const IndexEntry& entry) {
+    fetch(entry);
+    return index.rule(entry.held)->key.number == number && visit(entry);
   };
   index.numbers().any_for_number(number, at_positions(index, test));
 }
@@ -126,8 +126,8 @@ void for_each_numbered(const Index& index, std::uint32_t number, Visit visit, Fe
 template <typename Visit>
 void for_each_matching(const Index& index, const Match& match, Visit visit) {
   for_each_taker(index, match, [&](unsigned number, const Tuple& tuple) {
-    return walk(index, home_under(index, match, number, tuple), [&](const Place& place) {
-      return index.rule(place.held)->key.match == match && visit(place);
+    return walk(index, home_under(index, match, number, tuple), [&](const IndexEntry& entry) {
+      return index.rule(entry.held)->key.match == match && visit(entry);
     });
   });
 }

@@ -51,7 +51,7 @@ bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const 
   return (view.undisturbed() || correct(view, packets, answers.data())) && confirm(view, answers);
 }
 
-// A packet at a time, so that the trail can be followed between them.
+// A packet at a time, so that the unlink log can be followed between them.
 template <typename AnyPacket>
 bool answer_slowly(LongView view, std::span<const AnyPacket> packets, std::span<const Rule*> answers) {
   std::ranges::fill(answers, nullptr);
@@ -75,11 +75,11 @@ bool answer_slowly(LongView view, std::span<const AnyPacket> packets, std::span<
 template <typename AnyPacket>
 [[gnu::noinline]] void answer_again(TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
                                     std::span<const Rule*> answers) {
-  const Trail* const trail = header.trail_in(heap);
+  const UnlinkLog* const unlink_log = header.unlink_log_in(heap);
   for (unsigned tries = 0;; ++tries) {
     ask_for_staging(header, tries);
-    if (trail != nullptr ? answer_slowly({header, heap, *trail}, packets, answers)
-                         : answer_quickly(header, heap, packets, answers))
+    if (unlink_log != nullptr ? answer_slowly({header, heap, *unlink_log}, packets, answers)
+                              : answer_quickly(header, heap, packets, answers))
       return;
   }
 }

@@ -225,7 +225,7 @@ class TableBuilder::Impl {
     place(index_, blocks);
     for (const Ref block : blocks) {
       const RuleKey& key = index_.rule(block)->key;
-      const auto is_twin = [&](const Place& other) {
+      const auto is_twin = [&](const IndexEntry& other) {
         return other.held.offset() != block.offset() && index_.rule(other.held)->key == key;
       };
       if (index_.numbers().any_for_key(key, at_positions(index_, is_twin))) repeated.push_back(key);
@@ -239,7 +239,8 @@ class TableBuilder::Impl {
       return std::tuple(index_.rule(block)->version, index_.rule(block)->action, domain.block_bytes(block));
     };
     for (;;) {
-      const Ref first = locate(index_, key, [](const StoredRule&) { return true; }).value_or(Place{}).held;
+      const Ref first =
+          locate(index_, key, [](const StoredRule&) { return true; }).value_or(IndexEntry{}).held;
       const auto second =
           locate(index_, key, [&](const StoredRule& other) { return &other != &index_.stored(first); });
       if (!second) return;
@@ -293,8 +294,8 @@ void TableBuilder::find_matching(const Match& match, std::vector<Rule*>& found) 
   found.clear();
   if (!match.valid()) return;
   const Index& index = impl_->index();
-  for_each_matching(index, match.canonical(), [&](const Place& place) {
-    found.push_back(&index.stored(place.held).rule);
+  for_each_matching(index, match.canonical(), [&](const IndexEntry& entry) {
+    found.push_back(&index.stored(entry.held).rule);
     return false;
   });
   sort_found(found);

@@ -8,9 +8,9 @@ namespace {
 constexpr std::string_view kRoot = "classifier.tables";
 // Sizes that the heap has, so that 3 and 7 fill a span. The directory takes a block of the second size.
 constexpr std::size_t kSlotBytes = 640 << 10;
-constexpr std::size_t kTrailBytes = 288 << 10;
-static_assert(SlotBlock::bytes() <= kSlotBytes && sizeof(Trail) <= kTrailBytes &&
-              sizeof(TableDirectory) <= kTrailBytes);
+constexpr std::size_t kUnlinkLogBytes = 288 << 10;
+static_assert(SlotBlock::bytes() <= kSlotBytes && sizeof(UnlinkLog) <= kUnlinkLogBytes &&
+              sizeof(TableDirectory) <= kUnlinkLogBytes);
 
 }  // namespace
 
@@ -45,13 +45,13 @@ TableDirectory* TableDirectory::find(const Domain& domain) {
 }
 
 TableDirectory& TableDirectory::make(const Domain& domain) {
-  give_zeroed_block(domain, domain.root(kRoot), kTrailBytes);
+  give_zeroed_block(domain, domain.root(kRoot), kUnlinkLogBytes);
   return *find(domain);
 }
 
 void TableDirectory::furnish(const Domain& domain, TableSlot& slot) {
   give_zeroed_block(domain, slot.block, kSlotBytes);
-  give_zeroed_block(domain, slot.trail, kTrailBytes);
+  give_zeroed_block(domain, slot.unlink_log, kUnlinkLogBytes);
 }
 
 std::uint64_t TableDirectory::footprint(std::uint32_t slots) {
@@ -59,7 +59,7 @@ std::uint64_t TableDirectory::footprint(std::uint32_t slots) {
     const std::uint64_t in_span = kExtentUnitBytes / bytes;
     return (blocks + in_span - 1) / in_span;
   };
-  return slots == 0 ? 0 : (spans(slots, kSlotBytes) + spans(slots + 1, kTrailBytes)) * kExtentUnitBytes;
+  return slots == 0 ? 0 : (spans(slots, kSlotBytes) + spans(slots + 1, kUnlinkLogBytes)) * kExtentUnitBytes;
 }
 
 TableSlot* TableDirectory::slot_named(std::string_view name) {
@@ -102,8 +102,8 @@ Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) 
   Table table = in_slot(main, slot, id);
   TableHeader& header = *table.header_;
   if (header.identity == 0) {
-    header.desks_left_out = kDesks - 1;
-    header.trail = slot.trail.load().offset();
+    header.workspaces_left_out = kWorkspaces - 1;
+    header.unlink_log = slot.unlink_log.load().offset();
     header.identity = main.header_->identity >> 32 << 32;
   }
   table.locks_->lanes[0].unlock();

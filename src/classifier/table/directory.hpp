@@ -1,7 +1,8 @@
 // The tables of a cluster's member other than `main`. Only the member's agent writes here.
 //
-// Each has a slot, whose two heap blocks hold its header and its trail. A slot keeps them for good, since any
-// process may still have a handle. A later table may take the slot; TableHeader::occupant tells handles so.
+// Each has a slot, whose two heap blocks hold its header and its unlink log. A slot keeps them for good,
+// since any process may still have a handle. A later table may take the slot; TableHeader::occupant tells
+// handles so.
 #pragma once
 
 #include "classifier/table/layout.hpp"
@@ -33,9 +34,9 @@ struct SlotBlock {
   std::array<std::byte, kReplicaBytes> replica;
   std::array<std::byte, 64> compact;  // on a coordinator, in place of the next two
   TableLocks locks;
-  TableHeader header;  // with one desk, since the table has one writer
+  TableHeader header;  // with one workspace, since the table has one writer
 
-  static constexpr std::size_t bytes() { return sizeof(SlotBlock) - (kDesks - 1) * sizeof(Desk); }
+  static constexpr std::size_t bytes() { return sizeof(SlotBlock) - (kWorkspaces - 1) * sizeof(Workspace); }
   static SlotBlock& of(TableHeader& header) {
     return *reinterpret_cast<SlotBlock*>(reinterpret_cast<std::byte*>(&header) - offsetof(SlotBlock, header));
   }
@@ -52,7 +53,7 @@ struct TableSlot {
 
   std::atomic<TableId> id;
   host::Racy<TableName> name;
-  Slot block, trail;
+  Slot block, unlink_log;
 };
 
 struct TableDirectory {

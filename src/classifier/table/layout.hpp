@@ -5,7 +5,7 @@
 #include "classifier/index/index.hpp"
 #include "classifier/table/huge_pages.hpp"
 #include "classifier/table/leftover.hpp"
-#include "classifier/write/turn_queue.hpp"
+#include "classifier/write/lock_queue.hpp"
 #include "gracetree/classifier/writer.hpp"
 #include "host/os/atomics.hpp"
 #include "host/recovery/processor_lock.hpp"
@@ -27,8 +27,8 @@ struct TableRoot {
   Slot forest;                  // null, or a Forest
 };
 
-// The word at which staged changes take effect, and at which the turn is taken from a paused writer
-// (turn.hpp). Bits: epoch 63..16, handovers 15..7, source 6..4, desk 3..1, mixed 0.
+// The word at which staged changes take effect, and at which the writer lock is taken from a paused writer
+// (writer_lock.hpp). Bits: epoch 63..16, handovers 15..7, source 6..4, workspace 3..1, mixed 0.
 class Phase {
  public:
   constexpr explicit Phase(std::uint64_t bits) : bits_(bits) {}
@@ -37,8 +37,9 @@ class Phase {
   constexpr Epoch epoch() const { return bits_ >> 16; }
   // Whether the index may hold versions that are invisible in this epoch.
   constexpr bool mixed() const { return (bits_ & 1) != 0; }
-  // The desk whose mutex gives the turn, and the desk whose contents count. They differ during a handover.
-  constexpr unsigned desk() const { return bits_ >> 1 & 7; }
+  // The workspace whose mutex gives the lock, and the workspace whose contents count. They differ during a
+  // handover.
+  constexpr unsigned workspace() const { return bits_ >> 1 & 7; }
   constexpr unsigned source() const { return bits_ >> 4 & 7; }
   constexpr unsigned handovers() const { return bits_ >> 7 & 0x1FF; }
 
@@ -47,14 +48,14 @@ class Phase {
   }
   constexpr Phase taken_by(unsigned next) const { return Phase{(bits_ & ~0xEULL) | next << 1}; }
   constexpr Phase handed_over() const {
-    return Phase{(bits_ & ~0xFFF0ULL) | (handovers() + 1) % 0x200 << 7 | desk() << 4};
+    return Phase{(bits_ & ~0xFFF0ULL) | (handovers() + 1) % 0x200 << 7 | workspace() << 4};
   }
   bool operator==(const Phase&) const = default;
 
  private:
   std::uint64_t bits_;
 };
-inline constexpr unsigned kDesks = 8;
+inline constexpr unsigned kWorkspaces = 8;
 
 // The last few versions that changes have taken out of the index, for lookups that began before those
 // changes.
@@ -69,9 +70,9 @@ struct UnlinkRing {
   std::array<Entry, kSize> entries;
 };
 
-// The same versions, kept for longer, for a lookup that the ring has lapped. All desks share it, so each
-// store is a compare-and-swap that follows a check of the turn.
-struct Trail {
+// The same versions, kept for longer, for a lookup that the ring has lapped. All workspaces share it, so each
+// store is a compare-and-swap that follows a check of the lock.
+struct UnlinkLog {
   static constexpr std::uint64_t kSize = 1 << 15;
 
   // The low 28 bits of the epoch of death, and the block's offset in units of 16 bytes.
@@ -97,9 +98,9 @@ struct StoredTotals {
   std::atomic<std::uint64_t> revision, rules, bytes, mark;
 };
 
-// What the holder of the turn is doing, for a successor; see editor.cpp. A successor relies on the Racy
-// fields only after `kind` or `touched` has said that they are set. One that has itself lost the turn may
-// copy them while they are rewritten, and then drops its copy.
+// What the holder of the writer lock is doing, for a successor; see editor.cpp. A successor relies on the
+// Racy fields only after `kind` or `touched` has said that they are set. One that has itself lost the lock
+// may copy them while they are rewritten, and then drops its copy.
 struct Journal {
   enum class Kind : std::uint64_t { kNone, kSwap, kStaged };
 
@@ -128,7 +129,7 @@ struct Journal {
   };
 
   std::atomic<Kind> kind;
-  std::atomic<std::uint64_t> totals;  // the value of Desk::totals_in_use that the change gives
+  std::atomic<std::uint64_t> totals;  // the value of Workspace::totals_in_use that the change gives
   host::Racy<Swap> swap;
   host::Racy<Epoch> epoch;  // a staged change has happened once the table is in it
   host::Racy<Retirement> retirement;
@@ -137,16 +138,16 @@ struct Journal {
   std::array<host::Racy<Touch>, 2 * kMaxEditsInChange> touches;
 };
 
-// All that the holder of the turn writes without compare-and-swap. A writer that has lost the turn may go on
-// writing here, so its successor works at another desk.
-struct alignas(64) Desk {
-  // Reasons why replacements must take turns.
+// All that the holder of the writer lock writes without compare-and-swap. A writer that has lost the lock may
+// go on writing here, so its successor works in another workspace.
+struct alignas(64) Workspace {
+  // Reasons why replacements must take the writer lock.
   static constexpr std::uint32_t kHeld = 1;
-  static constexpr std::uint32_t kFirm = 2;  // the holder's turn cannot be taken
+  static constexpr std::uint32_t kFirm = 2;  // the holder's lock cannot be taken
   static constexpr std::uint32_t kInterrupted =
-      4;  // a holder was killed or lost its turn, and recovery is due
+      4;  // a holder was killed or lost its lock, and recovery is due
   static constexpr std::uint32_t kRebuilding = 8;
-  // Advice: the holder's steps may be slow, and taking its turn would waste much work.
+  // Advice: the holder's steps may be slow, and taking its lock would waste much work.
   static constexpr std::uint32_t kSlow = 16;
 
   std::atomic<std::uint32_t> closed;
@@ -166,7 +167,7 @@ struct alignas(64) Desk {
 };
 
 // Where a writer announces a replacement in place. Written by the holder of the mutex with the same number;
-// the holder of the turn may also clear `block`, and anyone may raise `changes`; see lanes.hpp.
+// the holder of the writer lock may also clear `block`, and anyone may raise `changes`; see lanes.hpp.
 struct alignas(64) Lane {
   std::atomic<std::uint64_t> block;  // the bits of the Ref that the swap expects, or 0
   std::atomic<SlotPosition> position;
@@ -182,10 +183,10 @@ struct alignas(64) Lane {
     return odd != 0 ? odd - 1 : bytes.load(std::memory_order_acquire);
   }
 };
-// The first kDesks belong to the desks.
-inline constexpr std::uint32_t kLanesInTable = kDesks + 64;
+// The first kWorkspaces belong to the workspaces.
+inline constexpr std::uint32_t kLanesInTable = kWorkspaces + 64;
 
-// A firm turn is never taken away. It is for a writer with no rivals, and for one whose readers recovery
+// A firm lock is never taken away. It is for a writer with no rivals, and for one whose readers recovery
 // could harm.
 enum class Grip : std::uint8_t { kLoose, kFirm };
 
@@ -194,30 +195,31 @@ struct TableLocks {
   struct alignas(64) Mutex : host::ProcessorLock {};
 
   Mutex upgrade;
-  std::array<Mutex, kLanesInTable> lanes;  // and so the desks
+  std::array<Mutex, kLanesInTable> lanes;  // and so the workspaces
   Mutex forest;                            // see follower.hpp
   Mutex pruning;                           // see NumberIndex::prune()
 };
 
-// A region that takes the place of a desk, with its lane and its mutex, while a paused writer keeps those.
-struct SpareDesk {
-  Desk desk;
+// A region that takes the place of a workspace, with its lane and its mutex, while a paused writer keeps
+// those.
+struct SpareWorkspace {
+  Workspace workspace;
   Lane lane;
   TableLocks::Mutex mutex;
 };
 
 // What stands in one of the places that the phase can name. Bits: a count of the handovers to the
-// place 63..40, and how far before the header a SpareDesk lies, or 0 for the header's own desk.
-class Seat {
+// place 63..40, and how far before the header a SpareWorkspace lies, or 0 for the header's own workspace.
+class Binding {
  public:
-  Seat() = default;
-  Seat occupied_by(std::uint64_t distance) const { return Seat{(bits_ & ~kDistanceMask) | distance}; }
-  Seat confirmed() const { return Seat{bits_ + kDistanceMask + 1}; }
+  Binding() = default;
+  Binding occupied_by(std::uint64_t distance) const { return Binding{(bits_ & ~kDistanceMask) | distance}; }
+  Binding confirmed() const { return Binding{bits_ + kDistanceMask + 1}; }
   std::uint64_t distance() const { return bits_ & kDistanceMask; }
 
  private:
   static constexpr std::uint64_t kDistanceMask = (std::uint64_t{1} << 40) - 1;
-  explicit Seat(std::uint64_t bits) : bits_(bits) {}
+  explicit Binding(std::uint64_t bits) : bits_(bits) {}
   std::uint64_t bits_ = 0;
 };
 
@@ -227,23 +229,23 @@ struct TableHeader {
   // The format (8 bits), a hash seed (24) and the expected rules (32). The first to set it creates the table.
   std::atomic<std::uint64_t> identity;
   std::atomic<std::uint64_t> lanes_taken;
-  std::atomic<std::uint64_t> trail;  // its offset, or 0 if the heap had no room for one
+  std::atomic<std::uint64_t> unlink_log;  // its offset, or 0 if the heap had no room for one
   // Until this epoch, replacements are staged like other changes. A lookup that they keep upsetting raises
   // it.
   std::atomic<Epoch> staging_until;
-  TurnQueue turn_queue;
+  LockQueue lock_queue;
 
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;
   Slot root;
   // These two are 0 but in a table of directory.hpp.
   std::atomic<TableId> occupant;        // changes before another table's first rule is linked here
-  std::uint32_t desks_left_out;         // the last ones, in whose place the tail then lies
+  std::uint32_t workspaces_left_out;    // the last ones, in whose place the tail then lies
   std::atomic<std::uint64_t> counters;  // the offset of the domain's counters, once this table has had one
 
   struct Tail {
     Leftover old_index, old_forest;
-    std::array<std::atomic<Seat>, kDesks> seats;
+    std::array<std::atomic<Binding>, kWorkspaces> bindings;
     std::atomic<std::uint64_t> logs_made;  // see LinkLog::id
     std::atomic<bool> wants_compiling;     // advice for a Compiler, from writers
     HugePages huge_pages;
@@ -251,26 +253,27 @@ struct TableHeader {
   };
 
   std::array<Lane, kLanesInTable> lanes;
-  std::array<Desk, kDesks> desks;
-  Tail tail_after_all_desks;
+  std::array<Workspace, kWorkspaces> workspaces;
+  Tail tail_after_all_workspaces;
 
   Tail& tail() const {
-    return *reinterpret_cast<Tail*>(const_cast<Desk*>(desks.data()) + (kDesks - desks_left_out));
+    return *reinterpret_cast<Tail*>(const_cast<Workspace*>(workspaces.data()) +
+                                    (kWorkspaces - workspaces_left_out));
   }
   std::uint64_t format() const { return identity.load() >> 56; }
 
-  // Regions grow downward, so a spare desk lies before the header.
-  SpareDesk* spare_in(Seat seat) const {
+  // Regions grow downward, so a spare workspace lies before the header.
+  SpareWorkspace* spare_in(Binding binding) const {
     auto* const self = reinterpret_cast<std::byte*>(const_cast<TableHeader*>(this));
-    return seat.distance() != 0 ? reinterpret_cast<SpareDesk*>(self - seat.distance()) : nullptr;
+    return binding.distance() != 0 ? reinterpret_cast<SpareWorkspace*>(self - binding.distance()) : nullptr;
   }
-  const Desk& desk_at(unsigned place) const {
-    const SpareDesk* const spare = spare_in(tail().seats[place].load());
-    return spare != nullptr ? spare->desk : desks[place];
+  const Workspace& workspace_at(unsigned place) const {
+    const SpareWorkspace* const spare = spare_in(tail().bindings[place].load());
+    return spare != nullptr ? spare->workspace : workspaces[place];
   }
 
-  // Sequentially consistent. For a reader it pairs with Turn::set_phase(), so that all that a change linked
-  // and marked is seen with its epoch.
+  // Sequentially consistent. For a reader it pairs with WriterLock::set_phase(), so that all that a change
+  // linked and marked is seen with its epoch.
   Phase load_phase() const { return Phase{phase.load()}; }
   // The lifetime comes first: a version that was put in place after the epoch was read would seem unborn.
   bool shows(const StoredRule& version) const {
@@ -279,12 +282,12 @@ struct TableHeader {
   }
   // Only advice, so it needs no order.
   bool wants_staging(Epoch now) const { return now < staging_until.load(std::memory_order_relaxed); }
-  Trail* trail_in(std::byte* heap) const {
-    const std::uint64_t offset = trail.load();
-    return offset != 0 ? reinterpret_cast<Trail*>(heap + offset) : nullptr;
+  UnlinkLog* unlink_log_in(std::byte* heap) const {
+    const std::uint64_t offset = unlink_log.load();
+    return offset != 0 ? reinterpret_cast<UnlinkLog*>(heap + offset) : nullptr;
   }
   std::size_t lanes_in_use() const {
-    return std::min<std::size_t>(kDesks + lanes_taken.load(), kLanesInTable);
+    return std::min<std::size_t>(kWorkspaces + lanes_taken.load(), kLanesInTable);
   }
   std::uint32_t seed() const {
     return static_cast<std::uint32_t>(mix(identity.load() + load_phase().bits()));
@@ -318,7 +321,7 @@ struct TableAccess {
   static void back_indexes(const Table& table);
   static TableHeader& header(const Table& table) { return *table.header_; }
   static TableLocks& locks(const Table& table) { return *table.locks_; }
-  // A writer that has no rivals. It keeps its turn however long it pauses, and so replaces in place with any
+  // A writer that has no rivals. It keeps its lock however long it pauses, and so replaces in place with any
   // terms.
   static Writer sole_writer(const Table& table, Processor& processor) {
     return {table, processor, Grip::kFirm};

@@ -1,5 +1,5 @@
-// A view for a search that takes long beside the changes; see view.hpp. It reads the trail in place of the
-// ring, and may do so bit by bit while the search goes on.
+// A view for a search that takes long beside the changes; see view.hpp. It reads the unlink log in place of
+// the ring, and may do so bit by bit while the search goes on.
 //
 // What the index held when the view began is of its epoch or later, or died in that very epoch. So a version
 // is visible if it was born by then and did not die just then, however far the table has moved on.
@@ -23,14 +23,14 @@ inline void ask_for_staging(TableHeader& header, unsigned retries_made) {
 
 class LongView {
  public:
-  // The members are loaded in this order, and the phase again after them. So the trail from `next_` on has
-  // all that later epochs unlink, and nothing that was retired before the caller's section began.
-  LongView(const TableHeader& header, std::byte* heap, const Trail& trail)
+  // The members are loaded in this order, and the phase again after them. So the unlink log from `next_` on
+  // has all that later epochs unlink, and nothing that was retired before the caller's section began.
+  LongView(const TableHeader& header, std::byte* heap, const UnlinkLog& unlink_log)
       : header_(header),
-        trail_(trail),
+        unlink_log_(unlink_log),
         root_(header.root.load()),
         phase_(header.load_phase()),
-        next_(trail.count.load()),
+        next_(unlink_log.count.load()),
         index_(root_ ? root_in(heap).index_in(heap) : Index{}),
         lost_(header.load_phase().epoch() != phase_.epoch()) {}
 
@@ -53,17 +53,17 @@ class LongView {
     return false;
   }
 
-  // Whether the trail should be followed before the search goes on.
-  bool is_behind() const { return trail_.count.load() - next_ > Trail::kSize / 4; }
+  // Whether the unlink log should be followed before the search goes on.
+  bool is_behind() const { return unlink_log_.count.load() - next_ > UnlinkLog::kSize / 4; }
 
   // Calls `visit(version)` for each version that has left the index since the last call, and may be of the
   // view. was_born() then says whether it is.
   template <typename Visit>
   void follow(Visit visit) {
     end_search();
-    for (const std::uint64_t end = trail_.count.load(); next_ < end && !lost_; ++next_) {
-      const Trail::Entry entry = trail_.entries[next_ % Trail::kSize].load();
-      lost_ = trail_.count.load() - next_ >= Trail::kSize;
+    for (const std::uint64_t end = unlink_log_.count.load(); next_ < end && !lost_; ++next_) {
+      const UnlinkLog::Entry entry = unlink_log_.entries[next_ % UnlinkLog::kSize].load();
+      lost_ = unlink_log_.count.load() - next_ >= UnlinkLog::kSize;
       if (lost_ || entry.died_in(phase_.epoch())) continue;
       const StoredRule& version = index_.stored(entry.block());
       const Lifetime life = version.lifetime();
@@ -75,7 +75,7 @@ class LongView {
   bool holds() const {
     end_search();
     return !lost_ && header_.root.load() == root_ &&
-           header_.load_phase().epoch() - phase_.epoch() < Trail::kReach;
+           header_.load_phase().epoch() - phase_.epoch() < UnlinkLog::kReach;
   }
 
  private:
@@ -84,7 +84,7 @@ class LongView {
   }
 
   const TableHeader& header_;
-  const Trail& trail_;
+  const UnlinkLog& unlink_log_;
   const Ref root_;
   const Phase phase_;
   std::uint64_t next_;

@@ -21,13 +21,13 @@ namespace {
 
 constexpr std::string_view kHeaderRegion = "classifier.table";
 constexpr std::string_view kLocksRegion = "classifier.locks.";
-constexpr std::string_view kTrailRegion = "classifier.trail";
+constexpr std::string_view kUnlinkLogRegion = "classifier.trail";
 
 // A table that an earlier release made must open even if it has filled its heap. Its lookups do without.
-void add_trail(const Domain& domain, TableHeader& header) {
+void add_unlink_log(const Domain& domain, TableHeader& header) {
   try {
-    header.trail =
-        static_cast<std::uint64_t>(domain.region(kTrailRegion, sizeof(Trail)).data() - domain.base());
+    header.unlink_log =
+        static_cast<std::uint64_t>(domain.region(kUnlinkLogRegion, sizeof(UnlinkLog)).data() - domain.base());
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
   }
 }
@@ -89,8 +89,8 @@ void find_all(TableHeader& header, std::byte* heap, std::vector<const Rule*>& fo
     found.clear();
     View view(header, heap);
     if (!view.index()) return true;
-    search(view.index(), [&](const Place& place) {
-      if (view.sees(view.index().stored(place.held))) found.push_back(view.index().rule(place.held));
+    search(view.index(), [&](const IndexEntry& entry) {
+      if (view.sees(view.index().stored(entry.held))) found.push_back(view.index().rule(entry.held));
       return false;
     });
     return view.complete([&](const StoredRule& version) {
@@ -103,8 +103,8 @@ void find_all(TableHeader& header, std::byte* heap, std::vector<const Rule*>& fo
     const auto offer = [&](const StoredRule& version) {
       if (belongs(version.rule.key) && view.was_born(version.lifetime())) found.push_back(&version.rule);
     };
-    search(view.index(), [&](const Place& place) {
-      if (view.sees(view.index().stored(place.held))) found.push_back(view.index().rule(place.held));
+    search(view.index(), [&](const IndexEntry& entry) {
+      if (view.sees(view.index().stored(entry.held))) found.push_back(view.index().rule(entry.held));
       if (view.is_behind()) view.follow(offer);
       return view.lost();
     });
@@ -114,8 +114,8 @@ void find_all(TableHeader& header, std::byte* heap, std::vector<const Rule*>& fo
   bool complete = find_quickly();
   for (unsigned tries = 0; !complete; ++tries) {
     ask_for_staging(header, tries);
-    const Trail* const trail = header.trail_in(heap);
-    complete = trail != nullptr ? find_slowly({header, heap, *trail}) : find_quickly();
+    const UnlinkLog* const unlink_log = header.unlink_log_in(heap);
+    complete = unlink_log != nullptr ? find_slowly({header, heap, *unlink_log}) : find_quickly();
   }
   sort_found(found);
 }
@@ -131,7 +131,7 @@ Table::Table(Domain domain, TableHeader& header)
   const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
   if (domain_.find_region(name).empty()) back_indexes(domain_, header);
   locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
-  if (header.trail.load() == 0) add_trail(domain_, header);
+  if (header.unlink_log.load() == 0) add_unlink_log(domain_, header);
   upgrade(*this);
 }
 
@@ -187,9 +187,9 @@ const Rule* Table::find(const RuleKey& key) const noexcept {
   for (;;) {
     View view(*header_, domain_.base());
     if (!view.index()) return nullptr;
-    const auto place =
+    const auto entry =
         locate(view.index(), wanted, [&](const StoredRule& version) { return view.sees(version); });
-    const Rule* found = place ? view.index().rule(place->held) : nullptr;
+    const Rule* found = entry ? view.index().rule(entry->held) : nullptr;
     if (view.complete(
             [&](const StoredRule& version) { found = version.rule.key == wanted ? &version.rule : found; }))
       return exists() ? found : nullptr;
@@ -308,19 +308,19 @@ Totals Table::totals() const noexcept {
   constexpr auto kAcquire = std::memory_order_acquire;
   for (;;) {
     const Phase phase = header_->load_phase();
-    const Desk& desk = header_->desk_at(phase.source());
-    const std::uint64_t in_use = desk.totals_in_use.load(kAcquire);
-    const std::uint64_t next = desk.journal.totals.load(kAcquire);
-    const bool turned = next == in_use + 1 && has_taken_effect(*header_, desk.journal, domain_.base());
-    const StoredTotals& stored = desk.totals[(turned ? next : in_use) % 2];
+    const Workspace& workspace = header_->workspace_at(phase.source());
+    const std::uint64_t in_use = workspace.totals_in_use.load(kAcquire);
+    const std::uint64_t next = workspace.journal.totals.load(kAcquire);
+    const bool turned = next == in_use + 1 && has_taken_effect(*header_, workspace.journal, domain_.base());
+    const StoredTotals& stored = workspace.totals[(turned ? next : in_use) % 2];
     Totals totals{stored.revision.load(kAcquire), stored.rules.load(kAcquire), stored.bytes.load(kAcquire),
                   stored.mark.load(kAcquire)};
-    for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use()).subspan(kDesks)) {
+    for (const Lane& lane : std::span(header_->lanes).first(header_->lanes_in_use()).subspan(kWorkspaces)) {
       const std::uint64_t changes = changes_made(*header_, domain_.base(), lane);
       totals.revision += changes;
       totals.bytes += lane.gained_after(changes);
     }
-    if (desk.totals_in_use.load(kAcquire) == in_use && desk.journal.totals.load(kAcquire) == next &&
+    if (workspace.totals_in_use.load(kAcquire) == in_use && workspace.journal.totals.load(kAcquire) == next &&
         header_->load_phase().handovers() == phase.handovers())
       return exists() ? totals : Totals{};
   }

@@ -5,7 +5,7 @@
 
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree::classifier {
@@ -68,12 +68,13 @@ void drop_earlier_forest(const Table& table, Processor& processor) {
 }
 
 // Format 3 has the same header, slots and rules, and another index by number. This needs no memory, and
-// leaves the change of a writer that was killed to the next turn, as usual.
+// leaves the change of a writer that was killed to the next lock holder, as usual.
 void upgrade_format_3(const Table& table, Processor& processor) {
   TableHeader& header = TableAccess::header(table);
   if (const Index index = table.index()) {
-    // The next turn then drops an index that is half built.
-    const_cast<Desk&>(header.desk_at(header.load_phase().desk())).closed |= Desk::kInterrupted;
+    // The next lock holder then drops an index that is half built.
+    const_cast<Workspace&>(header.workspace_at(header.load_phase().workspace())).closed |=
+        Workspace::kInterrupted;
     std::memset(static_cast<void*>(index.buckets + index.bucket_count), 0,
                 index.header->number_bucket_count * sizeof(NumberBucket));
     index.header->number_costs.forks = 0;
@@ -81,10 +82,10 @@ void upgrade_format_3(const Table& table, Processor& processor) {
     index.header->has_crowd = false;
     std::memset(static_cast<void*>(&index.header->crowds), 0, sizeof(Crowds));
     drop_earlier_forest(table, processor);
-    for_each_place(index, [&](const Place& place) {
-      RuleKey& key = index.stored(place.held).rule.key;
+    for_each_indexed(index, [&](const IndexEntry& entry) {
+      RuleKey& key = index.stored(entry.held).rule.key;
       std::memset(reinterpret_cast<std::byte*>(&key) + sizeof key - 2, 0, 2);  // padding in format 3
-      index.numbers().add(key, place.position);
+      index.numbers().add(key, entry.position);
     });
   }
   header.identity += (TableHeader::kFormat - header.format()) << 56;

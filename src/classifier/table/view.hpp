@@ -19,7 +19,7 @@
 // table before that pass and during it, or until the epoch ended, and so all were there at one moment.
 //
 // A lookup that must start again takes a LongView, which no number of staged changes can upset while it keeps
-// up with the trail. If that fails too, it asks writers to stage their replacements for a while.
+// up with the unlink log. If that fails too, it asks writers to stage their replacements for a while.
 #pragma once
 
 #include "classifier/index/search.hpp"
@@ -49,10 +49,10 @@ template <typename AnyView>
     for (auto answer = answers.begin(); answer != answers.end(); ++answer) {
       const Rule* const old = *answer;
       if (old == nullptr || (version_of(*old).notes() & StoredRule::kDoomed) == 0) continue;
-      const std::optional<Place> place = locate(view.index(), old->key, visible);
-      if (!place) return false;
-      if (view.index().rule(place->held) == old) continue;
-      std::replace(answer, answers.end(), old, view.index().rule(place->held));
+      const std::optional<IndexEntry> entry = locate(view.index(), old->key, visible);
+      if (!entry) return false;
+      if (view.index().rule(entry->held) == old) continue;
+      std::replace(answer, answers.end(), old, view.index().rule(entry->held));
       changed = true;
     }
     end_search();
@@ -99,7 +99,7 @@ class View {
   bool complete(Visit visit) {
     if (phase_now().epoch() == phase_.epoch()) return !lost_;
     // Acquire, all through: pairs with the stores in Editor::unlink(), and keeps these loads in order.
-    const UnlinkRing& ring = header_.desk_at(phase_.source()).unlinked;
+    const UnlinkRing& ring = header_.workspace_at(phase_.source()).unlinked;
     for (std::uint64_t place = ring.count.load(std::memory_order_acquire); place-- > 0;) {
       const UnlinkRing::Entry& entry = ring.entries[place % UnlinkRing::kSize];
       const Epoch death = entry.death.load(std::memory_order_acquire);

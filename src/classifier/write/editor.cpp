@@ -1,7 +1,7 @@
 // Each change has one swap at which it takes effect. The journal says which before it is made, so a successor
 // can tell whether it was, and then finishes the change or undoes it; see recovery.cpp.
 //  - One replacement in place, or a switch to another table, takes effect in its slot. The first needs a firm
-//  turn.
+//  lock.
 //  - A staged change takes effect in the phase. Each block is entered in the journal before it is linked or
 //  marked.
 // The totals have two copies. A change writes the spare one beforehand, and turns to it afterwards.
@@ -35,9 +35,9 @@ bool Editor::open(const Terms& terms) {
 }
 
 void Editor::write_totals() {
-  const std::uint64_t in_use = desk_.totals_in_use.load(kRelaxed);
-  const StoredTotals& old = desk_.totals[in_use % 2];
-  StoredTotals& next = desk_.totals[(in_use + 1) % 2];
+  const std::uint64_t in_use = workspace_.totals_in_use.load(kRelaxed);
+  const StoredTotals& old = workspace_.totals[in_use % 2];
+  StoredTotals& next = workspace_.totals[(in_use + 1) % 2];
   // The differences leave the lanes' counts out. Release: pairs with the loads in Table::totals().
   next.revision.store(old.revision.load(kRelaxed) + after_.revision - before_.revision, kRelease);
   next.bytes.store(old.bytes.load(kRelaxed) + after_.bytes - before_.bytes, kRelease);
@@ -49,7 +49,7 @@ void Editor::write_totals() {
 Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep_old, Ref expected) {
   Result result;
   how_.keep_old = keep_old;
-  const bool firm = turn_.has(Desk::kFirm);
+  const bool firm = lock_.has(Workspace::kFirm);
   if (!open(terms)) {
     result.outcome = Outcome::kOtherRevision;
   } else if (edits.size() > (firm ? kMaxEditsOfSoleWriter : kMaxEditsInChange) ||
@@ -73,13 +73,13 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   if (postponed_) result = mark_postponed(result);
   if (result && edits.empty() && firm) {
     write_totals();
-    desk_.totals_in_use.store(journal_.totals, kRelease);
+    workspace_.totals_in_use.store(journal_.totals, kRelease);
   } else if (result && edits.empty() && !begin()) {
     return result_of(Status::conflict);
   }
   if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) {
     if (!conclude(static_cast<bool>(result))) return result_of(Status::conflict);
-  } else if (!turn_.kept() && !firm) {
+  } else if (!lock_.kept() && !firm) {
     return result_of(Status::conflict);  // the reason for the refusal may have been a successor's change
   }
   if (result && keep_old) table_.domain().set_apart(result.old_block);
@@ -87,11 +87,11 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   return result;
 }
 
-// Commits the staged change, or undoes it. False if the turn is lost.
+// Commits the staged change, or undoes it. False if the lock is lost.
 bool Editor::conclude(bool commit) {
   if (commit) write_totals();
-  if (commit ? !turn_.set_phase(journal_.epoch.load(), true) : !abandon()) return false;
-  desk_.totals_in_use.store(journal_.totals, kRelease);
+  if (commit ? !lock_.set_phase(journal_.epoch.load(), true) : !abandon()) return false;
+  workspace_.totals_in_use.store(journal_.totals, kRelease);
   // This processor's frees may wait behind a gate that opens only once the change is made. So the blocks of a
   // try that failed are left to the next settle(), which another processor can call.
   if (commit || how_.disposal.gate == 0) unlink_dead();
@@ -102,7 +102,7 @@ bool Editor::conclude(bool commit) {
 // Every lookup reads the phase. So a run leaves it mixed from change to change, and writes it once for each.
 Editor::~Editor() {
   if (in_run_ && journal_.kind.load(kRelaxed) == Journal::Kind::kNone)
-    turn_.set_phase(header_.load_phase().epoch(), false);
+    lock_.set_phase(header_.load_phase().epoch(), false);
 }
 
 bool Editor::begin_run() {
@@ -138,15 +138,15 @@ void Editor::open_in_run(const Stamp& stamp) {
   return conclude_in_run(link(rule, bytes, nullptr));
 }
 
-[[gnu::flatten]] Status Editor::erase(const Place& place, const Stamp& stamp) {
-  const Match& match = index_.rule(place.held)->key.match;
+[[gnu::flatten]] Status Editor::erase(const IndexEntry& entry, const Stamp& stamp) {
+  const Match& match = index_.rule(entry.held)->key.match;
   const Follower follower(table_, processor_);
   follower.prefetch(match, Reach::kEdges);
   open_in_run(stamp);
-  after_.bytes -= table_.domain().block_bytes(place.held);
+  after_.bytes -= table_.domain().block_bytes(entry.held);
   --after_.rules;
   follower.prefetch(match, Reach::kTargets);
-  return conclude_in_run(mark_dead(place));
+  return conclude_in_run(mark_dead(entry));
 }
 
 // `staged` is how the staging went.
@@ -154,19 +154,19 @@ Status Editor::conclude_in_run(Status staged) {
   return !is_settled() && conclude(staged == Status::ok) ? staged : Status::conflict;
 }
 
-[[gnu::flatten]] Status Editor::replace(const Place& place, Draft& draft, const Stamp& stamp) {
+[[gnu::flatten]] Status Editor::replace(const IndexEntry& entry, Draft& draft, const Stamp& stamp) {
   open_in_run(stamp);
   StoredRule& next = *draft.as<StoredRule>();
   const bool same_match =
-      std::memcmp(&next.rule.key.match, &index_.rule(place.held)->key.match, sizeof(Match)) == 0;
-  if (!same_match || staging_) return replace_staged(place, draft, same_match);
+      std::memcmp(&next.rule.key.match, &index_.rule(entry.held)->key.match, sizeof(Match)) == 0;
+  if (!same_match || staging_) return replace_staged(entry, draft, same_match);
   next.renew(Lifetime::in_place(epoch_), true);
-  return put_in_place(place, draft);
+  return put_in_place(entry, draft);
 }
 
-[[gnu::noinline]] Status Editor::replace_staged(const Place& place, Draft& draft, bool same_match) {
+[[gnu::noinline]] Status Editor::replace_staged(const IndexEntry& entry, Draft& draft, bool same_match) {
   StoredRule& next = *draft.as<StoredRule>();
-  const Match& old_match = index_.rule(place.held)->key.match;
+  const Match& old_match = index_.rule(entry.held)->key.match;
   const Follower follower(table_, processor_);  // The prefetches are as in make().
   follower.prefetch(next.rule.key.match, Reach::kEdges);
   follower.prefetch(old_match, Reach::kEdges);
@@ -175,7 +175,7 @@ Status Editor::conclude_in_run(Status staged) {
   follower.prefetch(next.rule.key.match, Reach::kTargets);
   follower.prefetch(old_match, Reach::kTargets);
   Status status = link(draft);
-  if (status == Status::ok) status = mark_dead(place);
+  if (status == Status::ok) status = mark_dead(entry);
   return conclude_in_run(status);
 }
 
@@ -187,21 +187,21 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   const bool brings_match =
       edit.operation == Operation::kInsert || edit.target == Target::kNumberWithNewMatch;
   if (brings_match) follower.prefetch(edit.key.match, Reach::kEdges);
-  Place place;
+  IndexEntry entry;
   const auto in_next_epoch = [this](const StoredRule& version) {
     return version.lifetime().includes(epoch_ + 1) && !(postponed_ && postponed_->contains(&version));
   };
-  const Outcome found = find_target(index_, edit, in_next_epoch, place);
-  if (expected && place.held.offset() != expected.offset()) return result_of(Status::conflict);
+  const Outcome found = find_target(index_, edit, in_next_epoch, entry);
+  if (expected && entry.held.offset() != expected.offset()) return result_of(Status::conflict);
   Result result;
   if (edit.operation == Operation::kInsert) {
     if (found == Outcome::kDone) return {.outcome = Outcome::kExists};
     if (after_.rules >= Table::kMaxCapacity) return {.outcome = Outcome::kTableFull};
   } else {
     if (found != Outcome::kDone) return {.outcome = found};
-    result.before = *index_.rule(place.held);
-    result.old_block = place.held;
-    const std::size_t old_bytes = table_.domain().block_bytes(place.held);
+    result.before = *index_.rule(entry.held);
+    result.old_block = entry.held;
+    const std::size_t old_bytes = table_.domain().block_bytes(entry.held);
     // A version that could never be retired would hold up every later change.
     if (old_bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
       return result_of(Status::over_limit);
@@ -212,7 +212,7 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   std::uint32_t bytes = 0;
   if (edit.operation != Operation::kErase) {
     result.after = next_version(edit, result.before);
-    details = merged(place.held ? index_.stored(place.held).details() : nullptr, result.after.key.match,
+    details = merged(entry.held ? index_.stored(entry.held).details() : nullptr, result.after.key.match,
                      edit.details.get());
     bytes = block_bytes(edit.bytes, details.get());
     after_.bytes += Domain::rounded_bytes(bytes);
@@ -221,31 +221,31 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   const bool same_key = result.after.key == result.before.key;
   Status status = Status::ok;
   if (may_swap && same_key) {
-    status = replace_in_place(place, result.after, bytes, details.get());
+    status = replace_in_place(entry, result.after, bytes, details.get());
   } else {
-    if (place.held) follower.prefetch(result.before.key.match, Reach::kEdges);
+    if (entry.held) follower.prefetch(result.before.key.match, Reach::kEdges);
     if (brings_match) follower.prefetch(edit.key.match, Reach::kTargets);
     if (edit.operation != Operation::kErase) status = link(result.after, bytes, details.get());
-    if (place.held) follower.prefetch(result.before.key.match, Reach::kTargets);
-    if (status == Status::ok && place.held) status = end_version(place);
+    if (entry.held) follower.prefetch(result.before.key.match, Reach::kTargets);
+    if (status == Status::ok && entry.held) status = end_version(entry);
   }
   return status == Status::ok ? result : result_of(status);
 }
 
-Status Editor::replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
+Status Editor::replace_in_place(const IndexEntry& entry, const Rule& rule, std::uint32_t bytes,
                                 const PackedDetails* details) {
   Draft draft = processor_.allocate(bytes, structure());
   if (!draft) return draft.status();
   StoredRule::write(draft.data(), bytes, rule, Lifetime::in_place(epoch_), details);
-  return put_in_place(place, draft);
+  return put_in_place(entry, draft);
 }
 
-Status Editor::put_in_place(const Place& place, Draft& draft) {
-  draft.set_tag(place.held.tag());
+Status Editor::put_in_place(const IndexEntry& entry, Draft& draft) {
+  draft.set_tag(entry.held.tag());
   const Ref next = draft.ref();
-  index_.stored(place.held).doom();
-  const Status status = swap(index_.slot(place.position), place.held, draft);
-  if (status == Status::ok) rebuilder_.mirror(place.position, place.held, next);
+  index_.stored(entry.held).doom();
+  const Status status = swap(index_.slot(entry.position), entry.held, draft);
+  if (status == Status::ok) rebuilder_.mirror(entry.position, entry.held, next);
   return status;
 }
 
@@ -272,47 +272,47 @@ Status Editor::link(Draft& draft) {
 }
 
 // A version that this change has linked is in the journal already.
-Status Editor::mark_dead(const Place& place) {
-  StoredRule& version = index_.stored(place.held);
+Status Editor::mark_dead(const IndexEntry& entry) {
+  StoredRule& version = index_.stored(entry.held);
   const Lifetime life = version.lifetime();
   const bool own = life.birth() == epoch_ + 1;
-  const bool entered = begin() && (own ? turn_.kept() : touch(place.position, place.held));
+  const bool entered = begin() && (own ? lock_.kept() : touch(entry.position, entry.held));
   if (!entered || !version.change_lifetime(life, life.until(epoch_ + 1))) return Status::conflict;
   // No lookup can see such a version, and each later edit of its rule would pass it. A processor's frees may
   // wait behind the change's own gate, though.
   if (!own || how_.disposal.gate != 0) return Status::ok;
-  if (!touch(place.position, place.held)) return Status::conflict;
+  if (!touch(entry.position, entry.held)) return Status::conflict;
   has_vacated_ = true;
-  return vacate({place.position, place.held}) == Status::conflict ? Status::conflict : Status::ok;
+  return vacate({entry.position, entry.held}) == Status::conflict ? Status::conflict : Status::ok;
 }
 
 // Undoing a mark upsets the lookups that meet it. So while they ask for staging, a change marks nothing until
 // all its edits have passed.
-Status Editor::end_version(const Place& place) {
-  if (!postponed_ || index_.stored(place.held).lifetime().birth() == epoch_ + 1) return mark_dead(place);
-  postponed_->emplace(&index_.stored(place.held), place);
+Status Editor::end_version(const IndexEntry& entry) {
+  if (!postponed_ || index_.stored(entry.held).lifetime().birth() == epoch_ + 1) return mark_dead(entry);
+  postponed_->emplace(&index_.stored(entry.held), entry);
   return Status::ok;
 }
 
 Result Editor::mark_postponed(Result result) {
-  for (const auto& [version, place] : *postponed_) {
-    if (result && mark_dead(place) != Status::ok) result = result_of(Status::conflict);
+  for (const auto& [version, entry] : *postponed_) {
+    if (result && mark_dead(entry) != Status::ok) result = result_of(Status::conflict);
   }
   postponed_.reset();
   return result;
 }
 
-// These two return false if the turn is lost.
+// These two return false if the lock is lost.
 bool Editor::begin() {
   if (journal_.kind.load(kRelaxed) == Journal::Kind::kStaged) return true;
   journal_.touched.store(0, kRelaxed);
   journal_.overflowed.store(false, kRelaxed);
-  journal_.totals.store(desk_.totals_in_use.load(kRelaxed), kRelaxed);
+  journal_.totals.store(workspace_.totals_in_use.load(kRelaxed), kRelaxed);
   journal_.epoch.store(epoch_ + 1);
   journal_.retirement.store({how_.disposal, how_.keep_old});
-  if (!turn_.kept()) return false;  // and so the epoch may not be the table's
+  if (!lock_.kept()) return false;  // and so the epoch may not be the table's
   journal_.kind.store(Journal::Kind::kStaged, kRelease);
-  return turn_.set_phase(epoch_, true);
+  return lock_.set_phase(epoch_, true);
 }
 
 bool Editor::touch(SlotPosition position, Ref block) {
@@ -320,10 +320,10 @@ bool Editor::touch(SlotPosition position, Ref block) {
     empty_journal();
   const std::uint32_t count = journal_.touched.load(kRelaxed);
   journal_.touches[count].store({position, block});
-  // Sequentially consistent, as is the load in kept(): pairs with the swap in Turn::take() and the loads
-  // after it.
+  // Sequentially consistent, as is the load in kept(): pairs with the swap in WriterLock::take() and the
+  // loads after it.
   journal_.touched.store(count + 1);
-  return turn_.kept();
+  return lock_.kept();
 }
 
 Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
@@ -331,12 +331,12 @@ Status Editor::swap(Slot& slot, Ref before, Draft& draft) {
   journal_.swap.store(
       {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&slot) - table_.domain().base()), before});
   journal_.kind.store(Journal::Kind::kSwap, kRelease);
-  const bool firm = turn_.has(Desk::kFirm);
+  const bool firm = lock_.has(Workspace::kFirm);
   if (!firm) journal_.kind.store(Journal::Kind::kSwap);  // sequentially consistent, for the reason in touch()
   const Status status = in_series(how_)        ? series_.replace(slot, before, draft, how_.disposal)
-                        : firm || turn_.kept() ? processor_.replace(slot, before, draft, how_)
+                        : firm || lock_.kept() ? processor_.replace(slot, before, draft, how_)
                                                : Status::conflict;
-  if (status == Status::ok) desk_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
+  if (status == Status::ok) workspace_.totals_in_use.store(journal_.totals.load(kRelaxed), kRelease);
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return status;
 }
@@ -345,7 +345,7 @@ Status Editor::unlink_dead() {
   do {
     if (const Status status = unlink_listed(); status != Status::ok) return status;
   } while (journal_.overflowed.load(kRelaxed) && refill_journal());
-  if (!turn_.set_phase(journal_.epoch.load(), in_run_)) return Status::conflict;
+  if (!lock_.set_phase(journal_.epoch.load(), in_run_)) return Status::conflict;
   journal_.kind.store(Journal::Kind::kNone, kRelease);
   return Status::ok;
 }
@@ -368,11 +368,11 @@ Status Editor::unlink_listed() {
     Slot& slot = index_.slot(touch.position);
     Status status = slot.load() == touch.block ? Status::ok : Status::conflict;
     const bool dead = status == Status::ok && index_.stored(touch.block).lifetime().dead();
-    if (!turn_.kept()) return Status::conflict;  // the mark may be a successor's
+    if (!lock_.kept()) return Status::conflict;  // the mark may be a successor's
     if (dead) status = unlink(touch);
     if (status == Status::conflict) {
       if (!has_vacated_) plug(slot);
-      if (!turn_.kept()) return Status::conflict;
+      if (!lock_.kept()) return Status::conflict;
     } else if (status != Status::ok) {
       return status;
     }
@@ -381,8 +381,8 @@ Status Editor::unlink_listed() {
 }
 
 Status Editor::unlink(const Journal::Touch& touch) {
-  if (!add_to_trail(touch.block)) return Status::conflict;
-  UnlinkRing& ring = desk_.unlinked;
+  if (!add_to_unlink_log(touch.block)) return Status::conflict;
+  UnlinkRing& ring = workspace_.unlinked;
   const std::uint64_t count = ring.count.load(kRelaxed);
   // Release: pairs with View::complete(). A reader that finds the slot empty finds the entry too.
   ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch.load(), kRelease);
@@ -408,20 +408,20 @@ Status Editor::vacate(const Journal::Touch& touch) {
   if (status != Status::ok) return status;
   rebuilder_.release(index_, {touch.position, touch.block});
   rebuilder_.mirror(touch.position, touch.block, {});
-  Follower(table_, processor_).erased(turn_, index_, {touch.position, touch.block});
+  Follower(table_, processor_).erased(lock_, index_, {touch.position, touch.block});
   return Status::ok;
 }
 
-// False if the turn is lost. A swap that comes late succeeds only if no successor has made its own, and so
+// False if the lock is lost. A swap that comes late succeeds only if no successor has made its own, and so
 // adds a dead version that is still linked. Sequentially consistent: pairs with the loads in LongView.
-bool Editor::add_to_trail(Ref block) const {
-  for (Trail* const trail = header_.trail_in(index_.heap); trail != nullptr;) {
-    std::uint64_t count = trail->count.load();
-    std::atomic<Trail::Entry>& entry = trail->entries[count % Trail::kSize];
-    Trail::Entry old = entry.load();
-    if (!turn_.kept()) return false;
+bool Editor::add_to_unlink_log(Ref block) const {
+  for (UnlinkLog* const unlink_log = header_.unlink_log_in(index_.heap); unlink_log != nullptr;) {
+    std::uint64_t count = unlink_log->count.load();
+    std::atomic<UnlinkLog::Entry>& entry = unlink_log->entries[count % UnlinkLog::kSize];
+    UnlinkLog::Entry old = entry.load();
+    if (!lock_.kept()) return false;
     if (entry.compare_exchange_strong(old, {block, journal_.epoch.load()}) &&
-        trail->count.compare_exchange_strong(count, count + 1))
+        unlink_log->count.compare_exchange_strong(count, count + 1))
       break;
   }
   return true;
@@ -437,8 +437,8 @@ Result Editor::switch_to(Draft& root, const Totals& contents, const Terms& terms
   // A gate may hold the old table for long, and its forest is no part of its room.
   if (terms.disposal.gate != 0) drop_compiled_form(table_, processor_);
   Result result = result_of(swap(header_.root, header_.root.load(), root));
-  leap();  // or else whoever has taken the turn does
-  if (result) desk_.wear = desk_.debris = 0;
+  leap();  // or else whoever has taken the lock does
+  if (result) workspace_.wear = workspace_.debris = 0;
   if (result) header_.tail().huge_pages.note_loaded(after_.bytes);
   Follower(table_, processor_).after_change(after_);
   result.revision = result ? after_.revision : before_.revision;
@@ -457,8 +457,8 @@ Status Editor::clear(const Disposal& disposal) {
   before_ = table_.totals();
   after_ = {};
   write_totals();
-  desk_.totals_in_use.store(journal_.totals, kRelease);
-  desk_.wear = desk_.debris = 0;
+  workspace_.totals_in_use.store(journal_.totals, kRelease);
+  workspace_.wear = workspace_.debris = 0;
   return Status::ok;
 }
 

@@ -1,4 +1,4 @@
-// The changes that need the turn. view.hpp says how readers see them whole.
+// The changes that need the writer lock. view.hpp says how readers see them whole.
 #pragma once
 
 #include <map>
@@ -28,20 +28,21 @@ inline Rule next_version(const Edit& edit, const Rule& before) {
 
 // Finds the rule that an edit names, among the versions that `wanted` accepts.
 template <typename Wanted, typename Fetch = NoFetch>
-Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& found, Fetch fetch = {}) {
+Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, IndexEntry& found,
+                    Fetch fetch = {}) {
   if (!index) return Outcome::kAbsent;
   if (edit.target == Target::kKey || edit.operation == Operation::kInsert) {
-    found = locate(index, edit.key.canonical(), wanted, fetch).value_or(Place{});
+    found = locate(index, edit.key.canonical(), wanted, fetch).value_or(IndexEntry{});
     return found.held ? Outcome::kDone : Outcome::kAbsent;
   }
   Outcome outcome = Outcome::kAbsent;
   for_each_numbered(
       index, edit.key.number,
-      [&](const Place& place) {
-        if (!wanted(index.stored(place.held))) return false;
-        if (outcome == Outcome::kDone && place.position != found.position) outcome = Outcome::kAmbiguous;
+      [&](const IndexEntry& entry) {
+        if (!wanted(index.stored(entry.held))) return false;
+        if (outcome == Outcome::kDone && entry.position != found.position) outcome = Outcome::kAmbiguous;
         if (outcome == Outcome::kAbsent) outcome = Outcome::kDone;
-        found = place;
+        found = entry;
         return outcome == Outcome::kAmbiguous;
       },
       fetch);
@@ -51,17 +52,18 @@ Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, Place& 
 // As Writer::prefetch().
 void prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits);
 
-// Lasts for one turn, in a read section. Status::conflict says that nothing was changed, and to try again.
+// Lasts while the writer lock is held, in a read section. Status::conflict says that nothing was changed, and
+// to try again.
 class Editor {
  public:
-  Editor(const Table& table, const Turn& turn, Processor& processor)
+  Editor(const Table& table, const WriterLock& lock, Processor& processor)
       : table_(table),
         header_(TableAccess::header(table)),
-        turn_(turn),
-        desk_(turn.desk()),
-        journal_(desk_.journal),
+        lock_(lock),
+        workspace_(lock.workspace()),
+        journal_(workspace_.journal),
         processor_(processor),
-        rebuilder_(table, turn, processor) {}
+        rebuilder_(table, lock, processor) {}
 
   ~Editor();
   Editor(const Editor&) = delete;
@@ -73,14 +75,14 @@ class Editor {
   // With `expected`, gives Status::conflict unless the one edit's rule lies there.
   Result change(std::span<const Edit> edits, const Terms& terms, bool keep_old = false, Ref expected = {});
   Result switch_to(Draft& root, const Totals& contents, const Terms& terms);
-  // Leaves no root and no totals, as in a new table. It needs a firm turn, and is repeated if it is
+  // Leaves no root and no totals, as in a new table. It needs a firm lock, and is repeated if it is
   // interrupted.
   Status clear(const Disposal& disposal);
 
-  // Puts a copy of the version in its place, in a draft of its size. The caller has found it in this turn.
-  Status relocate(const Place& place, Draft& draft, const Disposal& disposal);
+  // Puts a copy of the version in its place, in a draft of its size. The caller has found it under this lock.
+  Status relocate(const IndexEntry& entry, Draft& draft, const Disposal& disposal);
 
-  // For a run of changes of one edit each, in one firm turn. It ends at the first refusal.
+  // For a run of changes of one edit each, under one firm lock. It ends at the first refusal.
   bool begin_run();
   bool is_settled() const { return journal_.kind.load(std::memory_order_relaxed) == Journal::Kind::kNone; }
   // Comes before each of the next three. False if the run is over, or there is no room for a new match.
@@ -88,14 +90,14 @@ class Editor {
     if (!is_settled()) return false;
     epoch_ = header_.load_phase().epoch();
     staging_ = header_.wants_staging(epoch_);
-    return !(for_new_match || staging_ || turn_.has(Desk::kRebuilding)) || prepare_index(gate);
+    return !(for_new_match || staging_ || lock_.has(Workspace::kRebuilding)) || prepare_index(gate);
   }
   // Replaces the only rule with a number by a StoredRule::copy_to() of it. Only the match of a rule without
   // details may differ, and no rule may have the new key.
-  Status replace(const Place& place, Draft& draft, const Stamp& stamp);
+  Status replace(const IndexEntry& entry, Draft& draft, const Stamp& stamp);
   // Inserts a valid and canonical rule without details, whose key no rule has.
   Status insert(const Rule& rule, std::uint32_t bytes, const Stamp& stamp);
-  Status erase(const Place& place, const Stamp& stamp);
+  Status erase(const IndexEntry& entry, const Stamp& stamp);
   const Index& index() const { return index_; }
   Structure structure() const { return header_.root_in(index_.heap)->structure; }
   host::Series& series() { return series_; }
@@ -109,16 +111,16 @@ class Editor {
   bool open(const Terms& terms);
   void open_in_run(const Stamp& stamp);
   Result make(const Edit& edit, bool may_swap, Ref expected);
-  Status replace_in_place(const Place& place, const Rule& rule, std::uint32_t bytes,
+  Status replace_in_place(const IndexEntry& entry, const Rule& rule, std::uint32_t bytes,
                           const PackedDetails* details);
-  Status put_in_place(const Place& place, Draft& draft);
+  Status put_in_place(const IndexEntry& entry, Draft& draft);
   Status link(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   Status link(Draft& draft);
-  Status replace_staged(const Place& place, Draft& draft, bool same_match);
+  Status replace_staged(const IndexEntry& entry, Draft& draft, bool same_match);
   bool prepare_index(std::uint64_t gate);
-  bool in_series(const Change& how) const { return turn_.has(Desk::kFirm) && host::Series::takes(how); }
-  Status mark_dead(const Place& place);
-  Status end_version(const Place& place);
+  bool in_series(const Change& how) const { return lock_.has(Workspace::kFirm) && host::Series::takes(how); }
+  Status mark_dead(const IndexEntry& entry);
+  Status end_version(const IndexEntry& entry);
   Result mark_postponed(Result result);
   bool begin();
   bool touch(SlotPosition position, Ref block);
@@ -128,10 +130,10 @@ class Editor {
   Status unlink_listed();
   Status unlink(const Journal::Touch& touch);
   Status vacate(const Journal::Touch& touch);
-  bool add_to_trail(Ref block) const;
+  bool add_to_unlink_log(Ref block) const;
   // recovery.cpp
   Status clear_lanes(std::chrono::nanoseconds patience);
-  Status outrun(const Place& place);
+  Status outrun(const IndexEntry& entry);
   Status decide_swap();
   bool abandon();
   bool undo(const Journal::Touch& touch);
@@ -144,8 +146,8 @@ class Editor {
 
   const Table& table_;
   TableHeader& header_;
-  const Turn& turn_;
-  Desk& desk_;
+  const WriterLock& lock_;
+  Workspace& workspace_;
   Journal& journal_;
   Processor& processor_;
   Rebuilder rebuilder_;
@@ -160,7 +162,7 @@ class Editor {
   Change how_;
   std::vector<Journal::Touch> overflow_;
   bool has_vacated_ = false;  // the journal lists slots that this editor has emptied in good order
-  std::optional<std::map<const StoredRule*, Place>> postponed_;  // see end_version()
+  std::optional<std::map<const StoredRule*, IndexEntry>> postponed_;  // see end_version()
 };
 
 }  // namespace gracetree::classifier

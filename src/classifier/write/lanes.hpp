@@ -3,8 +3,8 @@
 // The writer first says in its lane which version it will publish, and writes the bytes that it will have
 // gained to the copy that is not in use. One step, raising Lane::changes, then counts the replacement. Anyone
 // who finds that version in the table may take the step, and must before replacing the version or passing the
-// lane. So a replacement that is made but not counted still has its version in its slot, where the next turn
-// or Table::totals() finds it.
+// lane. So a replacement that is made but not counted still has its version in its slot, where the next lock
+// holder or Table::totals() finds it.
 #pragma once
 
 #include <utility>
@@ -14,13 +14,13 @@
 
 namespace gracetree::classifier {
 
-// Sequentially consistent, as are the caller's next loads: pairs with Turn::sit_at() and
+// Sequentially consistent, as are the caller's next loads: pairs with WriterLock::take_if_free() and
 // Editor::clear_lanes().
-inline void announce(Lane& lane, const Place& place, Epoch epoch, bool keeps_old) {
-  lane.position.store(place.position, std::memory_order_relaxed);
+inline void announce(Lane& lane, const IndexEntry& entry, Epoch epoch, bool keeps_old) {
+  lane.position.store(entry.position, std::memory_order_relaxed);
   lane.epoch.store(epoch, std::memory_order_relaxed);
   lane.keeps_old.store(keeps_old, std::memory_order_relaxed);
-  lane.block.store(place.held.bits());
+  lane.block.store(entry.held.bits());
 }
 
 // For the lane's holder, before its swap. Returns the value of Lane::changes that counts the replacement.
@@ -40,7 +40,7 @@ inline std::uint64_t prepare_count(Lane& lane, Ref fresh, std::uint64_t gain) {
 inline void count_arrival(TableHeader& header, std::byte* heap, Ref held) {
   const std::uint32_t maker = reinterpret_cast<const StoredRule*>(heap + held.offset())->maker();
   if (maker == 0) return;
-  Lane& lane = header.lanes[kDesks + maker - 1];
+  Lane& lane = header.lanes[kWorkspaces + maker - 1];
   std::uint64_t count = lane.changes.load(std::memory_order_acquire);
   if (lane.fresh.load(std::memory_order_acquire) == held.with_tag(static_cast<std::uint16_t>(count)).bits())
     lane.changes.compare_exchange_strong(count, count + 1);
@@ -66,7 +66,7 @@ inline std::uint64_t changes_made(const TableHeader& header, std::byte* heap, co
   for (int looks = 0; looks < kLooks; ++looks) {
     if (!stands()) return lane.changes.load();
   }
-  const auto maker = static_cast<std::uint32_t>(&lane - &header.lanes[kDesks]) + 1;
+  const auto maker = static_cast<std::uint32_t>(&lane - &header.lanes[kWorkspaces]) + 1;
   bool moved = false;
   const auto still = [&](bool in_place) {
     moved = moved || !in_place;
@@ -93,7 +93,7 @@ inline std::uint64_t changes_made(const TableHeader& header, std::byte* heap, co
     // A killed writer's draft may have become another lane's.
     return is_in_slot() && index.stored(fresh).maker() == maker && is_in_slot() && has_index();
   };
-  // Whoever takes over a turn changes the phase and the index's tag, and leaves the lane uncounted.
+  // Whoever takes over the lock changes the phase and the index's tag, and leaves the lane uncounted.
   do {
     if (is_published()) return count + 1;
   } while (std::exchange(moved, false) && stands());

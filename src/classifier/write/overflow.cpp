@@ -1,4 +1,4 @@
-// A staged change that touches more versions than the journal lists. Only a firm turn makes one.
+// A staged change that touches more versions than the journal lists. Only a firm lock makes one.
 //
 // The journal then lists the latest touches, among them the only one that can be half made. The earlier ones
 // wait in the writer's private memory, so a large change needs no heap but that of its rules. A successor
@@ -26,9 +26,9 @@ bool Editor::refill_journal() {
 // The touches that the journal does not list, and perhaps some that it does.
 std::vector<Journal::Touch> Editor::take_overflow() {
   if (journal_.overflowed && overflow_.empty()) {
-    for_each_place(index_, [this, epoch = journal_.epoch.load()](const Place& place) {
-      const Lifetime life = index_.stored(place.held).lifetime();
-      if (life.dead() || life.birth() == epoch) overflow_.push_back({place.position, place.held});
+    for_each_indexed(index_, [this, epoch = journal_.epoch.load()](const IndexEntry& entry) {
+      const Lifetime life = index_.stored(entry.held).lifetime();
+      if (life.dead() || life.birth() == epoch) overflow_.push_back({entry.position, entry.held});
     });
   }
   return std::exchange(overflow_, {});

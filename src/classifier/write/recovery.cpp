@@ -1,4 +1,5 @@
-// What a turn begins with: seeing to writers that were killed or are paused. turn.hpp has the argument.
+// What a lock holder does first: seeing to writers that were killed or are paused. writer_lock.hpp has the
+// argument.
 //
 // A paused writer has at most one harmful write to come, and each kind is made to fail:
 //  - A swap in place: the version is replaced by a copy of itself.
@@ -15,29 +16,29 @@ namespace gracetree::classifier {
 Status Editor::settle(std::chrono::nanoseconds patience) {
   std::byte* const heap = table_.domain().base();
   const Journal::Kind kind = journal_.kind.load(std::memory_order_relaxed);
-  // An exception ends a turn in good order, but leaves its change undecided.
+  // An exception releases the lock in good order, but leaves its change undecided.
   const bool undecided =
       kind == Journal::Kind::kStaged && header_.load_phase().epoch() < journal_.epoch.load();
-  const bool interrupted = undecided || turn_.has(Desk::kInterrupted);
+  const bool interrupted = undecided || lock_.has(Workspace::kInterrupted);
   if (interrupted) [[unlikely]] {
     rebuilder_.cancel();
     Follower(table_, processor_).after_interruption();
-    ++desk_.debris;
+    ++workspace_.debris;
     if (const Status status = kind == Journal::Kind::kSwap ? decide_swap() : Status::ok; status != Status::ok)
       return status;
   }
   index_ = header_.index_in(heap);
-  if (!turn_.kept()) return Status::conflict;
+  if (!lock_.kept()) return Status::conflict;
   if (const Status status = clear_lanes(patience); status != Status::ok) return status;
   if (interrupted) [[unlikely]] {
     if (kind == Journal::Kind::kStaged) {
       if (undecided && !abandon()) return Status::conflict;
-      desk_.totals_in_use = journal_.totals.load();
+      workspace_.totals_in_use = journal_.totals.load();
     } else if (!leap()) {  // a switch or a rebuild may have lacked its last epoch
       return Status::conflict;
     }
 
-    turn_.set(Desk::kInterrupted, false);
+    lock_.set(Workspace::kInterrupted, false);
   }
   rebuilder_.retire_spare();
   return kind == Journal::Kind::kStaged ? unlink_dead() : Status::ok;
@@ -46,7 +47,7 @@ Status Editor::settle(std::chrono::nanoseconds patience) {
 Status Editor::decide_swap() {
   std::byte* const heap = table_.domain().base();
   const Journal::Swap swap = journal_.swap.load();
-  if (!turn_.kept()) return Status::conflict;
+  if (!lock_.kept()) return Status::conflict;
   if (!swap.before && !header_.root.load()) {
     if (const Status status = rebuilder_.make_root(); !header_.root.load()) return status;
   }
@@ -58,14 +59,14 @@ Status Editor::decide_swap() {
     std::uint64_t bits = swap.before.bits();
     word_of(header_.root).compare_exchange_strong(bits, swap.before.with_tag(swap.before.tag() + 1).bits());
   }
-  if (swap.has_happened(heap)) desk_.totals_in_use = journal_.totals.load();
+  if (swap.has_happened(heap)) workspace_.totals_in_use = journal_.totals.load();
   journal_.kind = Journal::Kind::kNone;
   return Status::ok;
 }
 
 // Makes every lookup in flight start again.
 bool Editor::leap() const {
-  return turn_.set_phase(header_.load_phase().epoch() + Lifetime::kReach + 1, false);
+  return lock_.set_phase(header_.load_phase().epoch() + Lifetime::kReach + 1, false);
 }
 
 // No epoch ends, and none becomes mixed, until this has passed. So a lane of another epoch, or of one that is
@@ -73,12 +74,13 @@ bool Editor::leap() const {
 Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
   const Phase phase = header_.load_phase();
   if (phase.mixed()) return Status::ok;
-  // Every replacement that is in the way began before this turn did, so one wait covers them all.
+  // Every replacement that is in the way began before this lock holder did, so one wait covers them all.
   using Clock = std::chrono::steady_clock;
   Clock::time_point since;
-  // The desks' own lanes are used only after some writer has taken one of the others.
-  for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kDesks && number < lanes; ++number) {
-    const Furniture at = turn_.furniture_at(number);
+  // The workspaces' own lanes are used only after some writer has taken one of the others.
+  for (std::size_t number = 0, lanes = header_.lanes_in_use(); lanes > kWorkspaces && number < lanes;
+       ++number) {
+    const LaneParts at = lock_.parts_at(number);
     Lane& lane = at.lane;
     std::uint64_t block = lane.block.load();
     if (block == 0 || lane.epoch.load() != phase.epoch()) [[likely]]
@@ -86,33 +88,33 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
 
     // Readers that another tracker protects would not be safe from the copy's free.
     const bool waits = lane.keeps_old.load();
-    // A short wait does not sleep, since a holder that gives up a crowded core loses its turn.
+    // A short wait does not sleep, since a holder that gives up a crowded core loses its lock.
     const auto finished = [&] {
-      return number == turn_.number() || lane.block.load() != block ||
+      return number == lock_.number() || lane.block.load() != block ||
              Held(at.mutex, processor_, std::chrono::microseconds(waits ? 50 : 0));
     };
     if (since == Clock::time_point{}) since = Clock::now();
     bool paused = false;
     while (!paused && !finished()) {
-      if (!turn_.kept()) return Status::conflict;
+      if (!lock_.kept()) return Status::conflict;
       paused = Clock::now() - since > (waits ? patience : paused_after);
     }
     if (waits) paused = paused && !finished();  // this writer may have been the paused one
     if (paused && waits) return Status::timed_out;
-    const Place place{lane.position.load(), Ref::from_bits(block)};
+    const IndexEntry entry{lane.position.load(), Ref::from_bits(block)};
     // Only a block that is found in a slot is held by this section. Any other may be freed and announced
     // anew.
-    const bool linked = Index::bucket_of(place.position) < index_.bucket_count &&
-                        index_.slot(place.position).load() == place.held;
-    if (const Status status = paused && linked ? outrun(place) : Status::ok; status != Status::ok)
+    const bool linked = Index::bucket_of(entry.position) < index_.bucket_count &&
+                        index_.slot(entry.position).load() == entry.held;
+    if (const Status status = paused && linked ? outrun(entry) : Status::ok; status != Status::ok)
       return status;
 
     if (paused) {
       count_lane(header_, index_, lane);
-      if (linked && turn_.kept()) lane.block.compare_exchange_strong(block, 0);
-    } else if (const Held free(at.mutex, processor_); free || number == turn_.number()) {
+      if (linked && lock_.kept()) lane.block.compare_exchange_strong(block, 0);
+    } else if (const Held free(at.mutex, processor_); free || number == lock_.number()) {
       count_lane(header_, index_, lane);
-      if (!turn_.kept()) return Status::conflict;  // and so the index may not be the lane's
+      if (!lock_.kept()) return Status::conflict;  // and so the index may not be the lane's
       lane.block.store(0);
     } else {
       count_lane(header_, index_, lane);  // whoever has the mutex leaves a killed writer's lane as it is
@@ -122,53 +124,53 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
 }
 
 // Replaces the version by a copy.
-Status Editor::outrun(const Place& place) {
+Status Editor::outrun(const IndexEntry& entry) {
   Draft draft =
-      processor_.allocate(table_.domain().block_bytes(place.held), header_.root_in(index_.heap)->structure);
-  return draft ? relocate(place, draft, {}) : draft.status();
+      processor_.allocate(table_.domain().block_bytes(entry.held), header_.root_in(index_.heap)->structure);
+  return draft ? relocate(entry, draft, {}) : draft.status();
 }
 
 // This swap may come late too, so it is announced like any other. Only the swap decides whether the block's
 // free ends its version, so its retirement says that it does not: no mark in the block could be in step.
-Status Editor::relocate(const Place& place, Draft& draft, const Disposal& disposal) {
-  StoredRule& version = index_.stored(place.held);
-  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+Status Editor::relocate(const IndexEntry& entry, Draft& draft, const Disposal& disposal) {
+  StoredRule& version = index_.stored(entry.held);
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(entry.held));
   StoredRule::write(draft.data(), bytes, version.rule, version.lifetime(), version.details());
-  draft.set_tag(place.held.tag());
+  draft.set_tag(entry.held.tag());
   const Ref copy = draft.ref();
-  Lane& lane = turn_.lane();
-  announce(lane, place, header_.load_phase().epoch(), false);
+  Lane& lane = lock_.lane();
+  announce(lane, entry, header_.load_phase().epoch(), false);
   version.doom();
   const Change how{.disposal = disposal, .moved = true};
-  const Status status = turn_.kept() ? processor_.replace(index_.slot(place.position), place.held, draft, how)
+  const Status status = lock_.kept() ? processor_.replace(index_.slot(entry.position), entry.held, draft, how)
                                      : Status::conflict;
   lane.block.store(0);
   if (status != Status::ok) return status;
-  rebuilder_.mirror(place.position, place.held, copy);
+  rebuilder_.mirror(entry.position, entry.held, copy);
   return Status::ok;
 }
 
 // Undoes the staged change by exchanging its marks, so that the next epoch has the same versions as the last.
 bool Editor::abandon() {
-  if (!turn_.kept()) return false;
-  journal_.totals = desk_.totals_in_use.load();
+  if (!lock_.kept()) return false;
+  journal_.totals = workspace_.totals_in_use.load();
   for (const auto& entry : std::span(journal_.touches).first(journal_.touched.load())) {
     if (!undo(entry.load())) return false;
   }
   for (const Journal::Touch& touch : take_overflow()) {
     if (!undo(touch)) return false;
   }
-  return turn_.set_phase(journal_.epoch.load(), true);
+  return lock_.set_phase(journal_.epoch.load(), true);
 }
 
-// May be repeated. False if the turn is lost.
+// May be repeated. False if the lock is lost.
 bool Editor::undo(const Journal::Touch& touch) {
   plug(index_.slot(touch.position));
   if (index_.slot(touch.position).load() != touch.block) return true;
   const Epoch next = journal_.epoch.load();
   for (StoredRule& version = index_.stored(touch.block);;) {
     const Lifetime life = version.lifetime();
-    if (!turn_.kept()) return false;
+    if (!lock_.kept()) return false;
     if (version.change_lifetime(life, life.birth() == next ? life.until(next) : Lifetime::revived(next - 1)))
       return true;
   }
@@ -177,10 +179,10 @@ bool Editor::undo(const Journal::Touch& touch) {
 // Leaves a slot that is not empty alone. The erasure comes first, so that the heap has proof of the one
 // before it.
 void Editor::plug(Slot& slot) {
-  while (!slot.load() && turn_.kept()) {
+  while (!slot.load() && lock_.kept()) {
     (void)processor_.erase(slot, {});
     std::uint64_t empty = word_of(slot).load();
-    ++desk_.debris;
+    ++workspace_.debris;
     if (!Ref::from_bits(empty)) word_of(slot).compare_exchange_strong(empty, kPlug.bits());
   }
 }

@@ -5,7 +5,7 @@
 #include "classifier/index/placement.hpp"
 #include "classifier/table/view.hpp"
 #include "classifier/write/editor.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 #include "gracetree/classifier/builder.hpp"
 #include "host/os/clock.hpp"
 
@@ -20,10 +20,10 @@ constexpr std::chrono::nanoseconds kPatience = 10s;
 constexpr std::chrono::nanoseconds kPatienceInSection = 200ms;
 constexpr std::chrono::nanoseconds kPatienceAgain = 50ms;
 
-// A replacement that has found its lane busy or closed this often queues for the turn.
+// A replacement that has found its lane busy or closed this often queues for the lock.
 constexpr unsigned kMostTriesOfLanes = kLanesInTable;
 
-// What a writer gets ready to retire before it takes the turn.
+// What a writer gets ready to retire before it takes the lock.
 constexpr std::size_t kUsualRuleBytes = 256;
 
 // A firm writer is a replica's.
@@ -83,16 +83,16 @@ Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work
   if (table_.domain().inherited()) return result_of(Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
   if (!firm && grip_ == Grip::kLoose) processor_.prepare_to_retire(kUsualRuleBytes);
-  const Turn turn(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
-                  lanes_will_do ? Need::kTurnOrOpenLanes : Need::kTurn);
-  Result result = result_of(turn.found_lanes_open() ? Status::conflict : Status::timed_out);
-  if (turn) {
+  const WriterLock lock(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
+                        lanes_will_do ? Need::kLockOrOpenLanes : Need::kLock);
+  Result result = result_of(lock.found_lanes_open() ? Status::conflict : Status::timed_out);
+  if (lock) {
     const Guard guard(processor_);
-    Editor editor(table_, turn, processor_);
+    Editor editor(table_, lock, processor_);
     const Status status = editor.settle(std::min(patience, kPatienceInSection));
     result = status == Status::ok ? work(editor) : result_of(status);
-    turns_lost_ = turn.kept() ? 0 : turns_lost_ + 1;
-    unsettled_ = turn.desk().journal.kind.load(std::memory_order_relaxed) != Journal::Kind::kNone;
+    turns_lost_ = lock.kept() ? 0 : turns_lost_ + 1;
+    unsettled_ = lock.workspace().journal.kind.load(std::memory_order_relaxed) != Journal::Kind::kNone;
   }
   timed_out_ = result.status == Status::timed_out;
   return result;
@@ -157,8 +157,7 @@ Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
   if (grip_ != Grip::kFirm && builder.needs_cluster()) return result_of(Status::invalid);
   const bool in_section = processor_.in_section();
   Result result;
-  // One thread has the turn and makes the swap, so that the swap cannot follow the release of a dead holder's
-  // turn.
+  // One thread holds the lock and makes the swap, so that no swap follows a dead holder's release.
   TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
     Writer writer(table_, processor, grip_);
     result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, [&](Editor& editor) {
@@ -181,17 +180,17 @@ Replacement Writer::prepare(const Edit& edit) {
     prefetch_to_write(&header.lanes[*lane_]);
     prefetch_to_write(&TableAccess::locks(table_).lanes[*lane_]);
   }
-  for (Place place;; place = {}) {
+  for (IndexEntry entry;; entry = {}) {
     View view(header, heap);
     const Index& index = view.index();
     // The rule, the heap's record of it and the right to write its slot are three misses that can overlap.
-    const auto fetch = [&](const Place& candidate) {
+    const auto fetch = [&](const IndexEntry& candidate) {
       __builtin_prefetch(index.rule(candidate.held));
       processor_.prefetch(candidate.held);
       prefetch_to_write(&index.slot(candidate.position));
     };
     plan.outcome = find_target(
-        index, edit, [&](const StoredRule& version) { return view.sees(version); }, place, fetch);
+        index, edit, [&](const StoredRule& version) { return view.sees(version); }, entry, fetch);
     // A rule that was found is checked again by commit().
     bool missed = false;
     if (!plan && (!view.complete([&](const StoredRule& version) {
@@ -199,24 +198,25 @@ Replacement Writer::prepare(const Edit& edit) {
         }) || missed))
       continue;
     if (!plan) return replacement;
-    plan.before = *index.rule(place.held);
+    plan.before = *index.rule(entry.held);
     plan.after = next_version(edit, plan.before);
-    plan.old_block = place.held;
+    plan.old_block = entry.held;
     const Details details =
-        merged(index.stored(place.held).details(), plan.after.key.match, edit.details.get());
+        merged(index.stored(entry.held).details(), plan.after.key.match, edit.details.get());
     const std::uint32_t bytes = replacement.bytes_ = block_bytes(edit.bytes, details.get());
     replacement.details_ = edit.details;
     if (plan.after.key != plan.before.key || grip_ == Grip::kFirm ||
         header.wants_staging(view.phase().epoch()))
       return replacement;
     Draft& draft = replacement.draft_ = processor_.allocate(bytes, header.root_in(heap)->structure);
-    if (!draft) return replacement;  // the turn will give the reason, unless the table was switched meanwhile
+    if (!draft)
+      return replacement;  // the editor will give the reason, unless the table was switched meanwhile
     StoredRule::write(draft.data(), bytes, plan.after, Lifetime::in_place(view.phase().epoch()),
                       details.get());
-    draft.set_tag(place.held.tag());
+    draft.set_tag(entry.held.tag());
     replacement.phase_ = view.phase().bits();
-    replacement.position_ = static_cast<std::uint32_t>(place.position);
-    replacement.slot_ = &index.slot(place.position);
+    replacement.position_ = static_cast<std::uint32_t>(entry.position);
+    replacement.slot_ = &index.slot(entry.position);
     return replacement;
   }
 }
@@ -228,16 +228,17 @@ Edit Replacement::edit() const {
           plan_.after.version, moves ? Target::kNumberWithNewMatch : Target::kKey};
 }
 
-// Nothing if the match changes, the lane is in use, or a turn has begun since the replacement was prepared.
+// Nothing if the match changes, the lane is in use, or the lock has been taken since the replacement was
+// prepared.
 std::optional<Status> Writer::commit_beside_others(Replacement& replacement, const Change& how) {
   if (replacement.slot_ == nullptr || Phase{replacement.phase_}.mixed()) return std::nullopt;
   TableHeader& header = TableAccess::header(table_);
   if (!how.keep_old) processor_.prepare_to_retire(replacement.bytes_);
-  if (!lane_) lane_ = kDesks + header.lanes_taken++ % StoredRule::kMostMakers;
+  if (!lane_) lane_ = kWorkspaces + header.lanes_taken++ % StoredRule::kMostMakers;
   const Held held(TableAccess::locks(table_).lanes[*lane_], processor_);
   Lane& lane = header.lanes[*lane_];
   const Phase phase{replacement.phase_};
-  // What a killed writer has announced stays for the next turn.
+  // What a killed writer has announced stays for the next lock holder.
   if (!held || (lane.block.load() != 0 && lane.epoch.load() >= phase.epoch())) {
     lane_.reset();
     return std::nullopt;
@@ -245,14 +246,14 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
   const Domain& domain = table_.domain();
   const Ref old = replacement.plan_.old_block;
   count_arrival(header, domain.base(), old);
-  replacement.draft_.as<StoredRule>()->set_maker(*lane_ - kDesks + 1);
+  replacement.draft_.as<StoredRule>()->set_maker(*lane_ - kWorkspaces + 1);
   const std::uint64_t count = prepare_count(
       lane, replacement.draft_.ref(), Domain::rounded_bytes(replacement.bytes_) - domain.block_bytes(old));
   announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
   std::optional<Status> status;
-  // The flags come first. A turn that began too early to see the lane has then either left them set, or has
-  // ended and left its change in the phase.
-  if (phase.desk() == phase.source() && header.desk_at(phase.desk()).closed.load() == 0 &&
+  // The flags come first. A lock holder that began too early to see the lane has then either left them set,
+  // or has ended and left its change in the phase.
+  if (phase.workspace() == phase.source() && header.workspace_at(phase.workspace()).closed.load() == 0 &&
       header.load_phase() == phase) {
     domain.get<StoredRule>(old)->doom();
     status = processor_.replace(*replacement.slot_, old, replacement.draft_, how);

@@ -8,7 +8,7 @@
 #include "cluster/agent/fencing/sightings_file.hpp"
 #include "cluster/agent/job_queue.hpp"
 #include "cluster/io/thread_pool.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {

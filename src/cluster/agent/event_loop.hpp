@@ -38,7 +38,7 @@ class EventLoop {
   /// For the worker, as a job's last step. Runs the handler ahead of whatever has arrived during the job, or
   /// posts it if the loop is not the worker's to take.
   void finish_job(std::function<void()> handler);
-  /// Thread-safe. It takes effect in the loop's next turn.
+  /// Thread-safe. It takes effect in the loop's next iteration.
   void wake_worker();
   /// For a handler, or a loop that is not running.
   void wake_worker_now();

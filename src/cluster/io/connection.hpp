@@ -32,16 +32,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit);
 
   void start(Handlers handlers);
-  /// Frames sent in one turn of the event loop leave together.
+  /// Frames sent in one iteration of the event loop leave together.
   void send(std::uint8_t type, std::string_view head, std::string_view tail = {});
-  /// The same. Under TLS a long body is not copied, and is encrypted a slice in each turn.
+  /// The same. Under TLS a long body is not copied, and is encrypted a slice in each iteration.
   void send_shared(std::uint8_t type, const SharedBytes& body);
   /// The one call that any thread may make, for a Unix socket. Writes a small frame whole, ahead of those
   /// that are queued, or else writes nothing and returns false.
   [[nodiscard]] bool send_now(std::uint8_t type, std::string_view head, std::string_view tail);
   /// Sends bytes that are whole frames already.
   void send_framed(std::string_view frames);
-  /// Starts to write what is queued now, not at the end of the turn.
+  /// Starts to write what is queued now, not at the end of the loop's iteration.
   void flush();
   void close();
   /// For a `frame` handler: ends this object's use of the socket, and returns its descriptor and TLS session.

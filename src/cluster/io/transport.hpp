@@ -59,7 +59,7 @@ class Transport {
   void send(MemberId to, Channel channel, std::string_view head, std::string_view tail = {});
   /// The same, with no copy of a long message.
   void send_shared(MemberId to, Channel channel, const SharedBytes& message);
-  /// Starts to write what has been sent now, not at the end of the turn.
+  /// Starts to write what has been sent now, not at the end of the loop's iteration.
   void flush();
   /// Drops the connections to a member and whatever waits in them.
   void reset(MemberId member);

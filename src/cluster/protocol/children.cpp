@@ -157,33 +157,33 @@ std::optional<Current> Children::current_for(const Child& child) const {
   return Current{static_cast<std::uint64_t>(there.count()), head};
 }
 
-void Children::keep_alive(Child& child, Turn& turn, Depth depth, Position head) {
+void Children::keep_alive(Child& child, PollClock& clock, Depth depth, Position head) {
   // Batches show that the link works, so a child that is keeping up needs few heartbeats beside them.
   const bool keeping_up = child.has_claim() && child.sent_batches == log_.head().batches;
   const Time next =
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + 2 * config_.heartbeat)
                  : child.heartbeat_at + config_.heartbeat;
-  if (child.told_depth == depth && !turn.due(next, config_.heartbeat_slack())) return;
+  if (child.told_depth == depth && !clock.due(next, config_.heartbeat_slack())) return;
   network_.send(child.address,
                 to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child)}));
   child.told_depth = depth;
-  child.spoke_at = child.heartbeat_at = turn.now();
-  turn.wake_by(turn.now() + config_.heartbeat + config_.heartbeat_slack());
+  child.spoke_at = child.heartbeat_at = clock.now();
+  clock.wake_by(clock.now() + config_.heartbeat + config_.heartbeat_slack());
 }
 
-void Children::poll(Turn& turn, Depth depth, Position head) {
+void Children::poll(PollClock& clock, Depth depth, Position head) {
   dismiss_if([&](const Child& child) {
-    if (!turn.due(child.heard_at + config_.link_timeout)) return false;
+    if (!clock.due(child.heard_at + config_.link_timeout)) return false;
     network_.reset(child.address);
     return true;
   });
-  stream(turn.now());
+  stream(clock.now());
   for (Child& child : children_) {
     if (child.report.window_end != 0)
-      child.throttle.note_sent(child.sent_offset, child.report.offset, turn.now());
-    keep_alive(child, turn, depth, head);
-    if (const Time next = next_send(child); next > turn.now()) turn.wake_by(next);
-    if (child.findings != Findings{} && turn.due(child.findings_at + 2 * config_.link_timeout)) {
+      child.throttle.note_sent(child.sent_offset, child.report.offset, clock.now());
+    keep_alive(child, clock, depth, head);
+    if (const Time next = next_send(child); next > clock.now()) clock.wake_by(next);
+    if (child.findings != Findings{} && clock.due(child.findings_at + 2 * config_.link_timeout)) {
       child.findings = {};
       findings_changed_ = true;
     }

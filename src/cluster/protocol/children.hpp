@@ -12,7 +12,7 @@
 #include "cluster/protocol/flow/throttle.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 #include "cluster/protocol/log/log_cache.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
@@ -67,7 +67,7 @@ class Children {
   std::vector<Child> feed(std::span<const std::shared_ptr<const Batch>> batches, Time now);
   /// Streams, sends heartbeats, and drops silent children. `head` is the furthest that the log is known to
   /// go.
-  void poll(Turn& turn, Depth depth, Position head);
+  void poll(PollClock& clock, Depth depth, Position head);
 
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
@@ -88,7 +88,7 @@ class Children {
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
   void send_held(Child& child, Time now);
   [[nodiscard]] std::optional<Current> current_for(const Child& child) const;
-  void keep_alive(Child& child, Turn& turn, Depth depth, Position head);
+  void keep_alive(Child& child, PollClock& clock, Depth depth, Position head);
   void erase_if(const std::function<bool(const Child&)>& gone);
 
   const Config& config_;

@@ -27,18 +27,18 @@ void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>&
   const Name name = to_name("handler", "a name");
   std::optional<Place> place;
   std::vector<Queue*> round;  // the queues that may have due frees; each gives one in turn
-  std::size_t turn = 0;
+  std::size_t served = 0;
   work([&] {
     if (!place && !(place = join_or_rescue(tracker_, Role::service, name))) return WorkerPool::kWhenCalled;
     advertise(tracker_.roster.actor(place->id));
     Freer freer(tracker_, place->id);
     for (bool fresh = false;;) {
-      while (turn < round.size()) {
-        if (run_front(*round[turn++], freer)) return WorkerPool::kNow;
+      while (served < round.size()) {
+        if (run_front(*round[served++], freer)) return WorkerPool::kNow;
       }
       if (std::exchange(fresh, true)) return WorkerPool::kWhenCalled;
       round.clear();
-      turn = 0;
+      served = 0;
       tracker_.queues.for_each_pending([&](Queue& queue) { round.push_back(&queue); });
     }
   });

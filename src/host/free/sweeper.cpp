@@ -7,7 +7,7 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kLookEvery = 2s;  // for empty spans
-constexpr Duration kTurn = 250ms;    // for which other processes' sweepers keep away
+constexpr Duration kLease = 250ms;   // for which other processes' sweepers keep away
 constexpr Duration kEmptyFor = 2s;   // before a span's memory is given back
 // Empty spans that keep their memory, so that a writer's next burst takes no page faults: this many, and one
 // for each kKeptShare that are in use.
@@ -33,33 +33,34 @@ Sweeper::~Sweeper() {
 }
 
 void Sweeper::wake_if_needed(Instant time) {
-  const Instant turn_ended = tracker_.segment.holdings.header->next_sweep.load(kRelaxed);
-  if (time >= turn_ended + kLookEvery || (time >= turn_ended && !tracker_.structures.ended().empty()))
+  const Instant lease_ended = tracker_.segment.holdings.header->next_sweep.load(kRelaxed);
+  if (time >= lease_ended + kLookEvery || (time >= lease_ended && !tracker_.structures.ended().empty()))
     futex_signal(call_, 1);
 }
 
 void Sweeper::run() {
   CpuMeter meter(tracker_.header);
   std::atomic<Instant>& next_sweep = tracker_.segment.holdings.header->next_sweep;
-  Instant own_turn_ended{};
+  Instant own_lease_ended{};
   bool called = false;
   for (std::uint32_t seen = call_; stopping_ == 0; seen = call_) {
-    const Instant turn_ended = next_sweep.load(kRelaxed);
-    const bool has_turn = turn_ended == own_turn_ended || now() >= turn_ended + (called ? 0s : kLookEvery);
-    if (has_turn && keep_turn()) {
-      sweep_structures(tracker_, [this] { return keep_turn(); });
+    const Instant lease_ended = next_sweep.load(kRelaxed);
+    const bool has_lease =
+        lease_ended == own_lease_ended || now() >= lease_ended + (called ? 0s : kLookEvery);
+    if (has_lease && renew_lease()) {
+      sweep_structures(tracker_, [this] { return renew_lease(); });
       if (now() >= next_look_) give_back_memory();
       meter.update();
-      own_turn_ended = next_sweep.load(kRelaxed);
+      own_lease_ended = next_sweep.load(kRelaxed);
     }
-    futex_wait(call_, seen, has_turn ? std::max(next_look_ - now(), 0ns) : kUnaidedLookEvery);
+    futex_wait(call_, seen, has_lease ? std::max(next_look_ - now(), 0ns) : kUnaidedLookEvery);
     called = call_ != seen;
   }
 }
 
 // Keeps other processes' sweepers asleep for a little longer. False if this one should stop.
-bool Sweeper::keep_turn() {
-  tracker_.segment.holdings.header->next_sweep.store(now() + kTurn, kRelaxed);
+bool Sweeper::renew_lease() {
+  tracker_.segment.holdings.header->next_sweep.store(now() + kLease, kRelaxed);
   return stopping_ == 0;
 }
 
@@ -88,10 +89,10 @@ void Sweeper::give_back_memory() {
   const std::optional<Place> place = tracker_.roster.join(Role::service, to_name("sweeper", "a name"));
   if (!place) return;
   // From the top, since allocators take the lowest first.
-  for (; idle.size() > kept && now() < next_look_ && keep_turn(); idle.pop_back()) {
+  for (; idle.size() > kept && now() < next_look_ && renew_lease(); idle.pop_back()) {
     const Instant begin = now();
     if (!heap.hollow(idle.back(), place->id, tracker_.roster.actor(place->id).drafts[0])) continue;
-    futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kTurn));
+    futex_wait(stopping_, 0, std::clamp(kRestPerWork * (now() - begin), kShortestRest, kLease));
   }
   tracker_.roster.leave(*place);
 }

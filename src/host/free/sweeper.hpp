@@ -22,7 +22,7 @@ class Sweeper {
   };
 
   void run();
-  bool keep_turn();
+  bool renew_lease();
   void give_back_memory();
 
   Tracker& tracker_;

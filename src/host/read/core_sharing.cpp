@@ -271,7 +271,7 @@ void CoreSharing::pause() noexcept {
 // At the end of a turn: wakes the next reader. True if this one may go on, because there is none.
 bool CoreSharing::keep_turn() noexcept {
   if (timetable_ == nullptr) return false;
-  const Timetable::Answer answer = timetable_->ring(turn_.end, last_look_);
+  const Timetable::Answer answer = timetable_->wake(turn_.end, last_look_);
   if (answer == Timetable::Answer::unbooked) {
     timetable_ = nullptr;
     met_rival_ = false;
@@ -306,7 +306,7 @@ void CoreSharing::await_turn() noexcept {
                          last_look_);
   last_timetable_ = timetable_ = &timetable;
   met_rival_ = false;
-  const bool waits = !timetable.has_rung(turn_.first);
+  const bool waits = !timetable.is_woken(turn_.first);
   if (!waits && core == here) return timetable.await(turn_);
 
   withdraw();

@@ -18,13 +18,13 @@ constexpr int kMostStretch = 4;      // of a sleep, after the timer has fired to
 Instant Timetable::free_at(Instant time) const noexcept {
   const SlotNumber following = following_.load(kRelaxed);
   const SlotNumber booked = booked_.load(kRelaxed);
-  if (!attended(time) || has_rung(booked)) return time;
+  if (!attended(time) || is_woken(booked)) return time;
   return std::max(start_of(booked), time + length_of(booked - following));
 }
 
 Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
-  const SlotNumber first = booked_.fetch_add(slots);  // then the load of `rung_`; pairs with ring()
-  if (has_rung(first)) {
+  const SlotNumber first = booked_.fetch_add(slots);  // then the load of `woken_`; pairs with wake()
+  if (is_woken(first)) {
     set_start(first, time);
     attend(time);
   }
@@ -33,7 +33,7 @@ Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
 
 void Timetable::await(const Turn& turn) noexcept {
   const SlotNumber own = turn.first;
-  const auto ahead = [&] { return std::max(length_of(own - rung_.load()), 0ns); };
+  const auto ahead = [&] { return std::max(length_of(own - woken_.load()), 0ns); };
   Instant time = now();
   Instant deadline =
       std::clamp(start_of(own), time, time + std::min(ahead() + kMostEarly, 2 * kRound)) + kGrace;
@@ -41,9 +41,9 @@ void Timetable::await(const Turn& turn) noexcept {
   if (!attended(time)) deadline = time;
   std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look
   int stretch = 1;
-  for (std::uint32_t seen = bell(own); !has_rung(own); seen = bell(own), time = now()) {
+  for (std::uint32_t seen = futex_of(own); !is_woken(own); seen = futex_of(own), time = now()) {
     if (time < deadline) {
-      futex_wait_until(bell(own), seen, deadline, channel(own));
+      futex_wait_until(futex_of(own), seen, deadline, channel(own));
       continue;
     }
     const Instant attended = attended_.load(kRelaxed);
@@ -58,7 +58,7 @@ void Timetable::await(const Turn& turn) noexcept {
     // Readers ahead may merely be waiting for the core, as this one has if it woke late. They get a moment.
     const bool again = std::exchange(suspect, attended) == attended;
     if (following_.load(kRelaxed) == own && (again || time - deadline < kPrompt)) {
-      raise(rung_, own);
+      raise(woken_, own);
     } else {
       if (again) restart(own, time);
       deadline = time + kGrace;
@@ -66,19 +66,19 @@ void Timetable::await(const Turn& turn) noexcept {
   }
   time = now();
   attend(time);
-  if (raise(following_, turn.end) && rung_.load(kRelaxed) == own) keep_near(own, time);
+  if (raise(following_, turn.end) && woken_.load(kRelaxed) == own) keep_near(own, time);
 }
 
-Timetable::Answer Timetable::ring(SlotNumber slot, Instant time) noexcept {
-  if (!raise(rung_, slot)) return Answer::rung_before;  // then the load of `booked_`; pairs with book()
+Timetable::Answer Timetable::wake(SlotNumber slot, Instant time) noexcept {
+  if (!raise(woken_, slot)) return Answer::woken_before;  // then the load of `booked_`; pairs with book()
   if (!booked_from(slot)) return Answer::unbooked;
-  if (futex_signal(bell(slot), kEveryone, channel(slot)) > 0) return Answer::woke;
+  if (futex_signal(futex_of(slot), kEveryone, channel(slot)) > 0) return Answer::woke;
   return time < start_of(slot) + kGrace ? Answer::vacant : Answer::overdue;
 }
 
 void Timetable::leave(SlotNumber slot, Instant time) noexcept {
-  Answer answer = ring(slot, time);
-  while (answer == Answer::vacant) answer = ring(++slot, time);
+  Answer answer = wake(slot, time);
+  while (answer == Answer::vacant) answer = wake(++slot, time);
   if (answer == Answer::unbooked) attend({});
 }
 
@@ -88,12 +88,12 @@ void Timetable::keep_near(SlotNumber slot, Instant time) noexcept {
     set_start(slot, near);
 }
 
-// Rings for the first sleeper, or else for the caller. Stops if another rings meanwhile.
+// Wakes the first sleeper, or else the caller. Stops if another reader wakes a slot meanwhile.
 void Timetable::restart(SlotNumber own, Instant time) noexcept {
   attend(time);
-  for (SlotNumber slot = rung_.load() + 1; slot <= own; ++slot) {
+  for (SlotNumber slot = woken_.load() + 1; slot <= own; ++slot) {
     set_start(slot, time);
-    if (ring(slot, time) != Answer::vacant) return;
+    if (wake(slot, time) != Answer::vacant) return;
   }
 }
 

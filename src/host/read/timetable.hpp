@@ -1,7 +1,7 @@
 // One core's timetable, by which the busy readers that share the core take turns.
 //
 // It is a queue of slots. A reader books the run of slots after the last booking, and sleeps until the reader
-// before it rings for the first of them. So one reader of the core is runnable at a time, and the kernel has
+// before it wakes the first of them. So one reader of the core is runnable at a time, and the kernel has
 // no cause to preempt it.
 //
 // Each slot also has a time, at which a turn is due to end and a sleeper looks at the queue. Small delays are
@@ -38,7 +38,7 @@ class Timetable {
   Instant start_of(SlotNumber slot) const noexcept { return origin_.load(kRelaxed) + length_of(slot); }
   std::uint64_t bookings() const noexcept { return bookings_.load(kRelaxed); }
   bool booked_from(SlotNumber slot) const noexcept { return booked_.load() > slot; }
-  bool has_rung(SlotNumber slot) const noexcept { return rung_.load() >= slot; }
+  bool is_woken(SlotNumber slot) const noexcept { return woken_.load() >= slot; }
   // When a reader that booked now would have its turn.
   Instant free_at(Instant time) const noexcept;
   // Whether some reader has lately been in its turn. If not, the bookings are those of the departed.
@@ -51,33 +51,33 @@ class Timetable {
 
   enum class Answer : std::uint8_t {
     woke,
-    rung_before,
+    woken_before,
     unbooked,  // whoever books next need not wait
     overdue,   // no sleeper answered, but its timer may have woken it
     vacant,    // the slot's reader is stopped or dead, or the slot is not the first of a turn
   };
-  // Only the first to ring for a slot wakes anybody, so two readers that both think it their turn become one.
-  Answer ring(SlotNumber slot, Instant time) noexcept;
+  // Only the first call for a slot wakes anybody, so two readers that both think it their turn become one.
+  Answer wake(SlotNumber slot, Instant time) noexcept;
   // For a reader that gives up its turn, which was to end before `slot`.
   void leave(SlotNumber slot, Instant time) noexcept;
 
  private:
   static constexpr Duration kAbandonedAfter = 100ms;
-  static constexpr std::size_t kBells = 256;  // with their channels, one for each slot of two seconds
+  static constexpr std::size_t kFutexes = 256;  // with their channels, one for each slot of two seconds
 
   static Duration length_of(std::uint64_t slots) noexcept { return static_cast<std::int64_t>(slots) * kSlot; }
-  Futex& bell(SlotNumber slot) noexcept { return bells_[slot % kBells]; }
-  static std::uint32_t channel(SlotNumber slot) noexcept { return 1U << (slot / kBells % 32); }
+  Futex& futex_of(SlotNumber slot) noexcept { return futexes_[slot % kFutexes]; }
+  static std::uint32_t channel(SlotNumber slot) noexcept { return 1U << (slot / kFutexes % 32); }
 
   void set_start(SlotNumber slot, Instant time) noexcept { origin_.store(time - length_of(slot), kRelaxed); }
   void keep_near(SlotNumber slot, Instant time) noexcept;
   void restart(SlotNumber own, Instant time) noexcept;
 
   Word bookings_;
-  std::array<Futex, kBells> bells_;
+  std::array<Futex, kFutexes> futexes_;
 
   Word booked_;                  // the first slot that nobody has
-  Word rung_;                    // the newest slot whose reader may run
+  Word woken_;                   // the newest slot whose reader may run
   Word following_;               // the first slot after the newest turn that has begun
   std::atomic<Instant> origin_;  // the time of slot 0
   std::atomic<Instant> attended_;

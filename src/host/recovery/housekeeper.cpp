@@ -152,12 +152,12 @@ class Housekeeper::Shift {
   }
 
   // Also restores any pending mark that a stopped housekeeper left cleared.
-  void call_roll(std::uint64_t part, std::uint64_t turn) {
+  void call_roll(std::uint64_t part, std::uint64_t roll) {
     std::uint32_t counted = 0;
     for_each_in_bitmap(tracker_.segment.tracking.used_places, [&](std::size_t place) {
       if (counted++ / kRollAtATime != part) return;
       touch(&tracker_.segment.presences[place], Access::sample);
-      worker_->adopter.adopt_if_dead(static_cast<ActorId>(place), place % kRollsToLookClosely == turn);
+      worker_->adopter.adopt_if_dead(static_cast<ActorId>(place), place % kRollsToLookClosely == roll);
     });
     if (part != 0) return;
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);

@@ -76,7 +76,7 @@ StallDetector::~StallDetector() { stop(); }
 
 void StallDetector::stop() {
   stopping_ = true;
-  futex_signal(bell_, kEveryone);
+  futex_signal(wakeups_, kEveryone);
   if (thread_.joinable()) thread_.join();
   stopping_ = false;
 }
@@ -89,13 +89,13 @@ void StallDetector::start() {
     const Duration limit = tracker_.options.stall_after;
     const std::int64_t thousandths = std::clamp<Duration>(limit, 3ms, 1s) / 1ms;
     tracker_.shelter.enter();
-    for (std::uint32_t seen = bell_; !stopping_; seen = bell_) {
+    for (std::uint32_t seen = wakeups_; !stopping_; seen = wakeups_) {
       tracker_.shelter.move();
       patrol();
       meter.update();
       const Duration period = (has_listener() ? kPatrolForListenerEvery : kPatrolEvery) * thousandths / 1000;
       const Instant time = now();
-      futex_wait(bell_, seen, std::max(lasting_.next_due(limit, time + period) - time, period / 8));
+      futex_wait(wakeups_, seen, std::max(lasting_.next_due(limit, time + period) - time, period / 8));
     }
     tracker_.shelter.leave();
     find_events();  // a short program's last miscount is named too

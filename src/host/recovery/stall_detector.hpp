@@ -71,7 +71,7 @@ class StallDetector {
 
   Tracker& tracker_;
   std::atomic<bool> stopping_{false};
-  Futex bell_{0};
+  Futex wakeups_{0};
   std::recursive_mutex mutex_;  // guards the next four
   OwnThread thread_;
   std::map<std::uint64_t, Callback> callbacks_;

@@ -1,6 +1,6 @@
-// The word holds a pid namespace in bits 63..32, a thread in 31..10, a turn in 9..1, and in bit 0 whether
-// that thread has passed. Until it has, anyone may take its turn. PlaceRecord::turn_process has a tag of that
-// word in bits 63..32, and the thread's ProcessToken, or 0, below.
+// The word holds a pid namespace in bits 63..32, a thread in 31..10, a count of attempts in 9..1, and in bit
+// 0 whether that thread has passed. Until it has, anyone may displace it. PlaceRecord::joiner_process has a
+// tag of that word in bits 63..32, and the thread's ProcessToken, or 0, below.
 #include "host/recovery/turnstile.hpp"
 
 #include <linux/futex.h>
@@ -15,8 +15,8 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint64_t kPassed = 1;
-constexpr std::uint64_t kOneTurn = 2;
-constexpr std::uint64_t kTurns = 0x3FE;
+constexpr std::uint64_t kOneAttempt = 2;
+constexpr std::uint64_t kAttempts = 0x3FE;
 constexpr int kThreadShift = 10;
 constexpr int kSpaceShift = 32;
 constexpr unsigned kTagShift = 32;
@@ -31,24 +31,24 @@ bool is_gone(std::uint64_t word, std::uint64_t id_space) {
          (thread == gettid() || (kill(thread, 0) != 0 && errno == ESRCH));
 }
 
-// Namespaces' numbers differ in their low bits, as turns do, so they are spread first.
+// Namespaces' numbers differ in their low bits, as those counts do, so they are spread first.
 std::uint64_t tag_of(std::uint64_t word) {
   return ((word | kPassed) ^ (word >> kSpaceShift) * 0x9e3779b1) << kTagShift;
 }
 
 // An exec gives the first thread's id to the new program, and another namespace's ids mean nothing here.
 bool process_has_ended(std::uint64_t word, const PlaceRecord& place, const ProcessLock& process) {
-  const std::uint64_t token = place.turn_process.load() ^ tag_of(word);
+  const std::uint64_t token = place.joiner_process.load() ^ tag_of(word);
   return token != 0 && token < bit(kTagShift) && process.has_ended(ProcessToken{token});
 }
 
-// False if the turn has been taken. The swap keeps one that has lost its turn from writing late.
+// False if this thread has been displaced. The swap keeps such a thread from writing late.
 bool record_process(const Presence& presence, std::uint64_t own, PlaceRecord& place, ProcessToken token) {
   const auto number = static_cast<std::uint64_t>(token);
   for (;;) {
-    const std::uint64_t earlier = place.turn_process.load();
+    const std::uint64_t earlier = place.joiner_process.load();
     if (presence.turnstile.load() != own) return false;
-    if (swap_if(place.turn_process, earlier, tag_of(own) | (number < bit(kTagShift) ? number : 0)))
+    if (swap_if(place.joiner_process, earlier, tag_of(own) | (number < bit(kTagShift) ? number : 0)))
       return true;
   }
 }
@@ -63,7 +63,7 @@ bool pass_turnstile(Presence& presence, PlaceRecord& place, std::uint64_t id_spa
       !process_has_ended(found, place, process))
     return false;
   const std::uint64_t own = id_space << kSpaceShift | static_cast<std::uint64_t>(gettid()) << kThreadShift |
-                            ((found + kOneTurn) & kTurns);
+                            ((found + kOneAttempt) & kAttempts);
   if (!swap_if(presence.turnstile, found, own)) return false;
   step("turnstile.taken");
   // From here on a fresh mark must mean that this thread has died.
@@ -81,7 +81,7 @@ bool pass_turnstile(Presence& presence, PlaceRecord& place, std::uint64_t id_spa
 
 void open_turnstile(Presence& presence) noexcept {
   step("turnstile.opening");
-  presence.turnstile.fetch_and(kTurns);
+  presence.turnstile.fetch_and(kAttempts);
 }
 
 }  // namespace gracetree::host

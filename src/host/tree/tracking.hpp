@@ -78,8 +78,8 @@ struct alignas(128) PlaceRecord {
   std::atomic<Admission> admission;
   Word process;                            // a ProcessToken
   std::array<Bucket, 2> miscount_buckets;  // for unmatched exits, and for lost ones
-  Word logged_crash;  // by anyone: the token of the last incarnation whose crash is in the log
-  Word turn_process;  // by joiners; see turnstile.cpp
+  Word logged_crash;    // by anyone: the token of the last incarnation whose crash is in the log
+  Word joiner_process;  // by joiners; see turnstile.cpp
 
   // By anyone who finds the processor late. Advice only: for pacing hurries, and for logging a stall once.
   alignas(64) Word late_key;

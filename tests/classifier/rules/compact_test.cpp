@@ -122,7 +122,7 @@ TEST_P(CompactReplicaOnRandomLogs, GivesAHostsVerdictsAndSnapshots) {
   for (unsigned record = 0; record < 2500; ++record) {
     Conditions conditions{.room = (log.below(20) == 0 ? 8 : 500) * kRoomUnit,
                           .assumed_block = 256 * log.below(4)};
-    if (record > 300) conditions.spare = 16 * kRoomUnit;
+    if (record > 300) conditions.retired_reserve = 16 * kRoomUnit;
     if (log.below(20) == 0) conditions.revision = host.table.revision() - log.below(2);
     Verdict verdict;
     if (log.below(300) == 0) {
@@ -273,8 +273,9 @@ Verdict decide_at(AnyMember& member, std::uint64_t position, bool interrupted) {
         {inserts ? Operation::kInsert : Operation::kErase, 1000 + i * kRuns + run, host_match(i)});
     if (inserts && i % 4 == 0) edits.back().details = Details(Notes{.comment = std::to_string(position)});
   }
-  return member.decide({.update = encode_change({.room = kAmpleRoom.room, .spare = kRoomUnit}, edits),
-                        .interrupted = interrupted});
+  return member.decide(
+      {.update = encode_change({.room = kAmpleRoom.room, .retired_reserve = kRoomUnit}, edits),
+       .interrupted = interrupted});
 }
 
 TEST(CompactReplica, IsWholeWhereverItsAgentIsKilled) {

@@ -14,7 +14,7 @@ using cluster::Verdict;
 inline constexpr Conditions kAmpleRoom{.room = std::uint64_t{1} << 40};
 
 constexpr Conditions in_table(TableId table, std::uint64_t room = kAmpleRoom.room) {
-  return {.room = room, .spare = kSmallestTable, .table = table};
+  return {.room = room, .retired_reserve = kSmallestTable, .table = table};
 }
 
 inline Match host_match(std::uint32_t address) { return {.source = address, .source_length = 32}; }

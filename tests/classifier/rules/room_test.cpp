@@ -71,7 +71,7 @@ struct SizedMember : Member {
 TEST(Room, BeginsCountingWithoutReadingTheRules) {
   constexpr std::uint32_t kLarge = 256 << 10;
   SizedMember member(64 * kMiB);
-  member.room.spare.reset();
+  member.room.retired_reserve.reset();
   for (std::uint32_t number = 1; number <= 20; ++number)
     ASSERT_TRUE(member.apply({insertion(number, number % 2 == 0 ? 1024 : kLarge)}).took_effect());
   ASSERT_EQ(SharedState::of(member.domain).sizes.footprint, 0);
@@ -185,7 +185,7 @@ TEST(Room, ALoadThatHasRoomOnlyAtItsSwitchIsBuiltThen) {
 TEST(Room, ASwitchThatIsNextDoesNotWaitForItsOwnFrees) {
   SizedMember member(64 * kMiB);
   const std::string image = image_of(lines_for(18), kMaxRuleBytes);
-  const std::string header = encode_change({.room = 50 * kMiB, .spare = 0});
+  const std::string header = encode_change({.room = 50 * kMiB, .retired_reserve = 0});
   const auto stage = [&] {
     std::istringstream in(image);
     return member.replica->stage({cluster::LoadId{9}, image.size(), header, false, [] { return true; }}, in,
@@ -193,7 +193,7 @@ TEST(Room, ASwitchThatIsNextDoesNotWaitForItsOwnFrees) {
   };
   for (int loads = 0; loads < 2; ++loads) {
     member.expect_no_leak();
-    ASSERT_TRUE(member.load(image, {.room = 50 * kMiB, .spare = 0}).took_effect());
+    ASSERT_TRUE(member.load(image, {.room = 50 * kMiB, .retired_reserve = 0}).took_effect());
   }
   const auto began = std::chrono::steady_clock::now();
   EXPECT_THROW(stage(), OutOfRoom);
@@ -348,7 +348,7 @@ TEST(Room, OfAChangeThatFailedIsNotKept) {
   const std::uint64_t before = member.footprint();
   std::vector<RuleEdit> edits;
   for (std::uint32_t number = 2; number < 60; ++number) edits.push_back(insertion(number, kMaxRuleBytes));
-  EXPECT_THROW(member.change(edits, {.room = kAmpleRoom.room, .spare = 0}), Error);
+  EXPECT_THROW(member.change(edits, {.room = kAmpleRoom.room, .retired_reserve = 0}), Error);
   ASSERT_TRUE(member.apply({{.number = 1, .action = 1}}).took_effect());
   ASSERT_TRUE(member.apply({insertion(2)}).took_effect());
   EXPECT_EQ(member.footprint(), before);
@@ -401,7 +401,7 @@ TEST(Room, RandomHistoriesThatFillItAreApplied) {
     for (int step = 0; step < 300; ++step) {
       const std::uint32_t bytes = kSizes[crowd.below(kSizes.size())];
       const bool new_batch = left < share_of_span(bytes) || crowd.below(15) == 0;
-      if (new_batch) left = member.room.spare.value_or(0);
+      if (new_batch) left = member.room.retired_reserve.value_or(0);
       std::vector<std::uint32_t> after = numbers[bytes];
       const std::uint32_t most = 1 + crowd.below(std::min<std::uint64_t>(4096, left / share_of_span(bytes)));
       const std::uint32_t kind = after.empty() ? 0 : crowd.below(4);
@@ -426,7 +426,7 @@ TEST(Room, RandomHistoriesThatFillItAreApplied) {
 }
 
 // They were counted against the cap before a load made the blocks larger, and all come in one batch.
-TEST(Room, ReplacementsThatFindLargerBlocksAreTakenOnlyWithinALeeway) {
+TEST(Room, ReplacementsThatFindLargerBlocksAreTakenOnlyWithinAnAllowance) {
   SizedMember first(64 * kMiB);
   ASSERT_TRUE(first.load(image_of(lines_for(10), 65'536), first.room).took_effect());
   const std::vector<RuleEdit> edits{{.number = 7, .action = 1}};

@@ -45,7 +45,8 @@ TEST_P(Tables, ABatchMayMixTablesAndTheirCreation) {
     return encode_change({.table = table}, std::array{parse_edit("replace 1 action 2")});
   };
   const auto of_table = [](TableOperation operation) {
-    return encode_change({.room = kAmpleRoom.room, .spare = 0, .operation = operation, .table_name = "a"});
+    return encode_change(
+        {.room = kAmpleRoom.room, .retired_reserve = 0, .operation = operation, .table_name = "a"});
   };
   const std::array updates = {
       insertion(0),  insertion(1),   replacement(0), of_table(TableOperation::kCreate), replacement(0),

@@ -151,7 +151,8 @@ TEST(Words, EveryRuleSurvivesTextRecordsAndSnapshots) {
     // A long change repeats its numbers often enough for its edits to be merged.
     std::vector<RuleEdit> edits(round % 20 == 0 ? 200 : 1 + crowd.below(2));
     for (RuleEdit& edit : edits) edit = next_edit(1 + crowd.below(30));
-    ASSERT_EQ(member.change(edits, {.room = kAmpleRoom.room, .spare = kAmpleRoom.room}).cause, 0) << round;
+    ASSERT_EQ(member.change(edits, {.room = kAmpleRoom.room, .retired_reserve = kAmpleRoom.room}).cause, 0)
+        << round;
     expected.clear();
     for (const auto& [number, kept] : model) {
       const auto [match, details] = pack(kept.match, kept.notes);

@@ -12,7 +12,7 @@ using Clock = std::chrono::steady_clock;
 RuleKey key_of(std::uint32_t number) { return {number, {.source = number, .source_length = 32}}; }
 
 // The parameter is how the writer changes a rule.
-enum class Way : std::uint8_t { kInLane, kInTurn, kStaged, kMixed, kAllAtOnce };
+enum class Way : std::uint8_t { kInLane, kUnderLock, kStaged, kMixed, kAllAtOnce };
 
 class Bursts : public TableFixture, public testing::WithParamInterface<Way> {
  protected:
@@ -26,7 +26,7 @@ class Bursts : public TableFixture, public testing::WithParamInterface<Way> {
       const Way way = GetParam();
       Processor processor(domain_, "writer");
       Writer writer =
-          way == Way::kInTurn ? TableAccess::sole_writer(table_, processor) : Writer(table_, processor);
+          way == Way::kUnderLock ? TableAccess::sole_writer(table_, processor) : Writer(table_, processor);
       std::vector<Edit> edits;
       for (std::uint32_t step = 0; !stop.stop_requested(); ++step, processor.collect()) {
         edits.push_back({Operation::kReplace, key_of(step % kRules + 1)});
@@ -57,7 +57,7 @@ class Bursts : public TableFixture, public testing::WithParamInterface<Way> {
 };
 
 INSTANTIATE_TEST_SUITE_P(, Bursts,
-                         testing::Values(Way::kInLane, Way::kInTurn, Way::kStaged, Way::kMixed,
+                         testing::Values(Way::kInLane, Way::kUnderLock, Way::kStaged, Way::kMixed,
                                          Way::kAllAtOnce));
 
 TEST_P(Bursts, ShowATableThatExisted) {

@@ -110,7 +110,7 @@ TEST_F(Changes, RulesAreFoundByNumberByMatchInOrderAndInShares) {
 
 TEST_F(Changes, NoEditCopiesMoreThanAFewBuckets) {
   const Generator generator({1, 120'000, kSmallRules});
-  const Desk::Rebuild& rebuild = TableAccess::header(table_).desks[0].rebuild;
+  const Workspace::Rebuild& rebuild = TableAccess::header(table_).workspaces[0].rebuild;
   std::set<std::uint32_t> sizes;
   for (std::uint32_t index = 0; index < generator.size(); ++index) {
     const std::uint32_t before = rebuild.cursor;
@@ -198,13 +198,13 @@ TEST_F(ObservedChanges, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   const Rule rule = writer_.apply({Operation::kReplace, {1}, 6}).after;
   std::optional<Guard> guard(std::in_place, processor_);
   TableHeader& header = TableAccess::header(table_);
-  const Place place = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
-  const Held lane(TableAccess::locks(table_).lanes[kDesks], processor_);
-  announce(header.lanes[kDesks], place, header.load_phase().epoch(), false);
+  const IndexEntry entry = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
+  const Held lane(TableAccess::locks(table_).lanes[kWorkspaces], processor_);
+  announce(header.lanes[kWorkspaces], entry, header.load_phase().epoch(), false);
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {2}}));
-  EXPECT_NE(table_.index().slot(place.position).load(), place.held);
+  EXPECT_NE(table_.index().slot(entry.position).load(), entry.held);
   EXPECT_EQ(*table_.find(rule.key), rule);
-  EXPECT_EQ(*table_.index().rule(place.held), rule);
+  EXPECT_EQ(*table_.index().rule(entry.held), rule);
   guard.reset();
   expect_no_leak();
   EXPECT_EQ(frees_.at(rule.version), 0);

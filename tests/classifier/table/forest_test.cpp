@@ -6,7 +6,7 @@
 #include "classifier/forest/compiler.hpp"
 #include "classifier/generate/fill.hpp"
 #include "classifier/lookup/hashed.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 #include "fixture.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "policies.hpp"

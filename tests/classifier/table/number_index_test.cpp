@@ -1,7 +1,7 @@
 // No numbering makes a search of the index by number read many entries.
 #include "classifier/index/search.hpp"
 #include "classifier/table/fixture.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 
 namespace gracetree::classifier {
 namespace {

@@ -1,11 +1,11 @@
 // Writers in processes of their own, killed and paused at random moments, and writers that take each other's
-// turns. No ThreadSanitizer: it cannot follow a killed process, nor a mutex that is given up by dying.
+// locks. No ThreadSanitizer: it cannot follow a killed process, nor a mutex that is given up by dying.
 #include <csignal>
 #include <set>
 #include <thread>
 
 #include "classifier/support.hpp"
-#include "classifier/write/turn.hpp"
+#include "classifier/write/writer_lock.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "policies.hpp"
 
@@ -71,7 +71,7 @@ class Rivals : public testing::Test {
     });
   }
 
-  // The limit is below the time after which a writer gives up on a turn.
+  // The limit is below the time after which a writer gives up on the lock.
   void wait_for_progress() {
     const std::uint64_t before = progress_;
     for (const auto limit = Clock::now() + 8s; progress_ == before; std::this_thread::yield())
@@ -260,8 +260,9 @@ class Pairs : public Rivals {
   std::array<std::uint32_t, 2 * kPairs> versions_{};
 };
 
-// With so little patience, writers take turns from rivals that are still running, at every point of a change.
-TEST_F(Pairs, AWriterThatLosesItsTurnDoesNoHarm) {
+// With so little patience, writers take the lock from rivals that are still running, at every point of a
+// change.
+TEST_F(Pairs, AWriterThatLosesItsLockDoesNoHarm) {
   paused_after = 1us;
   const char* const given = std::getenv("GRACETREE_RIVALS_SECONDS");  // NOLINT(concurrency-mt-unsafe)
   const auto end = Clock::now() + std::chrono::seconds(given != nullptr ? std::stoi(given) : 3);
@@ -285,7 +286,8 @@ TEST_F(Pairs, AWriterThatLosesItsTurnDoesNoHarm) {
   EXPECT_EQ(table_.summary().rules, 2 * kPairs);
 }
 
-// The paused writers keep more desks than the table has, and all go on at once. Some are paused in a switch.
+// The paused writers keep more workspaces than the table has, and all go on at once. Some are paused in a
+// switch.
 TEST_F(Pairs, AnyNumberOfPausedWritersArePassed) {
   paused_after = 1us;
   // An old table stays while a writer is paused, so only so many fit.

@@ -127,7 +127,7 @@ TEST_P(Format3Table, OpensWholeAfterUpgradesThatWereKilled) {
       auto& header = *reinterpret_cast<TableHeader*>(domain.find_region("classifier.table").data());
       const Index index = header.index_in(domain.base());
       std::array<const void*, 3> targets{index.buckets + index.bucket_count + 128, nullptr, &header};
-      for_each_place(index, [&](const Place& place) { targets[1] = index.rule(place.held); });
+      for_each_indexed(index, [&](const IndexEntry& entry) { targets[1] = index.rule(entry.held); });
       std::signal(SIGSEGV, [](int) { raise(SIGKILL); });
       const auto offset = static_cast<const std::byte*>(targets.at(round)) - domain.base();
       mprotect(domain.base() + offset / 4096 * 4096, 4096, PROT_READ);

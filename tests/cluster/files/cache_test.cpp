@@ -13,7 +13,7 @@ TEST(CachedLogs, GiveOutNoBatchUnlessEveryFileFollowsTheOneBefore) {
   const auto history = [](std::uint64_t epoch) {
     std::vector<protocol::Delivery> batches;
     for (protocol::LogPoint point; batches.size() < 3; point = batches.back().point())
-      batches.emplace_back(protocol::seal_batch({.previous = point, .epoch = {epoch}}));
+      batches.emplace_back(protocol::encode_batch({.previous = point, .epoch = {epoch}}));
     return batches;
   };
   const auto lost = history(1);

@@ -54,7 +54,7 @@ TEST(ProtocolCodec, APackedCacheGivesBackEveryFrameAndKeepsOnlyTheNewestAlive) {
     std::string update(1 + random() % (round % 3 == 0 ? 200'000 : 3000), '.');
     for (char& byte : update) byte = static_cast<char>(random());
     body.runs.emplace_back().append({.update = update});
-    const auto batch = seal_batch(std::move(body));
+    const auto batch = encode_batch(std::move(body));
     cache.append(*batch);
     if (!frames.empty()) {
       EXPECT_EQ(frames.back().use_count(), 1);

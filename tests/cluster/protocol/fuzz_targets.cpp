@@ -70,7 +70,7 @@ bool try_ledger(std::string_view bytes) {
   } catch (const Malformed&) {
     return false;
   }
-  exercise(ledger, *seal_batch(sample_batch(ledger.point())));
+  exercise(ledger, *encode_batch(sample_batch(ledger.point())));
   return true;
 }
 
@@ -89,8 +89,8 @@ bool try_checkpoint(std::string_view bytes) {
 
 std::string sample_ledger() {
   Ledger ledger;
-  ledger.apply(*seal_batch(sample_batch({})));
-  ledger.apply(*seal_batch(sample_batch(ledger.point())));
+  ledger.apply(*encode_batch(sample_batch({})));
+  ledger.apply(*encode_batch(sample_batch(ledger.point())));
   return encode(ledger);
 }
 

@@ -20,7 +20,7 @@ Claim claim(std::uint64_t passed, std::initializer_list<MemberBit> slots) {
 class ProtocolLedger : public testing::Test {
  protected:
   void commit(std::vector<Control> controls, std::vector<protocol::Run> runs = {}, Position freed = {}) {
-    ledger.apply(*seal_batch({ledger.point(), {1}, freed, std::move(runs), std::move(controls)}));
+    ledger.apply(*encode_batch({ledger.point(), {1}, freed, std::move(runs), std::move(controls)}));
   }
   void join(Identity who) { commit({Join{std::move(who), ledger.point().position}}); }
   void submit(std::uint64_t origin, const Record& record) {
@@ -251,7 +251,7 @@ TEST_F(ProtocolLedger, FilesThatAMemberHasYetToPassTakeUpToHalfOfTheLogsRoom) {
     BatchBody body{ledger.point(), {1}};
     body.switches_to = Stage{.load = {1}, .origin = {1}, .file = {.bytes = bytes}};
     body.runs.emplace_back().append({});
-    ledger.apply(*seal_batch(std::move(body)));
+    ledger.apply(*encode_batch(std::move(body)));
     ledger = decode<Ledger>(encode(ledger));
   };
   const auto has_room = [&](std::uint64_t log = 0) {

@@ -24,7 +24,7 @@ Identity host(std::uint64_t number, std::string site = "", std::uint64_t heap = 
 class ProtocolRoster : public testing::Test {
  protected:
   void commit(std::vector<Control> controls) {
-    ledger.apply(*seal_batch({ledger.point(), {1}, {}, {}, std::move(controls)}));
+    ledger.apply(*encode_batch({ledger.point(), {1}, {}, {}, std::move(controls)}));
   }
   [[nodiscard]] Join join(Identity who) const { return {std::move(who), ledger.point().position, "test"}; }
   /// By name. The root is "".

@@ -260,9 +260,9 @@ TEST(Timetable, TurnsFollowEachOtherAndPassOverTheDeparted) {
   EXPECT_EQ(timetable->start_of(first.first), time);
   const Timetable::Turn second = timetable->book(400'000, time);
   EXPECT_EQ(second.first, first.end);
-  EXPECT_FALSE(timetable->has_rung(second.first));
-  EXPECT_EQ(timetable->ring(first.end, time), Timetable::Answer::vacant);
-  EXPECT_EQ(timetable->ring(first.end, time), Timetable::Answer::rung_before);
+  EXPECT_FALSE(timetable->is_woken(second.first));
+  EXPECT_EQ(timetable->wake(first.end, time), Timetable::Answer::vacant);
+  EXPECT_EQ(timetable->wake(first.end, time), Timetable::Answer::woken_before);
   timetable->await(second);
   // That turn would last 100 s, but its reader is never seen again.
   timetable->await(timetable->book(1, host::now()));
@@ -274,7 +274,7 @@ TEST(Timetable, TurnsThatEndEarlyPutNoLaterOneOff) {
   Timetable::Turn running = timetable->book(36, host::now());
   for (int round = 0; round < 1000; ++round) {
     const Timetable::Turn next = timetable->book(36, host::now());
-    timetable->ring(running.end, host::now());
+    timetable->wake(running.end, host::now());
     timetable->await(running = next);
   }
   EXPECT_LE(timetable->start_of(running.end) - host::now(), 2 * Timetable::kLongestTurn);
@@ -287,7 +287,7 @@ TEST(Timetable, StartsNoReaderByItsTimerWhileAnotherIsInItsTurn) {
   const Timetable::Turn second = timetable->book(1, host::now());
   auto sleeper = std::async(std::launch::async, [&] { timetable->await(second); });
   EXPECT_EQ(sleeper.wait_for(50ms), std::future_status::timeout);
-  timetable->ring(first.end, host::now());
+  timetable->wake(first.end, host::now());
 }
 
 // Whether a scan by the calling thread asks the readers on its core for short turns.

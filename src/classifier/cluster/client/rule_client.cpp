@@ -308,7 +308,7 @@ class RuleClient::Impl {
     const Conditions room = limits.now();
     return encode_change({.revision = if_revision,
                           .room = room.room,
-                          .spare = room.spare,
+                          .retired_reserve = room.retired_reserve,
                           .author = scope.author,
                           .session = scope.session});
   }
@@ -463,7 +463,7 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
                                              std::optional<std::uint64_t> if_revision) const {
   const Conditions room = limits.now();
-  const std::uint64_t spare = room.spare.value_or(0);
+  const std::uint64_t retired_reserve = room.retired_reserve.value_or(0);
   const std::uint64_t left = left_for_old_versions(room, footprint());
   Conditions conditions = needs_room(edits) ? room : Conditions{};
   conditions.revision = if_revision;
@@ -479,7 +479,7 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   }
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
   // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
-  if (left < spare) bytes = bytes * (spare / kRoomUnit) / (left / kRoomUnit);
+  if (left < retired_reserve) bytes = bytes * (retired_reserve / kRoomUnit) / (left / kRoomUnit);
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
 }

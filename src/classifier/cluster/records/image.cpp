@@ -132,7 +132,7 @@ void write_header(std::ostream& out, const ImageHeader& header) {
   encoder.number(totals.bytes);
   encoder.byte(sizes ? 1 : 0);
   if (sizes) {
-    encoder.number(sizes->leeway());
+    encoder.number(sizes->undeclared_allowance());
     encoder.number(sizes->sizes().size());
     for (const BlockSizes::Size& size : sizes->sizes()) {
       for (const std::uint32_t field : {size.bytes, size.rules, size.peak}) encoder.number(field);
@@ -242,7 +242,7 @@ ImageReader::ImageReader(std::istream& in, LogTime time, Ending ending) : in_(in
 }
 
 BlockSizes ImageReader::read_sizes() {
-  const std::uint64_t leeway = number(UINT64_MAX);
+  const std::uint64_t undeclared_allowance = number(UINT64_MAX);
   std::vector<BlockSizes::Size> sizes(number(BlockSizes::kMost));
   std::uint32_t least = kMinRuleBytes;
   for (BlockSizes::Size& size : sizes) {
@@ -254,7 +254,7 @@ BlockSizes ImageReader::read_sizes() {
         "the sizes of the blocks make no sense");
     least = size.bytes + 1;
   }
-  return {sizes, leeway};
+  return {sizes, undeclared_allowance};
 }
 
 ImagePiece ImageReader::next() {

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/table/upgrade.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "host/segment/attachment.hpp"
@@ -56,7 +56,8 @@ std::vector<Edit> decode_record(const cluster::Record& record) {
 std::size_t first_edit_not_made(const cluster::Record& record, std::span<const Edit> edits,
                                 const Domain& domain, const RuleStore& store) {
   if (!record.interrupted) return 0;
-  if (const Mark mark = Mark::unpack(store.totals().mark); mark.position == record.position)
+  if (const AppliedPosition mark = AppliedPosition::unpack(store.totals().mark);
+      mark.position == record.position)
     return mark.edits;
   const auto* old = reinterpret_cast<const LegacyState*>(domain.find_region(kLegacyStateRegion).data());
   if (old == nullptr || cluster::Position{old->position.load()} != record.position) return 0;
@@ -123,7 +124,7 @@ void apply_legacy_record(const cluster::Record& record, const Domain& domain, Ru
       ++totals.rules;
       totals.bytes += step.after.bytes;
     }
-    const Mark mark{record.position, static_cast<std::uint16_t>(index + 1)};
+    const AppliedPosition mark{record.position, static_cast<std::uint16_t>(index + 1)};
     store.apply({{&edit, 1}, {&step, 1}, totals}, {.disposal = {.note = {position}, .gate = position},
                                                    .revision = totals.revision,
                                                    .mark = mark.pack()});

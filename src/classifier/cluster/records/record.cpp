@@ -110,15 +110,15 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   std::string record;
   Encoder out(record);
   const bool has_details = table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
-  const bool has_sizes = has_details || conditions.spare || conditions.assumed_block != 0;
-  const bool has_room = has_sizes ? conditions.spare.has_value() : conditions.room != 0;
+  const bool has_sizes = has_details || conditions.retired_reserve || conditions.assumed_block != 0;
+  const bool has_room = has_sizes ? conditions.retired_reserve.has_value() : conditions.room != 0;
   out.byte((has_details ? kFormatWithDetails
             : has_sizes ? kFormatWithSizes
                         : kFormat) |
            (conditions.revision ? kHasRevision : 0) | (has_room ? kHasRoom : 0));
   if (conditions.revision) out.number(*conditions.revision);
   if (has_room) out.number(conditions.room / kRoomUnit);
-  if (conditions.spare) out.number(*conditions.spare / kRoomUnit);
+  if (conditions.retired_reserve) out.number(*conditions.retired_reserve / kRoomUnit);
   if (has_sizes) out.number(conditions.assumed_block / kBlockUnit);
   if (has_details) encode_table_and_author(out, conditions);
   for (const RuleEdit& edit : edits) encode_edit(out, edit);
@@ -152,7 +152,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
     if (format >= kFormatWithSizes) {
-      if ((has & kHasRoom) != 0) conditions.spare = in.number() * kRoomUnit;
+      if ((has & kHasRoom) != 0) conditions.retired_reserve = in.number() * kRoomUnit;
       conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
     }
     if (format == kFormatWithDetails) {

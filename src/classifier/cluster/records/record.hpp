@@ -18,7 +18,7 @@ struct Conditions {
   // Either of these gives the record format 4.
   // What the heap has for old versions, in the same units. With it the table's size is as BlockSizes counts
   // it.
-  std::optional<std::uint64_t> spare = {};
+  std::optional<std::uint64_t> retired_reserve = {};
   // The block, as Domain::rounded_bytes() gives it, that the writer counted against the cap on retired bytes
   // for each replacement that keeps its size. With 0 they are not checked.
   std::uint32_t assumed_block = 0;

@@ -35,10 +35,12 @@ class BlockSizes {
   };
 
   BlockSizes() = default;
-  BlockSizes(std::span<const Size> sizes, std::uint64_t leeway) { assign(sizes, leeway); }
-  void assign(std::span<const Size> sizes, std::uint64_t leeway) {
+  BlockSizes(std::span<const Size> sizes, std::uint64_t undeclared_allowance) {
+    assign(sizes, undeclared_allowance);
+  }
+  void assign(std::span<const Size> sizes, std::uint64_t undeclared_allowance) {
     sizes_.assign(sizes.begin(), sizes.end());
-    leeway_ = leeway;
+    undeclared_allowance_ = undeclared_allowance;
   }
   // Of a table that has just been built. It is exact if all the rules have one size.
   static BlockSizes of(const Totals& totals);
@@ -55,8 +57,8 @@ class BlockSizes {
   std::uint32_t largest() const { return sizes_.empty() ? kMinRuleBytes : sizes_.back().bytes; }
   // How many more bytes replacements may take than their writers declared, who did not know of the last
   // switch.
-  std::uint64_t leeway() const { return leeway_; }
-  void set_leeway(std::uint64_t bytes) { leeway_ = bytes; }
+  std::uint64_t undeclared_allowance() const { return undeclared_allowance_; }
+  void set_undeclared_allowance(std::uint64_t bytes) { undeclared_allowance_ = bytes; }
   // In order of size.
   std::span<const Size> sizes() const { return sizes_; }
   bool operator==(const BlockSizes&) const = default;
@@ -67,7 +69,7 @@ class BlockSizes {
   Size& find(std::uint32_t bytes);
 
   std::vector<Size> sizes_;
-  std::uint64_t leeway_ = 0;
+  std::uint64_t undeclared_allowance_ = 0;
 };
 
 }  // namespace gracetree::classifier

@@ -37,7 +37,7 @@ constexpr std::size_t kMostRepeats = 64;
   if (sizes_ && with_old_) {
     with_old_->end_change();
     sizes_->end_change();
-    sizes_->set_leeway(sizes_->leeway() - undeclared_);
+    sizes_->set_undeclared_allowance(sizes_->undeclared_allowance() - undeclared_);
   }
   if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
     return rejected(Rejection::kNoRoom, before.revision);
@@ -89,14 +89,14 @@ Judge::Namesakes& Judge::namesakes_of(std::uint32_t number) {
 // A change's old versions are freed only after it, so all its new blocks must also fit beside them.
 bool Judge::fits(const Conditions& conditions, const Totals& before,
                  const std::optional<BlockSizes>& sizes) const {
-  if (!conditions.spare || !sizes || !sizes_ || !with_old_)
+  if (!conditions.retired_reserve || !sizes || !sizes_ || !with_old_)
     return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
   // A table of an earlier release may be past the room already.
   const auto within = [&old = *sizes](std::uint64_t bytes, std::uint64_t room) {
     return bytes <= room || bytes <= old.footprint();
   };
   return within(sizes_->footprint(), conditions.room) &&
-         within(with_old_->footprint(), conditions.room + *conditions.spare);
+         within(with_old_->footprint(), conditions.room + *conditions.retired_reserve);
 }
 
 Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
@@ -115,7 +115,7 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
   const NewRule kept = old.value_or(NewRule{});
   if (old && !edit.bytes && !conditions.allows(old->bytes)) {
     undeclared_ += share_of_span(old->bytes) - share_of_span(conditions.assumed_block);
-    if (undeclared_ > (sizes_ ? sizes_->leeway() : 0)) return Rejection::kOutgrown;
+    if (undeclared_ > (sizes_ ? sizes_->undeclared_allowance() : 0)) return Rejection::kOutgrown;
   }
   Edit exact{edit.operation,
              {edit.number, edit.match.value_or(kept.rule.key.match)},

@@ -24,7 +24,7 @@ void KeptSizes::use(unsigned copy) {
   const StoredSizes::Copy& stored = stored_.copies[copy];
   if (stored.counting) {
     BlockSizes& sizes = sizes_ ? *sizes_ : sizes_.emplace();
-    sizes.assign(std::span(stored.sizes).first(stored.count), stored.leeway);
+    sizes.assign(std::span(stored.sizes).first(stored.count), stored.undeclared_allowance);
     sizes.notes = shared_.note_counts[copy];
   } else {
     sizes_.reset();
@@ -48,7 +48,7 @@ void KeptSizes::propose(const std::optional<BlockSizes>& next, std::uint64_t rev
   const unsigned state = stored_.state;
   StoredSizes::Copy& copy = stored_.copies[state ^ 1];
   copy.revision = revision;
-  copy.leeway = next ? next->leeway() : 0;
+  copy.undeclared_allowance = next ? next->undeclared_allowance() : 0;
   shared_.note_counts[state ^ 1] = next ? next->notes : NoteCounts{};
   copy.counting = next.has_value();
   copy.count = next ? static_cast<std::uint32_t>(next->sizes().size()) : 0;

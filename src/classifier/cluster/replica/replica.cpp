@@ -6,8 +6,8 @@
 #include <set>
 
 #include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
-#include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 
 namespace gracetree::classifier {
@@ -100,7 +100,7 @@ void TableReplica::drop_uncounted() {
 }
 
 bool TableReplica::has_taken_effect(const cluster::Record& record) const {
-  return record.interrupted && Mark::unpack(totals().mark).position == record.position;
+  return record.interrupted && AppliedPosition::unpack(totals().mark).position == record.position;
 }
 
 void TableReplica::raise_largest_block(std::uint32_t bytes) {
@@ -118,7 +118,7 @@ std::uint64_t TableReplica::take_stock() {
 
 [[gnu::flatten]] std::uint64_t TableReplica::replace(const cluster::Record& record,
                                                      const Conditions& conditions, const RuleEdit& edit) {
-  if (has_taken_effect(record) || (conditions.spare && !sizes_.get())) return 0;
+  if (has_taken_effect(record) || (conditions.retired_reserve && !sizes_.get())) return 0;
   const std::uint64_t revision = store_->replace(conditions, edit, record);
   if (revision == 0) return 0;
   tell_observer(record.position, revision);
@@ -130,7 +130,7 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
                                     std::span<RuleEdit> edits) {
   if (has_taken_effect(record)) return remember(record, ChangeKind::kEdits, take_stock());
   const auto has_notes = [](const RuleEdit& edit) { return needs_cluster(edit.details.get()); };
-  if ((conditions.spare || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
+  if ((conditions.retired_reserve || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
     sizes_.begin_counting();
     account();
   }

@@ -1,5 +1,5 @@
 // Replaces or copies the whole table: loads, rollbacks, snapshots and restores.
-#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
 
@@ -83,8 +83,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     stage->totals = image.totals();
     stage->footprint = image.footprint();
     const Totals live = store_->totals();
-    const bool switched =
-        shared_.switching_load == file.load && shared_.switching_position == Mark::unpack(live.mark).position;
+    const bool switched = shared_.switching_load == file.load &&
+                          shared_.switching_position == AppliedPosition::unpack(live.mark).position;
     // A revision that is yet to come may be the table's at the switch.
     std::optional<Conditions> conditions = conditions_of(file.header);
     if (conditions && conditions->revision > live.revision) conditions->revision = live.revision;
@@ -93,7 +93,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       return cluster::Readiness::kReady;
     }
     const auto is_next = [&] { return file.is_next && file.is_next(); };
-    const LoadContext context{conditions.value_or(Conditions{}).spare.value_or(0), std::move(stop), is_next};
+    const LoadContext context{conditions.value_or(Conditions{}).retired_reserve.value_or(0), std::move(stop),
+                              is_next};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
@@ -128,8 +129,9 @@ Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, 
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
   const std::uint64_t room =
       next.is_rollback ? room_for_rollback(*conditions, next.footprint) : conditions->room;
-  const bool fits = conditions->spare ? has_room_for_load(room, shared_.footprint(live), next.footprint)
-                                      : footprint_of_load(live, *next.totals) <= conditions->room;
+  const bool fits = conditions->retired_reserve
+                        ? has_room_for_load(room, shared_.footprint(live), next.footprint)
+                        : footprint_of_load(live, *next.totals) <= conditions->room;
   return fits ? Rejection::kNone : Rejection::kNoRoom;
 }
 
@@ -147,7 +149,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
   if (!has_taken_effect(record)) {
     const Totals live = store_->totals();
     const std::optional<Conditions> conditions = conditions_of(record.update);
-    if (conditions && conditions->spare) sizes_.begin_counting();
+    if (conditions && conditions->retired_reserve) sizes_.begin_counting();
     account();
     Rejection why = judge_load(conditions, live, *stage);
     if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
@@ -172,7 +174,8 @@ void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Positio
   if (commons_.options.before_switch) commons_.options.before_switch(position);
   BlockSizes sizes = stage.rules->sizes();
   sizes.notes = stage.notes;
-  sizes.set_leeway(leeway_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
+  sizes.set_undeclared_allowance(
+      undeclared_allowance_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
   sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, store_->totals().revision + 1);
   publish(*stage.rules, stage.counted, terms_at(position, position));
   sizes_.commit();

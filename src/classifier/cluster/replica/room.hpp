@@ -51,8 +51,9 @@ class RoomLimits {
     const std::uint64_t rest =
         std::max(cap, std::min(kSmallestTable, heap / 4)) + std::max(3 * kRoomUnit + heap / 64, regions_);
     const std::uint64_t room = std::max(left_by(rest), std::min(kSmallestTable, left_by(regions_)));
-    return {.room = room,
-            .spare = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
+    return {
+        .room = room,
+        .retired_reserve = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
   }
 
  private:
@@ -68,9 +69,9 @@ inline Conditions room_for(const Domain& domain, const cluster::Config& config) 
 // What a table of `used` bytes leaves for old versions. It is past its room after the cap is raised or the
 // heap is lowered. The agent's share is a reserve, so something is always left to delete rules with.
 inline std::uint64_t left_for_old_versions(const Conditions& limits, std::uint64_t used) {
-  const std::uint64_t spare = limits.spare.value_or(0);
+  const std::uint64_t retired_reserve = limits.retired_reserve.value_or(0);
   const std::uint64_t excess = used - std::min(used, limits.room);
-  return std::max(spare - std::min(spare, excess), std::min(spare, kRoomUnit));
+  return std::max(retired_reserve - std::min(retired_reserve, excess), std::min(retired_reserve, kRoomUnit));
 }
 
 // What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
@@ -86,12 +87,14 @@ inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint6
 // A table that an earlier release let grow past the room can still be returned to, with half of what is set
 // aside.
 inline std::uint64_t room_for_rollback(const Conditions& rollback, std::uint64_t next) {
-  return rollback.room + (next > rollback.room ? rollback.spare.value_or(0) / 2 : 0);
+  return rollback.room + (next > rollback.room ? rollback.retired_reserve.value_or(0) / 2 : 0);
 }
 
-// See BlockSizes::leeway(). It is of the room that the two tables leave.
-inline std::uint64_t leeway_after_load(const Conditions& load, std::uint64_t live, std::uint64_t next) {
-  return std::min(load.spare.value_or(0) / 2, load.room - std::min(load.room, needed_for_load(live, next)));
+// See BlockSizes::undeclared_allowance(). It is of the room that the two tables leave.
+inline std::uint64_t undeclared_allowance_after_load(const Conditions& load, std::uint64_t live,
+                                                     std::uint64_t next) {
+  return std::min(load.retired_reserve.value_or(0) / 2,
+                  load.room - std::min(load.room, needed_for_load(live, next)));
 }
 
 // Records of format 3 are judged by these two, which count only the rules' own bytes.

@@ -40,7 +40,7 @@ struct JudgedChange {
 
 // What the build of a load must know to wait for memory.
 struct LoadContext {
-  std::uint64_t spare = 0;  // as in Conditions
+  std::uint64_t retired_reserve = 0;  // as in Conditions
   std::stop_token stop;
   std::function<bool()> is_next;  // as in cluster::StagedFile
 };

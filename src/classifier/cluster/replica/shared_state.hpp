@@ -52,7 +52,7 @@ struct EditedMatches {
 struct StoredSizes {
   struct Copy {
     std::uint64_t revision;
-    std::uint64_t leeway;
+    std::uint64_t undeclared_allowance;
     bool counting;
     std::uint32_t count;
     std::array<BlockSizes::Size, BlockSizes::kMost> sizes;

@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "classifier/cluster/records/legacy.hpp"
-#include "classifier/cluster/replica/mark.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "host/os/clock.hpp"
 
@@ -167,7 +167,7 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
     const auto listed = list.names.find(id);
     if (id == kMainTable || (listed != list.names.end() && listed->second == name.view())) continue;
     // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
-    if (!gate) main_->release(Mark::unpack(tables_.at(id)->totals().mark).position);
+    if (!gate) main_->release(AppliedPosition::unpack(tables_.at(id)->totals().mark).position);
     erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
   }
   for (const auto& [id, name] : list.names) create(directory, id, name);

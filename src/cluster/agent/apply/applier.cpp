@@ -16,7 +16,7 @@ constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
 constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
 /// What a replica prepares for so many records stays in its core's cache until it applies them.
 constexpr std::size_t kRecordsInRun = 512;
-/// Jobs that wait are run without a turn of the loop for this long, so that they share its messages.
+/// Jobs that wait are run without an iteration of the loop for this long, so that they share its messages.
 constexpr auto kLongestStreak = 1ms;
 
 }  // namespace
@@ -61,7 +61,7 @@ void Applier::apply(protocol::Delivery batch) {
   complete_ = std::max(complete_.load(), batch.freed_through());
   lookout_.note_waiting(batch);
   enqueue([this, batch = std::move(batch), drops = drops_.load()] {
-    persist("apply the log", [&] {
+    retry_until_done("apply the log", [&] {
       if (drops == drops_) apply_now(batch);
     });
     lookout_.note_done();
@@ -76,7 +76,7 @@ void Applier::drop_batches(std::function<void()> finished) {
 void Applier::complete(protocol::Position through) {
   complete_ = std::max(complete_.load(), through);
   enqueue([this] {
-    persist("free", [this] { release_complete(); });
+    retry_until_done("free", [this] { release_complete(); });
     announce();
   });
 }
@@ -145,7 +145,7 @@ bool Applier::attempt(const char* what, const std::function<void()>& step) {
   return failure.empty();
 }
 
-void Applier::persist(const char* what, const std::function<void()>& step) {
+void Applier::retry_until_done(const char* what, const std::function<void()>& step) {
   std::uint64_t finished = resume_.finished;
   for (auto pause = kFirstRetryPause; !attempt(what, step) && stop_.sleep(pause);) {
     const bool advanced = std::exchange(finished, resume_.finished) != resume_.finished;

@@ -102,7 +102,7 @@ class Applier {
   void enqueue(JobQueue::Job job) { jobs_.push(std::move(job)); }
   void run_jobs();
   bool attempt(const char* what, const std::function<void()>& step);
-  void persist(const char* what, const std::function<void()>& step);
+  void retry_until_done(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
   void pass_what_precedes(const protocol::LogPoint& batch_end);
   void release_complete();

@@ -60,7 +60,7 @@ void Applier::note_left() {
 
 void Applier::advance_staging() {
   if (resume_.restoring != 0) return;
-  persist("discard a staged file", [this] {
+  retry_until_done("discard a staged file", [this] {
     call_ = "discard";
     stager_.advance();
   });

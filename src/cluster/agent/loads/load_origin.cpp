@@ -85,7 +85,7 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     return;
   }
   if (load->sent && files.loads_ended() != load->sent->loads_before) {
-    // Another load took that turn, unless so many have ended since that this one's end is forgotten.
+    // Another load went first, unless so many have ended since that this one's end is forgotten.
     if (files.loads_ended() - load->sent->loads_before > kEndsSurelyRemembered)
       return request.finish({.reason = "the log no longer says how the load ended"});
     load->sent.reset();

@@ -12,9 +12,9 @@ namespace {
 
 constexpr const char* kRingRegion = "gracetree.verdicts";
 
-/// A batch needs one span if its verdicts count revisions, and at worst one for each record.
-constexpr std::uint64_t kSpans = 65'535;
-constexpr std::uint64_t kSpansSaved = 1024;
+/// A batch needs one run if its verdicts count revisions, and at worst one for each record.
+constexpr std::uint64_t kRuns = 65'535;
+constexpr std::uint64_t kRunsSaved = 1024;
 /// Twice what the cap on pending handlers allows, since a batch adds some before it marks others handled.
 constexpr std::size_t kTickets = 2 * (4 << 20) / protocol::kHandlerOverheadBytes;
 /// A ticket is stored doubled, with this bit set once it is handled, so that the list stays sorted.
@@ -23,11 +23,11 @@ constexpr std::uint64_t kHandled = 1;
 }  // namespace
 
 struct Verdicts::Ring {
-  /// Spans ever appended. The place after the newest may be half written, so the oldest does not count.
+  /// Runs ever appended. The place after the newest may be half written, so the oldest does not count.
   std::atomic<std::uint64_t> count;
-  std::array<Span, kSpans> spans;
+  std::array<VerdictRun, kRuns> runs;
 
-  [[nodiscard]] const Span& operator[](std::uint64_t number) const { return spans[number % kSpans]; }
+  [[nodiscard]] const VerdictRun& operator[](std::uint64_t number) const { return runs[number % kRuns]; }
 };
 
 struct Verdicts::Barred {
@@ -64,17 +64,17 @@ Verdicts::Verdicts(Domain domain, protocol::Position applied)
   newest_ = (*ring_)[ring_->count - 1];
 }
 
-void Verdicts::append(const Span& span) {
-  ring_->spans[ring_->count % kSpans] = newest_ = span;
+void Verdicts::append(const VerdictRun& run) {
+  ring_->runs[ring_->count % kRuns] = newest_ = run;
   ++ring_->count;
 }
 
-void Verdicts::begin_span(protocol::Position position, Verdict verdict) {
+void Verdicts::begin_run(protocol::Position position, Verdict verdict) {
   const bool counts_revisions = verdict.cause == 0 && verdict.value != 0;
   const std::lock_guard lock(mutex_);
   if (position > awaited_) {
     overflow_.clear();
-  } else if (ring_->count >= kSpans - 1) {
+  } else if (ring_->count >= kRuns - 1) {
     overflow_.push_back((*ring_)[oldest_in_ring()]);
   }
   append({position.value, verdict.value, verdict.cause, counts_revisions ? 1U : 0U});
@@ -82,17 +82,17 @@ void Verdicts::begin_span(protocol::Position position, Verdict verdict) {
 
 std::uint64_t Verdicts::oldest_in_ring() const {
   const std::uint64_t end = ring_->count;
-  return end - std::min(end, kSpans - 1);
+  return end - std::min(end, kRuns - 1);
 }
 
-const Verdicts::Span& Verdicts::span_at(std::uint64_t number) const {
+const Verdicts::VerdictRun& Verdicts::run_at(std::uint64_t number) const {
   const std::uint64_t oldest = oldest_in_ring();
   return number >= oldest ? (*ring_)[number] : overflow_[overflow_.size() - (oldest - number)];
 }
 
 void Verdicts::answered(protocol::Position through) {
   const std::lock_guard lock(mutex_);
-  while (!overflow_.empty() && span_at(oldest_in_ring() - overflow_.size() + 1).first <= through.next().value)
+  while (!overflow_.empty() && run_at(oldest_in_ring() - overflow_.size() + 1).first <= through.next().value)
     overflow_.pop_front();
 }
 
@@ -103,15 +103,15 @@ Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
   std::uint64_t begin = oldest;
   while (begin < end) {
     const std::uint64_t middle = begin + (end - begin) / 2;
-    if (span_at(middle).first <= position.value) {
+    if (run_at(middle).first <= position.value) {
       begin = middle + 1;
     } else {
       end = middle;
     }
   }
-  const std::uint64_t count = begin == ring_->count ? UINT64_MAX : span_at(begin).first - position.value;
+  const std::uint64_t count = begin == ring_->count ? UINT64_MAX : run_at(begin).first - position.value;
   if (begin == oldest) return {.count = count};
-  const Span& found = span_at(begin - 1);
+  const VerdictRun& found = run_at(begin - 1);
   return {found.at(position), found.step, count};
 }
 
@@ -156,15 +156,15 @@ bool Verdicts::bars_handler(protocol::Position ticket) const {
   return find_barred(ticket) != nullptr;
 }
 
-// The count of spans (64 bits), each span's fields in order, and then the barred tickets (64 each).
+// The count of runs (64 bits), each run's fields in order, and then the barred tickets (64 each).
 std::string Verdicts::save() const {
   const std::lock_guard lock(mutex_);
   const std::uint64_t end = ring_->count;
-  const std::uint64_t spans = std::min(end, kSpansSaved);
-  std::string out = pack(spans);
-  for (std::uint64_t number = end - spans; number < end; ++number) {
-    const Span& span = (*ring_)[number];
-    put(out, span.first, span.value, span.cause, span.step);
+  const std::uint64_t runs = std::min(end, kRunsSaved);
+  std::string out = pack(runs);
+  for (std::uint64_t number = end - runs; number < end; ++number) {
+    const VerdictRun& run = (*ring_)[number];
+    put(out, run.first, run.value, run.cause, run.step);
   }
   if (barred_ == nullptr) return out;
   for (const std::uint64_t ticket : barred_->list().all()) {
@@ -180,7 +180,7 @@ void Verdicts::restore(std::string_view saved, protocol::Position through) {
     overflow_.clear();
     if (barred_ != nullptr) barred_->list().count = 0;
     if (saved.empty()) return append({.first = through.next().value});
-    for (auto spans = take<std::uint64_t>(saved); spans > 0; --spans) {
+    for (auto runs = take<std::uint64_t>(saved); runs > 0; --runs) {
       append({take<std::uint64_t>(saved), take<std::uint64_t>(saved), take<std::uint32_t>(saved),
               take<std::uint32_t>(saved)});
     }

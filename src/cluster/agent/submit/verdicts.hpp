@@ -42,7 +42,7 @@ class Verdicts {
   void keep_through(protocol::Position position) { awaited_ = position; }
   /// Positions rise, except that an interrupted record is noted again. Records with no update need no call.
   void note(protocol::Position position, Verdict verdict, bool has_handler) {
-    if (newest_.at(position) != verdict) begin_span(position, verdict);
+    if (newest_.at(position) != verdict) begin_run(position, verdict);
     if (has_handler && !verdict.took_effect()) bar_handler(position);
   }
   /// The log has marked this ticket handled.
@@ -66,8 +66,8 @@ class Verdicts {
   [[nodiscard]] bool bars_handler(protocol::Position ticket) const;
 
  private:
-  /// The verdicts from `first` until the next span: one cause, and a value that rises by `step` a position.
-  struct Span {
+  /// The verdicts from `first` until the next run: one cause, and a value that rises by `step` a position.
+  struct VerdictRun {
     std::uint64_t first = 0;
     std::uint64_t value = 0;
     std::uint32_t cause = 0;
@@ -80,21 +80,21 @@ class Verdicts {
   struct Ring;
   struct Barred;
 
-  void begin_span(protocol::Position position, Verdict verdict);
-  void append(const Span& span);
+  void begin_run(protocol::Position position, Verdict verdict);
+  void append(const VerdictRun& run);
   [[nodiscard]] std::uint64_t oldest_in_ring() const;
-  [[nodiscard]] const Span& span_at(std::uint64_t number) const;
+  [[nodiscard]] const VerdictRun& run_at(std::uint64_t number) const;
   void make_barred_list();
   void bar_handler(protocol::Position ticket);
   [[nodiscard]] std::uint64_t* find_barred(protocol::Position ticket) const;
 
   Domain domain_;
   // These two belong to the applier.
-  Span newest_;
+  VerdictRun newest_;
   protocol::Position awaited_;
 
-  mutable std::mutex mutex_;   // Guards the rest, against this process's other threads.
-  std::deque<Span> overflow_;  // The spans just before the ring's oldest.
+  mutable std::mutex mutex_;         // Guards the rest, against this process's other threads.
+  std::deque<VerdictRun> overflow_;  // The runs just before the ring's oldest.
   Ring* ring_;
   Barred* barred_;  // Null until handlers are expected, or one is barred.
 };

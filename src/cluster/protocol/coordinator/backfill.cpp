@@ -10,7 +10,7 @@ constexpr std::uint64_t kLeastGain = 4;
 
 }  // namespace
 
-void Backfill::poll(Turn& turn, bool committing) {
+void Backfill::poll(PollClock& clock, bool committing) {
   if (root_.store.reading()) return;
   // A member that is behind holds up frees, so it goes before guests, and nobody waits for a keeper. Then the
   // one furthest behind goes, so that it meets the others and one read serves them all.
@@ -21,7 +21,7 @@ void Backfill::poll(Turn& turn, bool committing) {
   const Child* chosen = nullptr;
   for (const Child& child : root_.children.all()) {
     if (child.sent_batches >= root_.log.base().batches || !child.has_room()) continue;
-    if (child.sent_batches == root_.damaged_after && !turn.due(retry_at_)) continue;
+    if (child.sent_batches == root_.damaged_after && !clock.due(retry_at_)) continue;
     if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
   if (chosen == nullptr) return;
@@ -29,12 +29,12 @@ void Backfill::poll(Turn& turn, bool committing) {
   const bool can_wait =
       root_.is_keeper(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
   const std::uint64_t head = root_.log.head().offset;
-  if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !turn.due(rested_at_)) return;
+  if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !clock.due(rested_at_)) return;
   read_at_offset_ = head;
-  read_at_ = turn.now();
+  read_at_ = clock.now();
   wanted_after_ = chosen->sent_batches;
   if (held_ && held_->previous.batches != wanted_after_) held_.reset();
-  root_.store.read_batches(wanted_after_ + (held_ ? 1 : 0), turn.now(), can_wait);
+  root_.store.read_batches(wanted_after_ + (held_ ? 1 : 0), clock.now(), can_wait);
 }
 
 // A stored batch has no checksum. Its hash is in the next batch, or in the root's cache.

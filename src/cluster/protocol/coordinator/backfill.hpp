@@ -10,7 +10,7 @@ class Backfill {
   Backfill(RootState& root, Reception& reception) : root_(root), reception_(reception) {}
 
   /// Starts a read, if a child needs one. `committing` says that batches are being written.
-  void poll(Turn& turn, bool committing);
+  void poll(PollClock& clock, bool committing);
   /// Takes that read's answer. Throws Malformed if a value is not a batch, unless this coordinator is alone.
   void receive(const std::vector<Frame>& values, Time now);
 

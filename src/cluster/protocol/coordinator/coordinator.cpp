@@ -77,11 +77,11 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   Time poll(Time now) override {
-    Turn turn(now);
+    PollClock clock(now);
     if (leading()) {
-      if (turn.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
+      if (clock.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
         step_down("the store does not answer", now);
-        // The standbys' turns began when it stopped announcing itself, so its own has come.
+        // The standbys began to wait when this root stopped announcing itself, so its own wait is over.
         quiet_since_ -= patience();
       } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
         step_down("the store does not take writes", now);
@@ -91,13 +91,13 @@ class CoordinatorMachine final : public Coordinator {
         step_down("a standby reaches more hosts", now);
       }
     }
-    if (loading_) load(turn);
+    if (loading_) load(clock);
     if (leading()) {
-      lead(turn);
+      lead(clock);
     } else {
-      stand_by(turn);
+      stand_by(clock);
     }
-    return turn.wake();
+    return clock.wake();
   }
 
   void store_replied(StoreReply reply, Time now) override {
@@ -200,7 +200,7 @@ class CoordinatorMachine final : public Coordinator {
       // An earlier life or epoch of this coordinator, which is known to be over.
       leader_ = self_;
       leader_epoch_ = head.epoch;
-      // Nobody took over while this coordinator was away, so it need not wait for its turn.
+      // Nobody took over while this coordinator was away, so it need not let the others try first.
       if (first_sight && head.nonce != nonce_) quiet_since_ = std::min(quiet_since_, now - patience());
     } else if (first_sight && !leader_) {
       // The head may be of any age, and no root has been heard since this coordinator started.
@@ -218,13 +218,13 @@ class CoordinatorMachine final : public Coordinator {
     return config_.link_timeout + 3 * config_.heartbeat / 2 * rank;
   }
 
-  void stand_by(Turn& turn) {
-    if (config_.coordinators > 1 && !turn.due(quiet_since_ + 2 * config_.heartbeat)) return;
+  void stand_by(PollClock& clock) {
+    if (config_.coordinators > 1 && !clock.due(quiet_since_ + 2 * config_.heartbeat)) return;
     const bool head_is_fresh = store_.confirmed_at() >= quiet_since_;
-    if (!store_.writing() && head_is_fresh && turn.due(quiet_since_ + patience())) {
-      store_.claim(self_, nonce_, turn.now());
+    if (!store_.writing() && head_is_fresh && clock.due(quiet_since_ + patience())) {
+      store_.claim(self_, nonce_, clock.now());
     }
-    store_.poll(turn, config_.heartbeat);
+    store_.poll(clock, config_.heartbeat);
   }
 
   void start_loading(Time now) {
@@ -242,12 +242,12 @@ class CoordinatorMachine final : public Coordinator {
     replay_.forget();
   }
 
-  void load(Turn& turn) {
+  void load(PollClock& clock) {
     try {
-      if (std::optional<Replay::Result> result = replay_.poll(turn))
-        become_root(std::move(*result), turn.now());
+      if (std::optional<Replay::Result> result = replay_.poll(clock))
+        become_root(std::move(*result), clock.now());
     } catch (const Malformed& error) {
-      reject_store(error, turn.now());
+      reject_store(error, clock.now());
     }
   }
 
@@ -263,11 +263,11 @@ class CoordinatorMachine final : public Coordinator {
     waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
   }
 
-  void lead(Turn& turn) {
-    const Time now = turn.now();
-    if (root_) root_->poll(turn);
-    store_.poll(turn, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
-    if (config_.coordinators == 1 || !turn.every(announced_at_, config_.heartbeat)) return;
+  void lead(PollClock& clock) {
+    const Time now = clock.now();
+    if (root_) root_->poll(clock);
+    store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
+    if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
     const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
     if (!confirmed) return;
     const bool sure = !root_ || root_->connected(now);

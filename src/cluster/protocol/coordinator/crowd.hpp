@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 

@@ -73,12 +73,12 @@ void LagWatch::remember_claims() {
   });
 }
 
-void LagWatch::measure(const Claim& all, const Progress& progress, Position complete, Turn& turn) {
+void LagWatch::measure(const Claim& all, const Progress& progress, Position complete, PollClock& clock) {
   const Ledger& ledger = root_.ledger;
   report_.claim = all;
   report_.progress = progress;
   report_.lag = {};
-  meter_.measure(ledger, root_.log.head(), root_.children, std::nullopt, turn, report_);
+  meter_.measure(ledger, root_.log.head(), root_.children, std::nullopt, clock, report_);
 
   list_behind();
   const Position before = std::exchange(current_, std::max(current_, complete));
@@ -96,7 +96,7 @@ void LagWatch::measure(const Claim& all, const Progress& progress, Position comp
     current_ = complete_through(ledger, std::move(claims), current_);
   }
   healthy_ = std::max(healthy_, 2 * behind_ < ledger.members().size() ? current_ : complete);
-  if (current_ != before || current_ == ledger.point().position) moved_at_ = turn.now();
+  if (current_ != before || current_ == ledger.point().position) moved_at_ = clock.now();
 }
 
 std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {

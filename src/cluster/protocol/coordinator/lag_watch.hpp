@@ -27,7 +27,7 @@ class LagWatch {
   LagWatch(RootState& root, const MemberWatch& members);
 
   /// To be called at each poll, with the children's claim and progress, and what is complete.
-  void measure(const Claim& all, const Progress& progress, Position complete, Turn& turn);
+  void measure(const Claim& all, const Progress& progress, Position complete, PollClock& clock);
   /// The standings that the log should have and lacks.
   std::vector<Standing> poll(Pacing pacing, Time now);
 

@@ -16,8 +16,8 @@ bool LoadWatch::flushed(const FileId& file) const {
   return copies >= root_.copies_needed();
 }
 
-std::optional<Abort> LoadWatch::poll(std::size_t silent, Turn& turn) {
-  const Time now = turn.now();
+std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
+  const Time now = clock.now();
   if (!due_) hold_ = {};
   due_ = false;
   const std::optional<Stage>& stage = root_.ledger.files().staged();
@@ -61,7 +61,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, Turn& turn) {
   }
   due_ = true;
   confirmed_ = readiness.confirmed;
-  const char* const obstacle = hold_.poll(root_, readiness, turn);
+  const char* const obstacle = hold_.poll(root_, readiness, clock);
   if (obstacle == nullptr || due() != nullptr) return std::nullopt;
   return Abort{stage->load, obstacle};
 }

@@ -24,7 +24,7 @@ class LoadWatch {
   explicit LoadWatch(const RootState& root) : root_(root) {}
 
   /// `silent` counts the members that have been named. Returns an Abort that is due.
-  std::optional<Abort> poll(std::size_t silent, Turn& turn);
+  std::optional<Abort> poll(std::size_t silent, PollClock& clock);
   /// The Stage to switch to, as of the last poll.
   [[nodiscard]] const Stage* due() const;
   /// Whether runs must stay out of the log, as of the last poll.

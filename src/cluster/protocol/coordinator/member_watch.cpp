@@ -3,8 +3,8 @@
 namespace gracetree::protocol {
 namespace {
 
-/// Many times as long as a finding waits for its turn among too many others.
-constexpr Duration kLongestTurn = std::chrono::minutes(10);
+/// Many times as long as a finding waits to be sent among too many others.
+constexpr Duration kMemoryOfPartial = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -136,7 +136,7 @@ std::optional<Duration> MemberWatch::silent_for(Incarnation incarnation, Time co
 
 void MemberWatch::note_findings(std::vector<Finding> findings, bool partial, Time now) {
   findings_ = std::move(findings);
-  const Duration remembered = partial ? kLongestTurn : 3 * config_.link_timeout;
+  const Duration remembered = partial ? kMemoryOfPartial : 3 * config_.link_timeout;
   for (auto it = alerted_.begin(); it != alerted_.end();) {
     const Time gone_at = it->second.value_or(now);
     it->second = gone_at;

@@ -31,10 +31,10 @@ void Replay::receive(const std::vector<Frame>& values) {
   progress_.emplace(Result{std::move(ledger), log});
 }
 
-std::optional<Replay::Result> Replay::poll(Turn& turn) {
+std::optional<Replay::Result> Replay::poll(PollClock& clock) {
   if (store_.reading()) return std::nullopt;
   if (!progress_) {
-    store_.read_ledger(turn.now());
+    store_.read_ledger(clock.now());
     return std::nullopt;
   }
   Ledger& ledger = progress_->ledger;
@@ -54,10 +54,10 @@ std::optional<Replay::Result> Replay::poll(Turn& turn) {
     forget();
     start(nullptr);
   } else if (page_.empty()) {
-    store_.read_batches(ledger.point().batches, turn.now());
+    store_.read_batches(ledger.point().batches, clock.now());
     return std::nullopt;
   }
-  turn.wake_by(turn.now() + Duration(1));
+  clock.wake_by(clock.now() + Duration(1));
   return std::nullopt;
 }
 

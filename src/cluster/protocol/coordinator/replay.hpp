@@ -23,7 +23,7 @@ class Replay {
   /// The answer to the last read. Throws Malformed, as poll() does, if the store's content cannot be used.
   void receive(const std::vector<Frame>& values);
   /// Does one slice. The result ends at the head.
-  std::optional<Result> poll(Turn& turn);
+  std::optional<Result> poll(PollClock& clock);
   /// Drops what has been done.
   void forget() { progress_.reset(); }
 

@@ -122,19 +122,19 @@ void Root::note_commit(const Batch& batch, Time now) {
   waves_.note_commit(ledger, queued_at_, batch_at_, now);
 }
 
-void Root::poll(Turn& turn) {
-  reception_.poll(turn.now());
+void Root::poll(PollClock& clock) {
+  reception_.poll(clock.now());
   children.note_current(store.confirmed_at(), store.head().point.position);
   children.note_standings(ledger);
-  children.poll(turn, 0, log.head().position);
-  poll_claims(turn);
-  poll_standings(turn.now());
-  poll_files(turn);
-  poll_commit(turn);
-  backfill_.poll(turn, batch_at_ == kLongAgo || turn.now() - batch_at_ <= config.link_timeout);
+  children.poll(clock, 0, log.head().position);
+  poll_claims(clock);
+  poll_standings(clock.now());
+  poll_files(clock);
+  poll_commit(clock);
+  backfill_.poll(clock, batch_at_ == kLongAgo || clock.now() - batch_at_ <= config.link_timeout);
 }
 
-void Root::poll_claims(Turn& turn) {
+void Root::poll_claims(PollClock& clock) {
   std::vector<const Claim*> claims;
   for (const Child& child : children.all()) {
     if (child.has_claim()) claims.push_back(&child.report.claim);
@@ -146,17 +146,17 @@ void Root::poll_claims(Turn& turn) {
   const Progress progress = children.progress();
   const bool known = !all.cover.empty() && ledger.slots().contains(all.slowest);
   const Incarnation last = known ? ledger.in_slot(all.slowest).identity.incarnation : Incarnation{};
-  if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, turn.now()))
+  if (const std::optional<LogPoint> end = waves_.note_complete(complete_, progress, last, clock.now()))
     writers_.note_complete(*end);
-  lag_.measure(all, progress, complete_, turn);
+  lag_.measure(all, progress, complete_, clock);
   if (lag_.healthy() > complete_) writers_.note_healthy(lag_.healthy());
   const Claim& awaited = config.reclaims_by_host ? lag_.claim() : all;
   unanswered_ = awaited.cover.empty() ? 0 : waves_.count_after(awaited.passed, config.max_waves);
-  pacer_.note_applied(paced_by(), turn.now());
+  pacer_.note_applied(paced_by(), clock.now());
   const std::optional<Time> oldest =
       unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(awaited.passed);
-  unanswered_for_ = turn.now() - oldest.value_or(turn.now());
-  poll_members(turn, all.cover);
+  unanswered_for_ = clock.now() - oldest.value_or(clock.now());
+  poll_members(clock, all.cover);
 }
 
 // Nobody waits for a keeper, but unless one keeps up there are no checkpoints, and the log fills. Below half
@@ -171,24 +171,24 @@ std::optional<std::uint64_t> Root::paced_by() const {
   return members.applied;
 }
 
-void Root::poll_members(Turn& turn, const MemberSet& cover) {
-  watch_.note_cover(cover, turn.now());
+void Root::poll_members(PollClock& clock, const MemberSet& cover) {
+  watch_.note_cover(cover, clock.now());
   losses_.poll();
-  reach_.poll(cover, losses_.losses().copies, turn.now());
-  if (watch_.any_missing() && turn.every(invited_at_, config.heartbeat / 2)) {
+  reach_.poll(cover, losses_.losses().copies, clock.now());
+  if (watch_.any_missing() && clock.every(invited_at_, config.heartbeat / 2)) {
     const Frame invite = to_frame(Invite{store.head().epoch});
-    for (const Address address : watch_.to_invite(turn.now())) driver.send(address, invite);
+    for (const Address address : watch_.to_invite(clock.now())) driver.send(address, invite);
   }
   // A root that hears no standby, or fewer hosts than a standby does, is more likely the one at fault, unless
   // none replaces it.
-  const bool cut_off = !connected(turn.now()) && turn.now() - contact_at_ <= config.unavailable_after;
-  const std::optional<Duration> outdone = reach_.outdone_for(turn.now());
+  const bool cut_off = !connected(clock.now()) && clock.now() - contact_at_ <= config.unavailable_after;
+  const std::optional<Duration> outdone = reach_.outdone_for(clock.now());
   if (!cut_off && (!outdone || *outdone > 2 * config.unavailable_after))
     watch_.name_silent(store.confirmed_at());
   if (children.take_findings_changed()) {
     Findings all;
     children.append_findings(all);
-    watch_.note_findings(std::move(all.findings), all.partial, turn.now());
+    watch_.note_findings(std::move(all.findings), all.partial, clock.now());
   }
 }
 
@@ -198,15 +198,15 @@ void Root::poll_standings(Time now) {
   for (const Standing& standing : lag_.poll(pacing, now)) intake_.add(standing);
 }
 
-void Root::poll_files(Turn& turn) {
-  const Time now = turn.now();
+void Root::poll_files(PollClock& clock) {
+  const Time now = clock.now();
   if (const std::optional<Stage>& stage = ledger.files().staged()) {
     if (intake_.is_superseded(stage->origin))
       intake_.add(Abort{stage->load, "the loader's host started anew"});
     const auto is_behind = [](const auto& each) { return each.second.behind; };
     const auto behind = static_cast<std::size_t>(std::ranges::count_if(ledger.standings(), is_behind));
     const std::size_t away = config.reclaims_by_host ? behind : watch_.count_silent();
-    if (std::optional<Abort> abort = load_.poll(away, turn)) intake_.add(std::move(*abort));
+    if (std::optional<Abort> abort = load_.poll(away, clock)) intake_.add(std::move(*abort));
   }
   if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
   trim_checked_at_ = now;
@@ -241,15 +241,16 @@ std::uint64_t Root::room() const {
   return losses_.log_lost() || load_.holds_runs() ? 0 : pacer_.room(ledger.point());
 }
 
-bool Root::batch_due(Turn& turn) {
-  const Time now = turn.now();
+bool Root::batch_due(PollClock& clock) {
+  const Time now = clock.now();
   const bool has_runs = intake_.has_runs(now) && room() > 0;
   const bool has_news = has_runs || intake_.has_controls() || load_.due() != nullptr;
   if (!has_news && !frees_due()) return false;
   // A standby's claim needs the head to stay still for a moment.
-  if (!connected(now)) return turn.due(batch_at_ + config.heartbeat);
+  if (!connected(now)) return clock.due(batch_at_ + config.heartbeat);
   const Duration interval = batch_interval();
-  if (!has_news) return turn.due(batch_at_ + std::max(interval, frees_awaited() ? Duration(0) : kFreesDelay));
+  if (!has_news)
+    return clock.due(batch_at_ + std::max(interval, frees_awaited() ? Duration(0) : kFreesDelay));
   const bool backed_up =
       unanswered_ >= config.max_waves &&
       (config.batch_interval || unanswered_for_ >= (config.max_waves - 1) * kLongestBatchInterval);
@@ -260,7 +261,7 @@ bool Root::batch_due(Turn& turn) {
   }
   // A large batch gains nothing by waiting, and the pacer bounds those.
   const bool prompt = !backed_up || (has_runs && intake_.fills_a_batch());
-  return turn.due(records_at_ + std::max(interval, prompt ? Duration(0) : config.max_batch_delay));
+  return clock.due(records_at_ + std::max(interval, prompt ? Duration(0) : config.max_batch_delay));
 }
 
 bool Root::standby_missing(Time now) const {
@@ -317,21 +318,21 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   return body;
 }
 
-void Root::poll_commit(Turn& turn) {
+void Root::poll_commit(PollClock& clock) {
   if (store.writing()) return;
-  const Time now = turn.now();
+  const Time now = clock.now();
   const auto write = [&] {
     write_at_ = now;
     store.commit(committing_.get(), pacer_.batch_bytes(), ledger, losses_.losses(), connected(now), now);
   };
   if (committing_) {
     // Its next piece. A standby's claim needs the head to stay still for a moment.
-    if (connected(now) || turn.due(write_at_ + config.heartbeat)) write();
+    if (connected(now) || clock.due(write_at_ + config.heartbeat)) write();
     return;
   }
-  if (batch_due(turn)) {
+  if (batch_due(clock)) {
     if (std::optional<BatchBody> body = next_batch(now)) {
-      committing_ = seal_batch(std::move(*body));
+      committing_ = encode_batch(std::move(*body));
       batch_at_ = now;
       return write();
     }
@@ -339,7 +340,7 @@ void Root::poll_commit(Turn& turn) {
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
   const bool show_life = connected(now) && standby_missing(now);
   const bool unstored = losses_.losses() != store.head().losses;
-  if ((show_life || unstored || store.can_erase(ledger)) && turn.every(write_at_, config.heartbeat)) write();
+  if ((show_life || unstored || store.can_erase(ledger)) && clock.every(write_at_, config.heartbeat)) write();
 }
 
 }  // namespace gracetree::protocol

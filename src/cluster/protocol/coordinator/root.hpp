@@ -31,7 +31,7 @@ class Root : private RootState {
   void unreachable(Address peer) { children.forget(peer); }
   /// Throws Malformed if the store returned something that is not a batch.
   void receive(const LogStore::News& news, Time now);
-  void poll(Turn& turn);
+  void poll(PollClock& clock);
   void fence(Incarnation incarnation, FencedBy by) {
     intake_.add(Remove{
         .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
@@ -57,16 +57,16 @@ class Root : private RootState {
   void take_removal(Remove remove, Time now);
   void note_commit(const Batch& batch, Time now);
 
-  void poll_claims(Turn& turn);
+  void poll_claims(PollClock& clock);
   [[nodiscard]] std::optional<std::uint64_t> paced_by() const;
   void poll_standings(Time now);
-  void poll_members(Turn& turn, const MemberSet& cover);
-  void poll_files(Turn& turn);
-  void poll_commit(Turn& turn);
+  void poll_members(PollClock& clock, const MemberSet& cover);
+  void poll_files(PollClock& clock);
+  void poll_commit(PollClock& clock);
   std::optional<BatchBody> next_batch(Time now);
   void skip_used_tickets(BatchBody& body);
   [[nodiscard]] std::uint64_t room() const;
-  bool batch_due(Turn& turn);
+  bool batch_due(PollClock& clock);
   [[nodiscard]] Duration batch_interval() const;
   [[nodiscard]] bool frees_due() const;
   [[nodiscard]] bool frees_awaited() const;

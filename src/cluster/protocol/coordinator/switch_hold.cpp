@@ -16,14 +16,14 @@ void SwitchHold::begin(Step step, Time now) {
   step_began_ = awaited_at_ = now;
 }
 
-const char* SwitchHold::poll(const RootState& root, const Readiness& readiness, Turn& turn) {
-  const Time now = turn.now();
+const char* SwitchHold::poll(const RootState& root, const Readiness& readiness, PollClock& clock) {
+  const Time now = clock.now();
   const Position last = root.ledger.last_record();
   if (!first_poll_) first_poll_ = answered_at_ = now;
 
   if (readiness.loader == LoaderState::kLate) {
     begin(Step::kResting, now);
-  } else if (step_ == Step::kResting && turn.due(rest_ends_)) {
+  } else if (step_ == Step::kResting && clock.due(rest_ends_)) {
     begin(Step::kTiming, now);
     awaited_ = last;
   } else if (step_ == Step::kTiming && readiness.confirmed >= awaited_) {
@@ -36,7 +36,7 @@ const char* SwitchHold::poll(const RootState& root, const Readiness& readiness, 
     // The round trip starts once the batch that the store was writing has left the root.
     if (awaited_ != last) awaited_at_ = now;
     awaited_ = last;
-    if (root.store.writing() || !turn.due(awaited_at_ + round_trip_ + kAnswerSlack)) return nullptr;
+    if (root.store.writing() || !clock.due(awaited_at_ + round_trip_ + kAnswerSlack)) return nullptr;
     begin(Step::kResting, now);
   }
 

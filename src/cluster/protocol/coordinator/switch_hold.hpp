@@ -14,7 +14,7 @@ class SwitchHold {
  public:
   /// For each poll in which the Switch lacks only the loader's confirmation. Returns why the load must be
   /// given up, or null.
-  const char* poll(const RootState& root, const Readiness& readiness, Turn& turn);
+  const char* poll(const RootState& root, const Readiness& readiness, PollClock& clock);
   [[nodiscard]] bool holds_runs() const { return step_ == Step::kHolding; }
 
  private:

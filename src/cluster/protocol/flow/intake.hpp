@@ -15,7 +15,7 @@
 
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/log/ledger.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 

@@ -37,8 +37,8 @@ bool LagMeter::still_lags(const Member& member, bool lags, Time now, Lag& lag) {
 }
 
 void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Children& children,
-                       const std::optional<Own>& own, Turn& turn, ProgressAck& report) {
-  const Time now = turn.now();
+                       const std::optional<Own>& own, PollClock& clock, ProgressAck& report) {
+  const Time now = clock.now();
   note_head(head, now);
   std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second > kProbation; });
   const LogPoint overdue = head_before(now - kLate);
@@ -79,7 +79,7 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
   report.progress.pace = paced.pace;
   report.progress.pacesetter = paced.pacesetter;
   if (!lagged_at_.empty() || (!report.claim.cover.empty() && report.claim.passed < head.position))
-    turn.wake_by(now + config_.heartbeat);
+    clock.wake_by(now + config_.heartbeat);
 }
 
 }  // namespace gracetree::protocol

@@ -23,7 +23,7 @@ class LagMeter {
 
   /// Sets the report's `lag`, and the pace of its `progress`. To be called at each poll.
   void measure(const Ledger& ledger, const LogPoint& head, const Children& children,
-               const std::optional<Own>& own, Turn& turn, ProgressAck& report);
+               const std::optional<Own>& own, PollClock& clock, ProgressAck& report);
   /// A point that this machine had by that time, which is at most a second ago.
   [[nodiscard]] LogPoint head_before(Time time) const;
 

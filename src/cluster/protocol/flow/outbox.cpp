@@ -253,18 +253,18 @@ void Outbox::rewind_to(Sequence received) {
   unanswered_ = answered_ = 0;
 }
 
-std::optional<Probe> Outbox::poll(Turn& turn, const Ledger& ledger) {
+std::optional<Probe> Outbox::poll(PollClock& clock, const Ledger& ledger) {
   if (sent_ == 0) {
-    if (turn.now() - progress_at_ > config_.unavailable_after)
+    if (clock.now() - progress_at_ > config_.unavailable_after)
       ramp_ =
           std::max(4 * kLeastCredit, config_.burst_work / std::max<std::size_t>(1, ledger.members().size()));
     return std::nullopt;
   }
   // Records that are held at a cap wait for long, and the root is asked less and less often.
   const Duration patience = 3 * config_.heartbeat / 2 * (1 << std::min(answered_, 3U));
-  if (!turn.due(std::max(progress_at_, probed_at_) + patience)) return std::nullopt;
-  probed_at_ = turn.now();
-  turn.wake_by(probed_at_ + patience);
+  if (!clock.due(std::max(progress_at_, probed_at_) + patience)) return std::nullopt;
+  probed_at_ = clock.now();
+  clock.wake_by(probed_at_ + patience);
   ++unanswered_;
   return Probe{self_.incarnation, self_.session, runs_[sent_ - 1].last(), ++probes_};
 }

@@ -13,7 +13,7 @@
 #include <cmath>
 #include <utility>
 
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 

@@ -5,7 +5,7 @@
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {

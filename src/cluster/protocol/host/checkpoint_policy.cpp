@@ -87,10 +87,10 @@ bool CheckpointPolicy::should_write(const KeeperNews& own, const Ledger& ledger,
     return false;
   }
   if (!due_since_) due_since_ = now;
-  const Duration turn = any_writing ? kLongestWrite : 2 * rank * config_.link_timeout;
+  const Duration delay = any_writing ? kLongestWrite : 2 * rank * config_.link_timeout;
   const bool pauses = now - started_at_ < config_.link_timeout &&
                       applied.offset < started_offset_ + config_.log_limit / kPausesInLog;
-  if (now - *due_since_ < turn || pauses) return false;
+  if (now - *due_since_ < delay || pauses) return false;
   started_at_ = now;
   started_offset_ = applied.offset;
   due_since_.reset();

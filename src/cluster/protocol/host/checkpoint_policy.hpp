@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cluster/protocol/log/ledger.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 

@@ -60,33 +60,33 @@ void HostMachine::unreachable(const Address& peer, Time now) {
 }
 
 Time HostMachine::poll(Time now) {
-  Turn turn(now);
-  if (!finished()) poll_replica(turn);
+  PollClock clock(now);
+  if (!finished()) poll_replica(clock);
   if (finished()) {
-    if (breach_announcements_ > 0 && turn.every(retried_at_, config_.link_timeout)) {
+    if (breach_announcements_ > 0 && clock.every(retried_at_, config_.link_timeout)) {
       --breach_announcements_;
       finder_.ask_coordinators(log_.head());
     }
-    return turn.wake();
+    return clock.wake();
   }
-  if (ledger_ && !avoided_.empty() && turn.due(avoided_until_)) {
+  if (ledger_ && !avoided_.empty() && clock.due(avoided_until_)) {
     avoided_.clear();
     take_seat(*ledger_, now);
   }
-  finder_.poll(turn, {.have = log_.head(),
-                      .wants_ledger = lacks_ledger(),
-                      .cached = feed_.doubts_cache(),
-                      .admitted = admitted_ || state_ == HostState::kMember,
-                      .leaving = leaving_,
-                      .lineage = lineage_,
-                      .history = ledger_ && in_step() ? ledger_->history() : History{}});
+  finder_.poll(clock, {.have = log_.head(),
+                       .wants_ledger = lacks_ledger(),
+                       .cached = feed_.doubts_cache(),
+                       .admitted = admitted_ || state_ == HostState::kMember,
+                       .leaving = leaving_,
+                       .lineage = lineage_,
+                       .history = ledger_ && in_step() ? ledger_->history() : History{}});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   if (ledger_) children_.note_standings(*ledger_);
-  children_.poll(turn, finder_.depth(), known_head());
-  const ParentSender::Pace pace = poll_reports(turn);
-  if (ledger_) poll_requests(turn, *ledger_, pace);
-  return turn.wake();
+  children_.poll(clock, finder_.depth(), known_head());
+  const ParentSender::Pace pace = poll_reports(clock);
+  if (ledger_) poll_requests(clock, *ledger_, pace);
+  return clock.wake();
 }
 
 std::optional<Admission> HostMachine::recall(const Record& record) const {
@@ -250,10 +250,10 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
   caught_up_ = false;
 }
 
-void HostMachine::poll_replica(Turn& turn) {
+void HostMachine::poll_replica(PollClock& clock) {
   if (in_step()) feed_.judge_cache(CacheVerdict::kConfirmed);
   const std::optional<Position> head = finder_.parent() ? std::optional(known_head()) : std::nullopt;
-  if (const std::optional<LogPoint> start = feed_.poll(turn, head)) restart_log(*start, turn.now());
+  if (const std::optional<LogPoint> start = feed_.poll(clock, head)) restart_log(*start, clock.now());
   if (!feed_.restoring()) freshness_.note_applied(feed_.applied().position);
   const Member* self = member();
   if (state_ == HostState::kCatchingUp && !feed_.restoring() && self != nullptr &&
@@ -269,11 +269,11 @@ void HostMachine::poll_replica(Turn& turn) {
   }
 }
 
-void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace) {
+void HostMachine::poll_requests(PollClock& clock, const Ledger& ledger, ParentSender::Pace pace) {
   if (is_keeper()) return;
   if (lacks_ledger()) return;
   outbox_.find_track(ledger, driver_);
-  if (!caught_up_ && finder_.parent() && caught_up(turn.now())) retried_at_ = kLongAgo;
+  if (!caught_up_ && finder_.parent() && caught_up(clock.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
   done_with_handlers_ = done_with_handlers_ || (leaving_ && outbox_.drained());
   if (state_ == HostState::kMember && !feed_.restoring() && !done_with_handlers_ &&
@@ -281,14 +281,14 @@ void HostMachine::poll_requests(Turn& turn, const Ledger& ledger, ParentSender::
     duty_.start_due(ledger, self_.incarnation, driver_);
   const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
                      outbox_.withdrawal(ledger) || namesakes_clear_at_ != ledger.members_changed_at();
-  if (wants && turn.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
+  if (wants && clock.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
   if (std::vector<Position> tickets = duty_.take_unreported(); !tickets.empty()) {
     sender_.request(Handled{std::move(tickets)});
   }
-  sender_.poll_requests(turn, outbox_, ledger, pace);
+  sender_.poll_requests(clock, outbox_, ledger, pace);
 }
 
-ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
+ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
   const LogPoint& head = log_.head();
   ProgressAck report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
   // A leaf answers early in a wave, so its later records can still make the next batch.
@@ -297,14 +297,14 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
   if (const Member* self = member()) {
     const Position passed = std::max(feed_.passed(), self->joined_at.previous());
     if (passed != own_claim_.passed || own_claim_.cover.empty()) {
-      own_claim_ = {.passed = passed, .slowest = self->slot, .made_at = turn.now()};
+      own_claim_ = {.passed = passed, .slowest = self->slot, .made_at = clock.now()};
       own_claim_.cover.insert(self->slot);
       if (is_only_member()) note_complete(feed_.passed());
     }
     report.claim.merge(own_claim_);
   }
   if (is_keeper() || member() != nullptr)
-    report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), turn.now());
+    report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), clock.now());
   const std::optional<std::uint64_t> applied = report.progress.applied;
   // A guest's shortage must not abort a load.
   if (is_keeper() || member() != nullptr) report.readiness = readiness_;
@@ -318,10 +318,10 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
   report.stored_files = stored_files_;
   report.progress.merge(children_.progress());
   if (const Member* self = member(); self != nullptr && ledger_)
-    lag_meter_.measure(*ledger_, head, children_, LagMeter::Own{*self, own_claim_, applied}, turn, report);
+    lag_meter_.measure(*ledger_, head, children_, LagMeter::Own{*self, own_claim_, applied}, clock, report);
   // Nobody waits for the only member's claim, so it goes with the next records.
   const bool answered =
-      sender_.poll_report(turn, std::move(report), !is_only_member() || outbox_.has_unsent());
+      sender_.poll_report(clock, std::move(report), !is_only_member() || outbox_.has_unsent());
 
   const bool below_changed = children_.take_findings_changed();
   if (std::exchange(findings_changed_, false) || below_changed) {
@@ -329,7 +329,7 @@ ParentSender::Pace HostMachine::poll_reports(Turn& turn) {
     children_.append_findings(findings);
     sender_.set_findings(std::move(findings));
   }
-  sender_.poll_findings(turn);
+  sender_.poll_findings(clock);
   if (answered) return ParentSender::Pace::kWithReport;
   return relaying ? ParentSender::Pace::kAwaitReport : ParentSender::Pace::kTimed;
 }

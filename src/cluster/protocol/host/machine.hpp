@@ -127,14 +127,14 @@ class HostMachine final : public Host {
 
   // Polling.
 
-  void poll_replica(Turn& turn);
+  void poll_replica(PollClock& clock);
   [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
   [[nodiscard]] bool is_only_member() const {
     return state_ == HostState::kMember && in_step() && ledger_ && ledger_->members().size() == 1;
   }
 
-  void poll_requests(Turn& turn, const Ledger& ledger, ParentSender::Pace pace);
-  ParentSender::Pace poll_reports(Turn& turn);
+  void poll_requests(PollClock& clock, const Ledger& ledger, ParentSender::Pace pace);
+  ParentSender::Pace poll_reports(PollClock& clock);
 
   struct Chase {
     Position target;

@@ -160,26 +160,26 @@ void ParentFinder::unreachable(Address peer, Time now) {
   refused_at_.erase(peer);
 }
 
-std::vector<Address> ParentFinder::member_candidates(Turn& turn) {
+std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   const std::size_t top = ancestors_.size();
   std::size_t end = top + 1;
   if (!parent_) {
-    if (reach_ < top && turn.due(widened_at_ + config_.heartbeat)) restart_search(turn.now(), reach_ + 1);
-    const bool fresh = unrooted_for(turn.now()) < 2 * config_.unavailable_after;
-    if (!turn.every(asked_at_, fresh ? config_.heartbeat : 2 * config_.heartbeat + stagger_)) return {};
+    if (reach_ < top && clock.due(widened_at_ + config_.heartbeat)) restart_search(clock.now(), reach_ + 1);
+    const bool fresh = unrooted_for(clock.now()) < 2 * config_.unavailable_after;
+    if (!clock.every(asked_at_, fresh ? config_.heartbeat : 2 * config_.heartbeat + stagger_)) return {};
     end = reach_ + 1;
   } else if (rooted()) {
     if (successor_ && std::exchange(invited_, false)) return {*successor_};
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
     if (rank(*parent_) == 0) return {};
-    if (reach_ < top && turn.due(widened_at_ + 4 * config_.link_timeout))
-      restart_search(turn.now(), reach_ + 1);
-    if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
+    if (reach_ < top && clock.due(widened_at_ + 4 * config_.link_timeout))
+      restart_search(clock.now(), reach_ + 1);
+    if (!clock.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
     end = std::min(reach_ + 1, rank(*parent_));
   } else if (!std::exchange(invited_, false)) {
     // Usually the root is changing hands, and the whole tree must not descend on the coordinators.
     const Duration patience = config_.unavailable_after + 8 * stagger_;
-    if (!turn.due(unrooted_at_ + patience) || !turn.every(asked_at_, patience)) return {};
+    if (!clock.due(unrooted_at_ + patience) || !clock.every(asked_at_, patience)) return {};
   }
   std::vector<Address> candidates;
   for (std::size_t i = 0; i < std::min(end, top); ++i) {
@@ -191,21 +191,21 @@ std::vector<Address> ParentFinder::member_candidates(Turn& turn) {
   return candidates;
 }
 
-std::vector<Address> ParentFinder::guest_candidates(Turn& turn) {
+std::vector<Address> ParentFinder::guest_candidates(PollClock& clock) {
   if (parent_) {
-    if (!rooted() && turn.due(unrooted_at_ + config_.unavailable_after)) drop(turn.now());
+    if (!rooted() && clock.due(unrooted_at_ + config_.unavailable_after)) drop(clock.now());
     if (parent_) return {};
   }
-  if (redirect_ && turn.due(redirected_at_ + 2 * config_.link_timeout)) {
+  if (redirect_ && clock.due(redirected_at_ + 2 * config_.link_timeout)) {
     redirect_.reset();
     ++failed_redirects_;
   }
   // A crowd that started together spreads out over the second half of its rest.
   const Duration rest = rest_ - rest_ * stagger_.count() / (2 * config_.heartbeat.count());
-  if (!redirect_ && !turn.due(asked_coordinator_at_ + rest)) return {};
-  if (!turn.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
+  if (!redirect_ && !clock.due(asked_coordinator_at_ + rest)) return {};
+  if (!clock.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
   if (redirect_) return {*redirect_};
-  asked_coordinator_at_ = turn.now();
+  asked_coordinator_at_ = clock.now();
   // The hint lasts one round unless the root answers again.
   asked_alone_ = std::exchange(root_hint_, std::nullopt);
   if (asked_alone_) return {*asked_alone_};
@@ -240,15 +240,15 @@ void ParentFinder::ask_coordinators(const LogPoint& have) {
     ask(coordinator, {.have = have});
 }
 
-void ParentFinder::poll(Turn& turn, Attach attach) {
-  if (parent_ && turn.due(heard_at_ + config_.link_timeout)) {
+void ParentFinder::poll(PollClock& clock, Attach attach) {
+  if (parent_ && clock.due(heard_at_ + config_.link_timeout)) {
     network_.reset(*parent_);
-    drop(turn.now());
+    drop(clock.now());
   }
-  for (const Address peer : seated_ ? member_candidates(turn) : guest_candidates(turn)) {
-    note_unanswered(peer, turn.now());
+  for (const Address peer : seated_ ? member_candidates(clock) : guest_candidates(clock)) {
+    note_unanswered(peer, clock.now());
     const auto refused = refused_at_.find(peer);
-    attach.hears_you = refused != refused_at_.end() && turn.now() - refused->second < config_.link_timeout;
+    attach.hears_you = refused != refused_at_.end() && clock.now() - refused->second < config_.link_timeout;
     ask(peer, attach);
   }
 }

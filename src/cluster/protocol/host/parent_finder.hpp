@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cluster/protocol/config.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::protocol {
@@ -35,7 +35,7 @@ class ParentFinder {
 
   /// Gives up a silent parent, and asks candidates when it is time to.
   /// `attach` has what this host holds and wants; the rest is filled in.
-  void poll(Turn& turn, Attach attach);
+  void poll(PollClock& clock, Attach attach);
   /// Asks every coordinator at once.
   void ask_coordinators(const LogPoint& have);
   /// Dropped if there is no parent.
@@ -56,8 +56,8 @@ class ParentFinder {
   [[nodiscard]] std::size_t rank(Address address) const;
   void lose_parent(Time now);
   void restart_search(Time now, std::size_t reach);
-  [[nodiscard]] std::vector<Address> member_candidates(Turn& turn);
-  [[nodiscard]] std::vector<Address> guest_candidates(Turn& turn);
+  [[nodiscard]] std::vector<Address> member_candidates(PollClock& clock);
+  [[nodiscard]] std::vector<Address> guest_candidates(PollClock& clock);
   void ask(Address peer, Attach attach);
   void note_unanswered(Address peer, Time now);
 

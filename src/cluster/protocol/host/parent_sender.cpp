@@ -21,13 +21,13 @@ void ParentSender::missed(std::uint64_t batches, Time now) {
   resend_ = true;
 }
 
-bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
+bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt) {
   if (!finder_.parent()) return false;
   const bool has_answer = report.claim.passed > reported_.claim.passed ||
                           report.healthy_claim().passed > reported_.healthy_claim().passed;
-  const Time answer_due_at = answer_due_at_.value_or(turn.now() + kAnswerDelay);
+  const Time answer_due_at = answer_due_at_.value_or(clock.now() + kAnswerDelay);
   if (has_answer) answer_due_at_ = answer_due_at;
-  const bool answers = has_answer && (prompt || turn.due(answer_due_at));
+  const bool answers = has_answer && (prompt || clock.due(answer_due_at));
   // While a reader holds the claim back, the root still paces by what is applied.
   const auto has_risen = [&](std::optional<std::uint64_t> Progress::*offset) {
     return (report.progress.*offset).value_or(0) >=
@@ -41,17 +41,17 @@ bool ParentSender::poll_report(Turn& turn, ProgressAck report, bool prompt) {
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.stored_files != reported_.stored_files || report.lag.late != reported_.lag.late ||
                      report.healthy_claim().cover != reported_.healthy_claim().cover;
-  const bool is_due = news || (moved ? turn.due(reported_at_ + config_.heartbeat / 10)
-                                     : turn.due(reported_at_ + config_.heartbeat, config_.child_slack()));
+  const bool is_due = news || (moved ? clock.due(reported_at_ + config_.heartbeat / 10)
+                                     : clock.due(reported_at_ + config_.heartbeat, config_.child_slack()));
   if (!is_due) return false;
   report.link = finder_.link();
-  report.sent_at = static_cast<std::uint64_t>(turn.now().time_since_epoch().count());
+  report.sent_at = static_cast<std::uint64_t>(clock.now().time_since_epoch().count());
   report.resend = std::exchange(resend_, false) && report.batches == missed_after_;
   finder_.send(report);
   reported_ = std::move(report);
-  reported_at_ = turn.now();
+  reported_at_ = clock.now();
   answer_due_at_.reset();
-  turn.wake_by(turn.now() + config_.heartbeat + config_.child_slack());
+  clock.wake_by(clock.now() + config_.heartbeat + config_.child_slack());
   return answers;
 }
 
@@ -61,12 +61,12 @@ void ParentSender::set_findings(Findings findings) {
   findings_changed_ = true;
 }
 
-void ParentSender::poll_findings(Turn& turn) {
+void ParentSender::poll_findings(PollClock& clock) {
   if (!finder_.parent() || (findings_.findings.empty() && !findings_changed_)) return;
-  if (!turn.due(findings_at_ + (findings_changed_ ? config_.heartbeat / 4 : 2 * config_.heartbeat))) return;
+  if (!clock.due(findings_at_ + (findings_changed_ ? config_.heartbeat / 4 : 2 * config_.heartbeat))) return;
   finder_.send(share_places(findings_, random_));
   findings_changed_ = false;
-  findings_at_ = turn.now();
+  findings_at_ = clock.now();
 }
 
 void ParentSender::request(Control control) { requests_.controls.push_back(std::move(control)); }
@@ -88,11 +88,11 @@ void ParentSender::receive(Address from, const Grant& grant, Time now) {
   direct_ = usable ? std::optional(from) : std::nullopt;
 }
 
-void ParentSender::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) {
-  const std::optional<Probe> probe = outbox.poll(turn, ledger);
+void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& ledger) {
+  const std::optional<Probe> probe = outbox.poll(clock, ledger);
   if (!probe) return;
   if (outbox.unanswered()) {
-    if (std::exchange(direct_, std::nullopt)) direct_failed_at_ = turn.now();
+    if (std::exchange(direct_, std::nullopt)) direct_failed_at_ = clock.now();
     outbox.rewind();
   } else if (direct_) {
     send({.probes = {*probe}, .direct = true});
@@ -101,23 +101,24 @@ void ParentSender::poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger) 
   }
 }
 
-bool ParentSender::due(Turn& turn, Time& last, Duration gap, bool urgent) {
-  if (urgent && turn.now() < last + gap && turn.now() - hurried_at_ >= 4 * config_.submit_interval) {
-    hurried_at_ = turn.now();
-  } else if (!turn.due(last + gap)) {
+bool ParentSender::due(PollClock& clock, Time& last, Duration gap, bool urgent) {
+  if (urgent && clock.now() < last + gap && clock.now() - hurried_at_ >= 4 * config_.submit_interval) {
+    hurried_at_ = clock.now();
+  } else if (!clock.due(last + gap)) {
     return false;
   }
-  last = turn.now();
+  last = clock.now();
   return true;
 }
 
-void ParentSender::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace) {
-  poll_probe(turn, outbox, ledger);
+void ParentSender::poll_requests(PollClock& clock, Outbox& outbox, const Ledger& ledger, Pace pace) {
+  poll_probe(clock, outbox, ledger);
   // Clients gather for a whole gap. A shorter one here lets a steady client's records through at once.
   const Duration gap = config_.submit_interval * 3 / 4;
-  if (direct_ && outbox.has_unsent() && due(turn, direct_at_, outbox.send_gap(ledger) / 2, outbox.urgent())) {
+  if (direct_ && outbox.has_unsent() &&
+      due(clock, direct_at_, outbox.send_gap(ledger) / 2, outbox.urgent())) {
     Requests own{.direct = true};
-    outbox.take_unsent(own.runs, turn.now());
+    outbox.take_unsent(own.runs, clock.now());
     send(std::move(own));
   }
   if (!finder_.rooted()) {
@@ -127,9 +128,9 @@ void ParentSender::poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledge
   const bool own = !direct_ && outbox.has_unsent();
   if (requests_.runs.empty() && requests_.controls.empty() && requests_.probes.empty() && !own) return;
   const Duration wait = pace == Pace::kWithReport ? Duration(0) : pace == Pace::kTimed ? gap : 3 * gap;
-  if (!due(turn, requested_at_, wait, urgent_ || (own && outbox.urgent()))) return;
+  if (!due(clock, requested_at_, wait, urgent_ || (own && outbox.urgent()))) return;
   urgent_ = false;
-  if (own) outbox.take_unsent(requests_.runs, turn.now());
+  if (own) outbox.take_unsent(requests_.runs, clock.now());
   send(std::exchange(requests_, {}));
 }
 

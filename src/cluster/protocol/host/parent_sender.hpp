@@ -34,14 +34,14 @@ class ParentSender {
   [[nodiscard]] std::optional<Address> direct_route() const { return direct_; }
 
   /// Returns whether a wave has just been answered. Unless `prompt`, an answer waits a moment for company.
-  bool poll_report(Turn& turn, ProgressAck report, bool prompt);
-  void poll_findings(Turn& turn);
-  void poll_requests(Turn& turn, Outbox& outbox, const Ledger& ledger, Pace pace);
+  bool poll_report(PollClock& clock, ProgressAck report, bool prompt);
+  void poll_findings(PollClock& clock);
+  void poll_requests(PollClock& clock, Outbox& outbox, const Ledger& ledger, Pace pace);
 
  private:
-  void poll_probe(Turn& turn, Outbox& outbox, const Ledger& ledger);
+  void poll_probe(PollClock& clock, Outbox& outbox, const Ledger& ledger);
   /// Whether it is time to send, `gap` after `last`, or sooner for a request that is urgent and rare.
-  bool due(Turn& turn, Time& last, Duration gap, bool urgent);
+  bool due(PollClock& clock, Time& last, Duration gap, bool urgent);
   void send(Requests all);
 
   const Config& config_;

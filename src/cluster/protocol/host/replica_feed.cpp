@@ -124,26 +124,26 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
   return applied_;
 }
 
-std::optional<LogPoint> ReplicaFeed::poll(Turn& turn, std::optional<Position> head) {
+std::optional<LogPoint> ReplicaFeed::poll(PollClock& clock, std::optional<Position> head) {
   if (cache_ == Cache::kUntried) replay_cache();
   if (cache_ == Cache::kFailed) {
     // The newest checkpoint may lie before the cache's end.
     cache_ = Cache::kNone;
     restart_from({});
-    turn.wake_by(turn.now() + Duration(1));
+    clock.wake_by(clock.now() + Duration(1));
     return LogPoint{};
   }
   const bool awaits_readers = has_readers_ && std::max(passed_, uncounted_through_) < applied_.position;
   const bool only_waits = awaits_readers && unapplied_.empty();
-  held_since_ = only_waits ? held_since_.value_or(turn.now()) : std::optional<Time>();
-  if (is_held(turn.now())) shed_backlog();
+  held_since_ = only_waits ? held_since_.value_or(clock.now()) : std::optional<Time>();
+  if (is_held(clock.now())) shed_backlog();
   if (restore_ == Restore::kWanted && unapplied_.empty() && !awaits_readers &&
-      turn.every(disk_work_at_, config_.link_timeout)) {
+      clock.every(disk_work_at_, config_.link_timeout)) {
     restore_ = Restore::kRunning;
     driver_.fetch_checkpoint(taken_.position);
   }
   const std::optional<LogPoint> restart =
-      restore_ == Restore::kDone ? finish_restore(head, turn.now()) : std::nullopt;
+      restore_ == Restore::kDone ? finish_restore(head, clock.now()) : std::nullopt;
   reclaim();
   for (; !backlog_.empty() && can_deliver(backlog_.front()); backlog_.pop_front())
     deliver(open_batch(backlog_.front().frame), backlog_.front().retired);

@@ -13,7 +13,7 @@
 
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/log/log_cache.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 
@@ -27,7 +27,7 @@ class ReplicaFeed {
   void restart_from(const LogPoint& start);
   /// Returns a point if the log has to start again there, because a checkpoint is far ahead of all that came,
   /// or the cache has failed. `head` is where the parent's log ends, if there is a parent.
-  std::optional<LogPoint> poll(Turn& turn, std::optional<Position> head);
+  std::optional<LogPoint> poll(PollClock& clock, std::optional<Position> head);
 
   /// Whether the log that it follows ends at a cached point that the cluster has yet to judge, or whose
   /// replay has just failed.

@@ -201,16 +201,16 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
   return news;
 }
 
-void LogStore::poll(Turn& turn, Duration probe_interval) {
+void LogStore::poll(PollClock& clock, Duration probe_interval) {
   for (std::optional<Pending>* each : {&write_, &read_}) {
     std::optional<Pending>& pending = *each;
     if (!pending) continue;
-    if (turn.now() >= pending->retry_at) attempt(*pending, turn.now());
-    turn.wake_by(pending->retry_at);
+    if (clock.now() >= pending->retry_at) attempt(*pending, clock.now());
+    clock.wake_by(pending->retry_at);
   }
   const Duration slack = std::min(config_.heartbeat_slack(), probe_interval / 2);
-  if (turn.due(probe_at_) || turn.due(issued_at_ + probe_interval - slack, slack)) issue({}, turn.now());
-  turn.wake_by(issued_at_ + probe_interval);
+  if (clock.due(probe_at_) || clock.due(issued_at_ + probe_interval - slack, slack)) issue({}, clock.now());
+  clock.wake_by(issued_at_ + probe_interval);
 }
 
 }  // namespace gracetree::protocol

@@ -7,7 +7,7 @@
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
-#include "cluster/protocol/turn.hpp"
+#include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
 
@@ -85,7 +85,7 @@ class LogStore {
   /// Throws Malformed if the head cannot be read, or is another cluster's.
   News receive(StoreReply reply, Time now);
   /// Retries what is pending, and reads the head if nothing has been asked for `probe_interval`.
-  void poll(Turn& turn, Duration probe_interval);
+  void poll(PollClock& clock, Duration probe_interval);
 
   [[nodiscard]] const Head& head() const { return head_; }
   /// The head was current at some moment after this.

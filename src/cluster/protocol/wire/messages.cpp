@@ -61,7 +61,7 @@ bool is_for_coordinator(std::string_view frame) {
   return kind && (*kind < kFirstDownward || *kind == kRecall);
 }
 
-std::shared_ptr<const Batch> seal_batch(BatchBody body) {
+std::shared_ptr<const Batch> encode_batch(BatchBody body) {
   Message message = std::move(body);
   Frame frame = to_frame(message);
   return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), std::move(frame));

@@ -121,7 +121,7 @@ struct ProgressAck {
 /// The current notices of a subtree.
 struct Findings {
   std::vector<Finding> findings;
-  bool partial = false;  ///< There are too many, so they take turns.
+  bool partial = false;  ///< There are too many, so each message has other ones.
 
   friend bool operator==(const Findings&, const Findings&) = default;
   static void fields(auto& self, auto& visit) { visit(self.findings, self.partial); }
@@ -307,7 +307,7 @@ Message from_frame(std::string_view frame);
 /// Whether a later release has added this kind of message. A member ignores those.
 bool is_of_unknown_kind(std::string_view frame);
 
-std::shared_ptr<const Batch> seal_batch(BatchBody body);
+std::shared_ptr<const Batch> encode_batch(BatchBody body);
 /// Throws Malformed.
 std::shared_ptr<const Batch> open_batch(const Frame& frame);
 

@@ -1,7 +1,7 @@
 // Two processes share one table. One makes single replacements of rule 1, on a core that it shares with a
 // busy neighbour. The other reads the revision, then the rule, and replaces it with if_revision: if that
 // takes effect, it must have replaced the version that it read. Nobody is killed or stopped. With CONTROL,
-// the first process makes its replacements as changes of one edit, which take the turn.
+// the first process makes its replacements as changes of one edit, which take the writer lock.
 #include <sched.h>
 #include <signal.h>
 #include <sys/wait.h>

@@ -48,7 +48,7 @@ int main() {
     state.done = false;
     const pid_t second = with_writer([&](Writer& own) {
       wait_for_tracer();
-      own.apply({Operation::kErase, {11, key.match}});  // takes the turn, and changes nothing
+      own.apply({Operation::kErase, {11, key.match}});  // takes the writer lock, and changes nothing
       state.done = true;
       pause();
     });
@@ -59,7 +59,7 @@ int main() {
     state.watched = before.second;
     usleep(1000);  // lets a report of the version watched before end
     state.frees = 0;
-    // A first writer that was paused in the turn itself can take the second a long time.
+    // A first writer that was paused in the writer lock itself can take the second a long time.
     int steps = 0;
     step_until(second, [&] { return state.done || look() != before || ++steps > 30'000; });
     const bool copied = look().first != before.first && look().second == before.second;

@@ -38,7 +38,7 @@ int main() {
     for (;; usleep(1000)) {
       self.busy();
       all.since_us = now_us();
-      // As a change of one edit it queues for the turn, and does not wait for a lane.
+      // As a change of one edit it queues for the writer lock, and does not wait for a lane.
       all.small += control() ? !!writer.apply(std::span(&edit, 1)) : !!writer.apply(edit);
       all.worst_us = std::max<long>(all.worst_us, now_us() - all.since_us);
       self.idle();

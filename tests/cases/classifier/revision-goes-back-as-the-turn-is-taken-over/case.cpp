@@ -1,7 +1,7 @@
-// A writer is paused in a replacement. Eight other writers, which want the turn, are paused by turns, so that
-// they take it from each other. Three readers look the rule up and then ask for the revision. The first
-// writer uses keep_old only to keep the state for longer. CONTROL=1 has only one such writer, so the turn is
-// not taken over.
+// A writer is paused in a replacement. Eight other writers, which want the writer lock, are paused by turns,
+// so that they take it from each other. Three readers look the rule up and then ask for the revision. The
+// first writer uses keep_old only to keep the state for longer. CONTROL=1 has only one such writer, so the
+// writer lock is not taken over.
 #include "case.hpp"
 
 #include <gracetree/classifier.hpp>
@@ -40,7 +40,7 @@ int main() {
   for (int i = 0; i < rivals; ++i) {
     all.push_back(with_table([&](const Table&, Processor&, Writer& writer) {
       for (;; usleep(200), ++s.turns)
-        writer.apply({Operation::kErase, {11, key.match}});  // takes the turn, and changes nothing
+        writer.apply({Operation::kErase, {11, key.match}});  // takes the writer lock, and changes nothing
     }));
   }
   for (int i = 0; i < 3; ++i) {

@@ -1,5 +1,5 @@
-// A busy writer takes 33,000 signals a second, whose handler does nothing. It meets a rival for the turn,
-// which then leaves.
+// A busy writer takes 33,000 signals a second, whose handler does nothing. It meets a rival for the writer
+// lock, which then leaves.
 #include "case.hpp"
 
 #include <gracetree/classifier.hpp>

@@ -1,5 +1,6 @@
-// A busy processor's writer is stopped briefly and loses its turn, again and again, in one change. Then the
-// other writer, which never uses keep_old, is stopped in a change. The first should pass it after 0.2 ms.
+// A busy processor's writer is stopped briefly and loses the writer lock, again and again, in one change.
+// Then the other writer, which never uses keep_old, is stopped in a change. The first should pass it after
+// 0.2 ms.
 #include "case.hpp"
 
 #include <gracetree/classifier.hpp>

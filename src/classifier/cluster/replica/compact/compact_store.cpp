@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/compact/leaf_editor.hpp"
-#include "classifier/cluster/replica/mark.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier::compact {

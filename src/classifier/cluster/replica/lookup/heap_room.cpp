@@ -1,8 +1,8 @@
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
 
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/lookup/packer.hpp"
-#include "classifier/cluster/replica/mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/counters/keeper.hpp"
 #include "classifier/forest/compiler.hpp"
@@ -58,7 +58,7 @@ bool HeapRoom::surely_fits(std::uint64_t next) const {
 
 void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
   const std::uint64_t heap = table_.domain().counters().heap_bytes - room_for_forests(table_.domain());
-  const std::uint64_t needed = next + load.spare + bytes_beside();
+  const std::uint64_t needed = next + load.retired_reserve + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
     const std::uint64_t held = old_tables_.held_bytes(table_.domain());
@@ -70,7 +70,8 @@ void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
 }
 
 bool HeapRoom::keeps_gate_shut(const LoadContext& load) const {
-  return load.is_next() && Position{table_.domain().gate()} < Mark::unpack(table_.totals().mark).position;
+  return load.is_next() &&
+         Position{table_.domain().gate()} < AppliedPosition::unpack(table_.totals().mark).position;
 }
 
 void HeapRoom::await(std::uint64_t next, const LoadContext& load) {

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/lookup/packer.hpp"
 #include "classifier/cluster/replica/lookup/staged_table.hpp"
-#include "classifier/cluster/replica/mark.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "classifier/threads.hpp"
@@ -135,7 +135,7 @@ bool LookupStore::make_room_for_snapshot(std::uint64_t footprint) {
   const std::lock_guard editing(edit_mutex_);
   free_fillers(table_.domain(), shared_);
   if (room_.surely_fits(footprint)) return false;
-  release(Mark::unpack(table_.totals().mark).position);
+  release(AppliedPosition::unpack(table_.totals().mark).position);
   TableBuilder empty(table_, 0, {.threads = 1});
   switch_to(empty, {.disposal = {.gate = table_.domain().gate()}, .revision = 0, .mark = 0});
   room_.await(footprint, {.is_next = [] { return false; }});
@@ -166,10 +166,10 @@ void LookupStore::erase_table(const Disposal& disposal) {
   const Table vacant = TableAccess::vacate(table_);
   const std::shared_ptr<Processor> processor = replica_processor(table_.domain());
   thread_writers.erase(id_);
-  const Turn turn(vacant, *processor, Grip::kFirm, {}, 0);
-  if (!turn) fail(result_of(Status::timed_out));
+  const WriterLock lock(vacant, *processor, Grip::kFirm, {}, 0);
+  if (!lock) fail(result_of(Status::timed_out));
   const Guard section(*processor);
-  Editor editor(vacant, turn, *processor);
+  Editor editor(vacant, lock, *processor);
   Status status = editor.settle({});
   drop_compiled_form(vacant, *processor, disposal.gate);
   if (status == Status::ok) status = editor.clear(disposal);
@@ -226,9 +226,9 @@ std::optional<NewRule> LookupStore::find(const RuleKey& key) const {
 void LookupStore::for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const {
   const Index index = table_.index();
   if (!index) return;
-  classifier::for_each_numbered(index, number, [&](const Place& place) {
-    return TableAccess::header(table_).shows(index.stored(place.held)) &&
-           visit(copy_of(*index.rule(place.held)));
+  classifier::for_each_numbered(index, number, [&](const IndexEntry& entry) {
+    return TableAccess::header(table_).shows(index.stored(entry.held)) &&
+           visit(copy_of(*index.rule(entry.held)));
   });
 }
 

@@ -10,8 +10,8 @@ const std::vector<Rule>& MatchFinder::crowd_at(const Index& index, Probe home) {
   const std::tuple name(index.id(), home.bucket, home.fingerprint);
   if (const auto known = crowds_.find(name); known != crowds_.end()) return known->second;
   std::vector<Rule> rules;
-  walk(index, home, [&](const Place& place) {
-    if (TableAccess::header(live_).shows(index.stored(place.held))) rules.push_back(*index.rule(place.held));
+  walk(index, home, [&](const IndexEntry& entry) {
+    if (TableAccess::header(live_).shows(index.stored(entry.held))) rules.push_back(*index.rule(entry.held));
     return false;
   });
   std::ranges::sort(rules, {}, [](const Rule& rule) { return std::tie(rule.key.match, rule.key.number); });
@@ -34,8 +34,8 @@ void MatchFinder::prefetch(std::span<const Match> matches) const {
   }
   for (const Probe home : std::span(homes).first(count)) __builtin_prefetch(&index.buckets[home.bucket]);
   for (const Probe home : std::span(homes).first(count)) {
-    any_in_bucket(index, home, [&](const Place& place) {
-      __builtin_prefetch(index.rule(place.held));
+    any_in_bucket(index, home, [&](const IndexEntry& entry) {
+      __builtin_prefetch(index.rule(entry.held));
       return true;
     });
   }
@@ -58,8 +58,8 @@ MatchFinder::Found MatchFinder::find(const Match& match) {
       for (; rule != crowd.end() && rule->key.match == match && !found.several; ++rule) add(*rule);
       return false;
     }
-    return walk(index, home, [&](const Place& place) {
-      const StoredRule& version = index.stored(place.held);
+    return walk(index, home, [&](const IndexEntry& entry) {
+      const StoredRule& version = index.stored(entry.held);
       if (version.rule.key.match == match && TableAccess::header(live_).shows(version)) add(version.rule);
       return false;
     });

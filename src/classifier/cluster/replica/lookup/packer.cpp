@@ -61,9 +61,9 @@ void add_filler(Processor& processor, SharedState& shared, Draft draft) {
 
 // Returns the line below which the rules and the fillers have a block for each rule.
 Line fill_heap(const Domain& domain, Processor& processor, SharedState& shared, Structure structure,
-               std::size_t bytes, std::span<const Place> rules) {
+               std::size_t bytes, std::span<const IndexEntry> rules) {
   std::vector<Ref> blocks;
-  for (const Place& rule : rules) blocks.push_back(rule.held);
+  for (const IndexEntry& rule : rules) blocks.push_back(rule.held);
   while (Draft draft = processor.allocate(bytes, structure)) {
     blocks.push_back(draft.ref());
     add_filler(processor, shared, std::move(draft));
@@ -74,14 +74,14 @@ Line fill_heap(const Domain& domain, Processor& processor, SharedState& shared, 
 // Blocks above the line come free meanwhile, the moved rules' own among them, and become fillers too. It
 // stops at the first failure, and a later packing does the rest.
 void move_down(const Table& table, Processor& processor, SharedState& shared, Structure structure, Line line,
-               std::span<const Place> rules) {
+               std::span<const IndexEntry> rules) {
   for (std::size_t first = 0; first < rules.size(); first += kMovesInSection, processor.collect()) {
-    const Turn turn(table, processor, Grip::kFirm, {}, 0);
-    if (!turn) return;
+    const WriterLock lock(table, processor, Grip::kFirm, {}, 0);
+    if (!lock) return;
     const Guard guard(processor);
-    Editor editor(table, turn, processor);
+    Editor editor(table, lock, processor);
     if (editor.settle({}) != Status::ok) return;
-    for (const Place& rule : rules.subspan(first, std::min(kMovesInSection, rules.size() - first))) {
+    for (const IndexEntry& rule : rules.subspan(first, std::min(kMovesInSection, rules.size() - first))) {
       const std::size_t bytes = table.domain().block_bytes(rule.held);
       Draft draft;
       while ((draft = processor.allocate(bytes, structure)) && !line.is_above(draft.ref()))
@@ -101,7 +101,7 @@ void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
   const Domain& domain = table.domain();
   const Index index = table.index();
   if (!index) return;
-  std::map<std::size_t, std::vector<Place>> by_size;
+  std::map<std::size_t, std::vector<IndexEntry>> by_size;
   for (std::uint32_t bucket = 0; bucket < index.bucket_count; ++bucket) {
     for (unsigned slot = 0; slot < Bucket::kSlots; ++slot) {
       if (const Ref held = index.buckets[bucket].slots[slot].load(); is_block(held))
@@ -112,7 +112,7 @@ void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
   for (auto& [bytes, rules] : by_size) {
     const Line line = fill_heap(domain, processor, shared, structure, bytes, rules);
     free_fillers_below(domain, shared, line);
-    std::erase_if(rules, [line](const Place& rule) { return line.is_above(rule.held); });
+    std::erase_if(rules, [line](const IndexEntry& rule) { return line.is_above(rule.held); });
     move_down(table, processor, shared, structure, line, rules);
     free_fillers(domain, shared);
   }

@@ -75,11 +75,11 @@ void Replacer::allocate_from(std::size_t first) {
 }
 
 // If the heap is short, the long way says so.
-Draft* Replacer::find_and_allocate(std::uint32_t number, Place& place) {
+Draft* Replacer::find_and_allocate(std::uint32_t number, IndexEntry& entry) {
   const Edit edit{.operation = Operation::kReplace, .key = {number}, .target = Target::kNumber};
   const auto any = [](const StoredRule&) { return true; };  // between changes, all versions are visible
-  if (find_target(editor_->index(), edit, any, place) != Outcome::kDone) return nullptr;
-  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(place.held));
+  if (find_target(editor_->index(), edit, any, entry) != Outcome::kDone) return nullptr;
+  const auto bytes = static_cast<std::uint32_t>(table_.domain().block_bytes(entry.held));
   single_ = {};
   editor_->series().allocate({&bytes, 1}, editor_->structure(), {&single_, 1});
   if (!single_) return nullptr;
@@ -88,11 +88,11 @@ Draft* Replacer::find_and_allocate(std::uint32_t number, Place& place) {
 }
 
 // prepare() has fetched this way to the rule, and not the first tuple's bucket, which locate() would try.
-std::optional<Place> Replacer::place_of(const RuleKey& key) const {
+std::optional<IndexEntry> Replacer::entry_of(const RuleKey& key) const {
   const Index& index = editor_->index();
-  std::optional<Place> found;
-  const auto test = [&](const Place& place) {
-    if (index.rule(place.held)->key == key) found = place;
+  std::optional<IndexEntry> found;
+  const auto test = [&](const IndexEntry& entry) {
+    if (index.rule(entry.held)->key == key) found = entry;
     return found.has_value();
   };
   index.numbers().any_for_key(key, at_positions(index, test));
@@ -100,8 +100,8 @@ std::optional<Place> Replacer::place_of(const RuleKey& key) const {
 }
 
 [[gnu::flatten]] const Rule* Replacer::find(const RuleKey& key) const {
-  const std::optional<Place> place = place_of(key.canonical());
-  return place ? editor_->index().rule(place->held) : nullptr;
+  const std::optional<IndexEntry> entry = entry_of(key.canonical());
+  return entry ? editor_->index().rule(entry->held) : nullptr;
 }
 
 [[gnu::flatten]] std::optional<Status> Replacer::insert_or_erase(const Edit& edit, const Terms& terms) {
@@ -110,8 +110,8 @@ std::optional<Place> Replacer::place_of(const RuleKey& key) const {
   if (edit.replaces() || edit.details || !stamp || !ready_ || !editor_->continue_run(true, stamp->gate))
     return std::nullopt;
   if (edit.operation == Operation::kInsert) return editor_->insert(edit.result(0), edit.bytes, *stamp);
-  const std::optional<Place> place = place_of(edit.key);
-  return place ? std::optional(editor_->erase(*place, *stamp)) : std::nullopt;
+  const std::optional<IndexEntry> entry = entry_of(edit.key);
+  return entry ? std::optional(editor_->erase(*entry, *stamp)) : std::nullopt;
 }
 
 std::optional<Result> Replacer::make(const Edit& edit, const Terms& terms) {

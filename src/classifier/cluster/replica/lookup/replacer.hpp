@@ -1,6 +1,6 @@
 // The short way for the main job: a run of single edits by the table's only writer.
 //
-// It keeps the turn for the whole run. A rule that is alone with its number needs no more judging, since its
+// It keeps the lock for the whole run. A rule that is alone with its number needs no more judging, since its
 // replacement keeps the size. So replacements are prepared in stages, each of which overlaps the cache misses
 // of many: find their slots, fetch their rules, and allocate and clear their new blocks. Each then takes
 // effect by itself, in the log's order. See journal/applying-replacements.md.
@@ -15,9 +15,9 @@ namespace gracetree::classifier {
 class Replacer {
  public:
   Replacer(const Table& table, Processor& processor)
-      : table_(table), turn_(table, processor, Grip::kFirm, {}, 0) {
-    if (turn_) editor_.emplace(table, turn_, processor);
-    ready_ = turn_ && editor_->begin_run();
+      : table_(table), lock_(table, processor, Grip::kFirm, {}, 0) {
+    if (lock_) editor_.emplace(table, lock_, processor);
+    ready_ = lock_ && editor_->begin_run();
   }
 
   // Prepares for up to kMostPrefetched edits, in place of any earlier ones.
@@ -42,15 +42,15 @@ class Replacer {
   // The rest of the processor's drafts are for the index and the forest.
   static constexpr std::size_t kDraftsTogether = kMaxDrafts / 2;
 
-  // Sets the place of the only rule with the number, and gives a draft of its size, if there is one.
-  Draft* find_prepared(std::uint32_t number, Place& place);
-  Draft* find_and_allocate(std::uint32_t number, Place& place);
-  std::optional<Place> place_of(const RuleKey& key) const;
+  // Sets the entry of the only rule with the number, and gives a draft of its size, if there is one.
+  Draft* find_prepared(std::uint32_t number, IndexEntry& entry);
+  Draft* find_and_allocate(std::uint32_t number, IndexEntry& entry);
+  std::optional<IndexEntry> entry_of(const RuleKey& key) const;
   void allocate_from(std::size_t first);
   void forget();
 
   const Table& table_;
-  Turn turn_;
+  WriterLock lock_;
   std::optional<Editor> editor_;
   bool ready_ = false;
 
@@ -67,26 +67,26 @@ class Replacer {
   Draft single_;
 };
 
-inline Draft* Replacer::find_prepared(std::uint32_t number, Place& place) {
+inline Draft* Replacer::find_prepared(std::uint32_t number, IndexEntry& entry) {
   while (next_ < prepared_ && numbers_[next_] != number) ++next_;
   if (next_ == prepared_) return nullptr;
   const std::size_t own = next_++;
   if (own >= allocated_) allocate_from(own);
   const Index& index = editor_->index();
-  place = {positions_[own], index.held_at(positions_[own])};
+  entry = {positions_[own], index.held_at(positions_[own])};
   Draft& draft = drafts_[own - first_drafted_];
-  return draft && is_block(place.held) && index.rule(place.held)->key.number == number ? &draft : nullptr;
+  return draft && is_block(entry.held) && index.rule(entry.held)->key.number == number ? &draft : nullptr;
 }
 
 template <typename Announce>
 bool Replacer::replace(const Conditions& conditions, const RuleEdit& edit, const Stamp& stamp, Status& status,
                        Announce announce) {
   if (!ready_ || !editor_->continue_run(edit.match.has_value(), stamp.gate)) return false;
-  Place place;
-  Draft* draft = find_prepared(edit.number, place);
+  IndexEntry entry;
+  Draft* draft = find_prepared(edit.number, entry);
   const bool is_prepared = draft != nullptr;
-  if (!is_prepared && (draft = find_and_allocate(edit.number, place)) == nullptr) return false;
-  const StoredRule& before = editor_->index().stored(place.held);
+  if (!is_prepared && (draft = find_and_allocate(edit.number, entry)) == nullptr) return false;
+  const StoredRule& before = editor_->index().stored(entry.held);
   if (!conditions.allows(is_prepared ? bytes_[next_ - 1] : table_.bytes_of(before.rule)) ||
       (edit.match && before.details() != nullptr)) {
     *draft = {};
@@ -95,7 +95,7 @@ bool Replacer::replace(const Conditions& conditions, const RuleEdit& edit, const
   StoredRule& after = before.copy_to(draft->data());
   replace_fields(after.rule, edit);
   announce(before.rule, after.rule);
-  status = editor_->replace(place, *draft, stamp);
+  status = editor_->replace(entry, *draft, stamp);
   return true;
 }
 

@@ -46,8 +46,8 @@ std::vector<StoredRule*> find_versions(const Index& index, std::span<const Match
   }
   drop_repeats(homes);
   for (const auto& [bucket, fingerprint] : homes) {
-    walk(index, {bucket, fingerprint}, [&](const Place& place) {
-      StoredRule& version = index.stored(place.held);
+    walk(index, {bucket, fingerprint}, [&](const IndexEntry& entry) {
+      StoredRule& version = index.stored(entry.held);
       if (std::ranges::binary_search(matches, match_of(&version)) &&
           (header == nullptr || header->shows(version)))
         found.push_back(&version);

@@ -1,4 +1,4 @@
-#include "api/tiers.hpp"
+#include "api/domain_chain.hpp"
 
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -14,20 +14,20 @@
 #include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
-namespace gracetree::compat::tiers {
+namespace gracetree::compat::domain_chain {
 namespace {
 
 constexpr unsigned kFirstPlaces = 4096;
 constexpr unsigned kGrowth = 4;
 
-struct Tier {
+struct Link {
   Domain domain;
   Options options;
-  const Tier* older;
+  const Link* older;
 };
 
-constinit std::atomic<const Tier*> newest_tier{nullptr};
-constinit std::atomic<bool> older_tier_full{false};  // for the next writer, which sees only the newest's cap
+constinit std::atomic<const Link*> newest_link{nullptr};
+constinit std::atomic<bool> older_link_full{false};  // for the next writer, which sees only the newest's cap
 constinit std::atomic<unsigned> fallback_sections{0};
 
 // How the stall detector learns of a section that has no place. Nothing but the report depends on it.
@@ -83,10 +83,10 @@ std::optional<Report> find_fallback_stall(host::Tracker& tracker, host::Instant 
   return std::nullopt;
 }
 
-// Racing threads each make a tier and all but one drop theirs: a lock here could be held across fork().
-const Tier& tier_after(const Tier* older) {
-  if (const Tier* newest = newest_tier.load(); newest != older) {
-    host::note_acquire(&newest_tier);
+// Racing threads each make a domain and all but one drop theirs: a lock here could be held across fork().
+const Link& link_after(const Link* older) {
+  if (const Link* newest = newest_link.load(); newest != older) {
+    host::note_acquire(&newest_link);
     return *newest;
   }
   const host::CancellationHeld held;
@@ -97,23 +97,23 @@ const Tier& tier_after(const Tier* older) {
   options.housekeeping = false;
   const std::optional<Domain> named = older ? std::nullopt : open_named_by_environment(options);
   auto made =
-      std::make_unique<Tier>(Tier{named ? *named : host::Attachment::without_heap(options), options, older});
+      std::make_unique<Link>(Link{named ? *named : host::Attachment::without_heap(options), options, older});
   host::Attachment& attachment = host::Attachment::of(made->domain);
   attachment.closures.also_await(fallback_sections);
   if (older == nullptr)
     attachment.stall_detector.watch(std::bind_front(find_fallback_stall, std::ref(attachment.tracker)));
-  host::note_release(&newest_tier);
-  if (newest_tier.compare_exchange_strong(older, made.get())) return *made.release();
-  host::note_acquire(&newest_tier);
+  host::note_release(&newest_link);
+  if (newest_link.compare_exchange_strong(older, made.get())) return *made.release();
+  host::note_acquire(&newest_link);
   return *older;
 }
 
-// The newest tier that can have a reader of what the caller has unlinked.
-const Tier& newest_with_readers() {
+// The newest domain that can have a reader of what the caller has unlinked.
+const Link& newest_with_readers() {
   // Pairs with the fences of lock() and of open_fallback_section(): a reader that is missed sees the unlink.
   host::full_fence();
   start_threads();
-  return tier_after(nullptr);
+  return link_after(nullptr);
 }
 
 void await_fallback_sections() {
@@ -121,15 +121,15 @@ void await_fallback_sections() {
   host::note_acquire(&fallback_sections);
 }
 
-// Hands the deleter from tier to tier, newest first. False if one was at its cap, and took it uncounted. The
-// fence in newest_with_readers() is [A] for them all.
-bool defer(const Tier& tier, std::function<void()>&& deleter, std::size_t bytes, const void* object) {
-  if (tier.older != nullptr) {
-    deleter = [&tier, bytes, object, run = std::move(deleter)]() mutable {
-      if (!defer(*tier.older, std::move(run), bytes, object)) older_tier_full = true;
+// Hands the deleter from domain to domain, newest first. False if one was at its cap, and took it uncounted.
+// The fence in newest_with_readers() is [A] for them all.
+bool defer(const Link& link, std::function<void()>&& deleter, std::size_t bytes, const void* object) {
+  if (link.older != nullptr) {
+    deleter = [&link, bytes, object, run = std::move(deleter)]() mutable {
+      if (!defer(*link.older, std::move(run), bytes, object)) older_link_full = true;
     };
   }
-  host::Attachment& attachment = host::Attachment::of(tier.domain);
+  host::Attachment& attachment = host::Attachment::of(link.domain);
   return attachment.closures.add(std::move(deleter), bytes, host::Closures::Refusal::never, attachment,
                                  object) == Status::ok;
 }
@@ -137,11 +137,11 @@ bool defer(const Tier& tier, std::function<void()>&& deleter, std::size_t bytes,
 }  // namespace
 
 Processor* take_place(const char* name) {
-  for (const Tier* newest = nullptr;;) {
-    newest = &tier_after(newest);
-    for (const Tier* tier = newest; tier != nullptr; tier = tier->older) {
+  for (const Link* newest = nullptr;;) {
+    newest = &link_after(newest);
+    for (const Link* link = newest; link != nullptr; link = link->older) {
       try {
-        return new Processor(tier->domain, name);
+        return new Processor(link->domain, name);
       } catch (const Error&) {
         continue;
       }
@@ -172,16 +172,16 @@ void close_watched_section() noexcept {
 }
 
 bool schedule(std::function<void()>&& deleter, std::size_t bytes, const void* object) {
-  const Tier& newest = newest_with_readers();
+  const Link& newest = newest_with_readers();
   bytes = std::min<std::size_t>(bytes + kQueuedBytes, newest.options.retired_limit);
   return defer(newest, std::move(deleter), bytes, object) &&
-         !(older_tier_full && older_tier_full.exchange(false));
+         !(older_link_full && older_link_full.exchange(false));
 }
 
 Status synchronize() {
   Status status = Status::ok;
-  for (const Tier* tier = &newest_with_readers(); tier != nullptr && status == Status::ok; tier = tier->older)
-    status = tier->domain.synchronize();
+  for (const Link* link = &newest_with_readers(); link != nullptr && status == Status::ok; link = link->older)
+    status = link->domain.synchronize();
   if (status == Status::ok) await_fallback_sections();
   return status;
 }
@@ -189,15 +189,15 @@ Status synchronize() {
 // In the order in which deleters travel.
 Status barrier() {
   Status status = Status::ok;
-  for (const Tier* tier = &tier_after(nullptr); tier != nullptr && status == Status::ok; tier = tier->older)
-    status = tier->domain.barrier();
+  for (const Link* link = &link_after(nullptr); link != nullptr && status == Status::ok; link = link->older)
+    status = link->domain.barrier();
   return status;
 }
 
 void await_deleters(std::chrono::nanoseconds limit) {
   const host::Instant begin = host::now();
-  for (const Tier* tier = &tier_after(nullptr); tier != nullptr; tier = tier->older) {
-    host::Attachment& attachment = host::Attachment::of(tier->domain);
+  for (const Link* link = &link_after(nullptr); link != nullptr; link = link->older) {
+    host::Attachment& attachment = host::Attachment::of(link->domain);
     if (attachment.may_wait() != Status::ok) return;
     for (const auto accepted = attachment.closures.accepted(); !attachment.closures.ran_all(accepted);) {
       const host::Duration waited = host::now() - begin;
@@ -208,42 +208,42 @@ void await_deleters(std::chrono::nanoseconds limit) {
 }
 
 const Domain& first_domain() {
-  const Tier* tier = &tier_after(nullptr);
-  while (tier->older != nullptr) tier = tier->older;
-  return tier->domain;
+  const Link* link = &link_after(nullptr);
+  while (link->older != nullptr) link = link->older;
+  return link->domain;
 }
 
-const Options& options() { return tier_after(nullptr).options; }
+const Options& options() { return link_after(nullptr).options; }
 
 const host::ServiceCores& service_cores() {
   return host::Attachment::of(first_domain()).tracker.segment.service_cores();
 }
 
 void start_threads() {
-  for (const Tier* tier = &tier_after(nullptr); tier != nullptr; tier = tier->older)
-    host::Attachment::of(tier->domain).try_keeping_house();
+  for (const Link* link = &link_after(nullptr); link != nullptr; link = link->older)
+    host::Attachment::of(link->domain).try_keeping_house();
 }
 
 void stop_idle_threads() noexcept {
-  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older)
-    host::Attachment::of(tier->domain).stop_idle_threads();
+  for (const Link* link = newest_link.load(); link != nullptr; link = link->older)
+    host::Attachment::of(link->domain).stop_idle_threads();
 }
 
 bool has_pending() noexcept {
-  for (const Tier* tier = newest_tier.load(); tier != nullptr; tier = tier->older) {
-    if (host::Attachment::of(tier->domain).closures.pending() != 0) return true;
+  for (const Link* link = newest_link.load(); link != nullptr; link = link->older) {
+    if (host::Attachment::of(link->domain).closures.pending() != 0) return true;
   }
   return false;
 }
 
-bool exist() noexcept { return newest_tier.load() != nullptr; }
+bool exist() noexcept { return newest_link.load() != nullptr; }
 
 void forget() noexcept {
-  newest_tier.store(nullptr, std::memory_order_relaxed);
+  newest_link.store(nullptr, std::memory_order_relaxed);
   fallback_sections = 0;
   for (Notice& notice : std::span(notices).first(notices_used)) withdraw(notice);
   own_notice = nullptr;
   own_watched_sections = 0;
 }
 
-}  // namespace gracetree::compat::tiers
+}  // namespace gracetree::compat::domain_chain

@@ -108,23 +108,23 @@ std::vector<Edit> insertions(std::uint32_t first, std::uint32_t count) {
   return edits;
 }
 
-class Turns : public TableFixture {
+class WriterLocks : public TableFixture {
  protected:
-  Turns() { EXPECT_TRUE(writer_.apply(insertions(1, 2))); }
+  WriterLocks() { EXPECT_TRUE(writer_.apply(insertions(1, 2))); }
 
   TableHeader& header_ = TableAccess::header(table_);
   const RuleKey first_ = insertions(1, 1).front().key;
 };
 
-TEST_F(Turns, AReplacementThatIsPausedAcrossTheEndOfARebuildIsNotLost) {
+TEST_F(WriterLocks, AReplacementThatIsPausedAcrossTheEndOfARebuildIsNotLost) {
   std::optional<PausedWriter> paused;
   {
-    const Turn turn(table_, processor_, Grip::kLoose, 1s, 0);
+    const WriterLock lock(table_, processor_, Grip::kLoose, 1s, 0);
     const Guard guard(processor_);
-    Editor editor(table_, turn, processor_);
+    Editor editor(table_, lock, processor_);
     ASSERT_EQ(editor.settle(1s), Status::ok);
     paused.emplace(
-        table_, [&] { return pages_from(&turn.desk().closed); }, PROT_NONE,
+        table_, [&] { return pages_from(&lock.workspace().closed); }, PROT_NONE,
         [&](Processor& own) {
           EXPECT_TRUE(Writer(table_, own).apply({Operation::kReplace, first_, 7}));
         });
@@ -137,7 +137,7 @@ TEST_F(Turns, AReplacementThatIsPausedAcrossTheEndOfARebuildIsNotLost) {
   EXPECT_EQ(table_.find(first_)->action, 7);
 }
 
-TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
+TEST_F(WriterLocks, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
   {
     // The new index will lie in the same span as this block.
     std::byte* const room = [&] {
@@ -153,9 +153,9 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
         },
         PROT_READ,
         [&](Processor& own) {
-          const Turn turn(table_, own, Grip::kLoose, 1s, 0);
+          const WriterLock lock(table_, own, Grip::kLoose, 1s, 0);
           const Guard guard(own);
-          Editor editor(table_, turn, own);
+          Editor editor(table_, lock, own);
           ASSERT_EQ(editor.settle(1s), Status::ok);
           EXPECT_EQ(editor.change(insertions(10, 2000), {}).status, Status::conflict);
         });
@@ -168,9 +168,9 @@ TEST_F(Turns, ARebuildThatIsPausedAcrossASwitchLeavesTheNewTableAlone) {
   expect_no_leak();
 }
 
-// A writer that lost its turn while it began a rebuild may link its index at any time. Here one does so just
+// A writer that lost its lock while it began a rebuild may link its index at any time. Here one does so just
 // after the holder has cleared the place for its own.
-TEST_F(Turns, AnIndexThatIsLinkedLateRefusesNoChange) {
+TEST_F(WriterLocks, AnIndexThatIsLinkedLateRefusesNoChange) {
   TableRoot& root = *header_.root_in(domain_.base());
   Slot& spare = root.indexes[root.indexes[0].load() ? 1 : 0];
   const auto link_late = [&](Processor& processor) {
@@ -181,12 +181,12 @@ TEST_F(Turns, AnIndexThatIsLinkedLateRefusesNoChange) {
     const PausedWriter paused(
         table_, [&] { return pages_from(&header_.tail().old_index); }, PROT_READ,
         [&](Processor& own) {
-          const Turn turn(table_, own, Grip::kLoose, 1s, 0);
+          const WriterLock lock(table_, own, Grip::kLoose, 1s, 0);
           const Guard guard(own);
-          Editor editor(table_, turn, own);
+          Editor editor(table_, lock, own);
           ASSERT_EQ(editor.settle(1s), Status::ok);
           link_late(own);
-          turn.desk().debris = 1000;  // so that the change needs a new index
+          lock.workspace().debris = 1000;  // so that the change needs a new index
           const Result result = editor.change(std::array{Edit{Operation::kReplace, first_, 7}}, {});
           EXPECT_EQ(result.status, Status::conflict) << describe(result);
         });
@@ -196,19 +196,19 @@ TEST_F(Turns, AnIndexThatIsLinkedLateRefusesNoChange) {
   expect_no_leak();
 }
 
-class Lanes : public Turns {
+class Lanes : public WriterLocks {
  protected:
   // As if the writer had stopped for good between its swap and its count.
   void replace_without_counting(std::uint32_t bytes) {
     const Guard guard(processor_);
     const Rule* const before = table_.find(first_);
-    const auto place =
+    const auto entry =
         locate(table_.index(), first_, [&](const StoredRule& each) { return &each.rule == before; });
-    const std::uint64_t number = kDesks + header_.lanes_taken;
+    const std::uint64_t number = kWorkspaces + header_.lanes_taken;
     ASSERT_TRUE(Writer(table_, processor_).apply({Operation::kReplace, first_, 7, bytes}));
     Lane& lane = header_.lanes[number];
     --lane.changes;
-    lane.block = place.value_or(Place{}).held.bits();
+    lane.block = entry.value_or(IndexEntry{}).held.bits();
   }
 };
 
@@ -236,8 +236,8 @@ TEST_F(Lanes, AReplacementCountsTheOneBeforeIt) {
   EXPECT_EQ(table_.totals(), (Totals{before.revision + 2, before.rules, before.bytes + 128 - 64}));
 }
 
-// Thousands of first changes would otherwise sleep in every lane, and send all the others to the turn.
-TEST_F(Turns, AWritersFirstChangeTakesItsQueueBeforeItsLaneOrTurn) {
+// Thousands of first changes would otherwise sleep in every lane, and send all the others to the lock.
+TEST_F(WriterLocks, AWritersFirstChangeTakesItsQueueBeforeItsLaneOrLock) {
   std::deque<Processor> newcomers;
   for (const Edit& edit : {Edit{Operation::kReplace, first_, 7}, Edit{Operation::kErase, first_}}) {
     Writer writer(table_, newcomers.emplace_back(domain_, "newcomer"));
@@ -253,16 +253,16 @@ TEST_F(Turns, AWritersFirstChangeTakesItsQueueBeforeItsLaneOrTurn) {
   }
 }
 
-TEST(TurnQueue, SpacesTheLooksOfAllWaitersAndForgetsThoseOfAnotherBoot) {
-  TurnQueue queue{};
+TEST(LockQueue, SpacesTheLooksOfAllWaitersAndForgetsThoseOfAnotherBoot) {
+  LockQueue queue{};
   const host::Instant now{1h};
-  for (int waiter = 0; waiter < 4096; ++waiter) ASSERT_EQ(queue.book_look(now), waiter * TurnQueue::kLookGap);
+  for (int waiter = 0; waiter < 4096; ++waiter) ASSERT_EQ(queue.book_look(now), waiter * LockQueue::kLookGap);
   EXPECT_EQ(queue.book_look(now + 1s), 0ns);
   EXPECT_EQ(queue.book_look(now - 1min), 0ns);
 }
 
-TEST(TurnQueue, OneWaiterPassesAPausedHolderByWhatAllHaveSeen) {
-  TurnQueue queue{};
+TEST(LockQueue, OneWaiterPassesAPausedHolderByWhatAllHaveSeen) {
+  LockQueue queue{};
   const host::Instant paused{1h};
   EXPECT_EQ(queue.time_to_pass(7, paused, paused + 50us, 200us), 150us);
   EXPECT_EQ(queue.time_to_pass(7, paused + 190us, paused + 200us, 200us), 0us);
@@ -272,12 +272,12 @@ TEST(TurnQueue, OneWaiterPassesAPausedHolderByWhatAllHaveSeen) {
 }
 
 // The clock is simulated, so every try is judged, and a busy machine cannot fail one.
-TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
+TEST_F(WriterLocks, APausedHolderIsPassedWhenTheManualSays) {
   std::uint32_t number = 10;
   std::chrono::nanoseconds start = std::chrono::steady_clock::now().time_since_epoch();
-  for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Desk::kSlow, 25'600us)}) {
+  for (const auto& [flags, promised] : {std::pair(0U, 200us), std::pair(Workspace::kSlow, 25'600us)}) {
     for (std::uint32_t tries = 0; tries < 20; ++tries) {
-      const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
+      const WriterLock paused(table_, processor_, Grip::kLoose, 1s, 0);
       ASSERT_TRUE(paused);
       paused.set(flags, true);
       const Edit edit =
@@ -293,10 +293,10 @@ TEST_F(Turns, APausedHolderIsPassedWhenTheManualSays) {
 }
 
 // The smaller index is begun, and gets no more memory while the table grows again.
-TEST_F(Turns, AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled) {
+TEST_F(WriterLocks, AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled) {
   constexpr std::uint32_t kRules = 600'000;
   const auto is_rebuilding = [&] {
-    return (header_.desk_at(header_.load_phase().desk()).closed & Desk::kRebuilding) != 0;
+    return (header_.workspace_at(header_.load_phase().workspace()).closed & Workspace::kRebuilding) != 0;
   };
   TableBuilder builder(table_, kRules, {.threads = 1});
   std::vector<NewRule> rules;
@@ -319,27 +319,27 @@ TEST_F(Turns, AShrinkingRebuildThatIsShortOfMemoryIsNotOverfilled) {
   EXPECT_EQ(table_.summary().rules, table_.totals().rules);
 }
 
-TEST_F(Turns, MorePausedHoldersThanDesksArePassedAndTheirSpareDesksAreUsedAgain) {
+TEST_F(WriterLocks, MorePausedHoldersThanWorkspacesArePassedAndTheirSpareWorkspacesAreUsedAgain) {
   for (std::uint32_t round = 0; round < 3; ++round) {
-    std::array<std::optional<Turn>, 20> paused;
+    std::array<std::optional<WriterLock>, 20> paused;
     for (std::uint32_t i = 0; i < paused.size(); ++i) {
       ASSERT_TRUE(paused[i].emplace(table_, processor_, Grip::kLoose, 1s, 0));
       ASSERT_TRUE(writer_.apply({Operation::kInsert, {100 * round + i + 10}}));
     }
-    for (const auto& turn : paused) EXPECT_FALSE(turn && (turn->kept() || turn->set_phase(1, true)));
+    for (const auto& lock : paused) EXPECT_FALSE(lock && (lock->kept() || lock->set_phase(1, true)));
   }
   EXPECT_EQ(table_.totals().rules, 2 + 3 * 20);
   EXPECT_TRUE(domain_.find_region("classifier.desk.24").empty());
 }
 
-// As if the writer had entered its swap in the journal, checked its turn, and stopped.
-TEST_F(Turns, ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
+// As if the writer had entered its swap in the journal, checked its lock, and stopped.
+TEST_F(WriterLocks, ASwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) {
   TableBuilder builder(table_, 0);
   const Totals contents = builder.finish();
-  std::optional<Turn> paused(std::in_place, table_, processor_, Grip::kLoose, 1s, 0);
+  std::optional<WriterLock> paused(std::in_place, table_, processor_, Grip::kLoose, 1s, 0);
   const Ref root = header_.root.load();
-  Journal& journal = paused->desk().journal;
-  journal.totals = paused->desk().totals_in_use + 1;
+  Journal& journal = paused->workspace().journal;
+  journal.totals = paused->workspace().totals_in_use + 1;
   journal.swap.store(
       {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&header_.root) - domain_.base()), root});
   journal.kind = Journal::Kind::kSwap;
@@ -359,9 +359,9 @@ TEST_F(TableFixture, AFirstSwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) 
   TableHeader& header = TableAccess::header(table_);
   TableBuilder builder(table_, 0);
   builder.finish();
-  const Turn paused(table_, processor_, Grip::kLoose, 1s, 0);
-  Journal& journal = paused.desk().journal;
-  paused.desk().totals[1].revision = 100;
+  const WriterLock paused(table_, processor_, Grip::kLoose, 1s, 0);
+  Journal& journal = paused.workspace().journal;
+  paused.workspace().totals[1].revision = 100;
   journal.totals = 1;
   journal.swap.store(
       {static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&header.root) - domain_.base()), {}});
@@ -374,20 +374,20 @@ TEST_F(TableFixture, AFirstSwitchThatIsPausedBeforeItsSwapIsPassedAndThenFails) 
 }
 
 // No wait can pass the holder here, so only the proof of its death does.
-TEST_F(Turns, ADeadHolderIsPassedWithoutWaiting) {
+TEST_F(WriterLocks, ADeadHolderIsPassedWithoutWaiting) {
   const auto usual = std::exchange(paused_after, 1h);
   for (const Edit& edit : {Edit{Operation::kReplace, first_, 7}, Edit{Operation::kInsert, {10}}}) {
-    alignas(Turn) std::array<std::byte, sizeof(Turn)> never_destroyed{};
+    alignas(WriterLock) std::array<std::byte, sizeof(WriterLock)> never_destroyed{};
     std::optional<Processor> dead;
     std::thread([&] {
-      new (never_destroyed.data()) Turn(table_, dead.emplace(domain_, "dead"), Grip::kLoose, 1s, 0);
+      new (never_destroyed.data()) WriterLock(table_, dead.emplace(domain_, "dead"), Grip::kLoose, 1s, 0);
     }).join();
     EXPECT_TRUE(writer_.apply(edit));
   }
   paused_after = usual;
 }
 
-TEST_F(Turns, AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree) {
+TEST_F(WriterLocks, AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree) {
   TableLocks::Mutex& mutex = TableAccess::locks(table_).upgrade;
   auto* const earlier = reinterpret_cast<pthread_mutex_t*>(&mutex);
   host::make_robust(*earlier);
@@ -398,7 +398,7 @@ TEST_F(Turns, AMutexThatADeadThreadOfAnEarlierReleaseLeftIsFree) {
 }
 
 // It first allocates when the journal is full. The refused try has grown the index.
-TEST_F(Turns, AChangeThatThrowsIsUndone) {
+TEST_F(WriterLocks, AChangeThatThrowsIsUndone) {
   Writer sole = TableAccess::sole_writer(table_, processor_);
   std::vector<Edit> edits = insertions(10, 3 * kMaxEditsInChange);
   ASSERT_TRUE(sole.apply(edits));
@@ -414,7 +414,7 @@ TEST_F(Turns, AChangeThatThrowsIsUndone) {
   EXPECT_EQ(table_.totals().rules, before.rules);
 }
 
-TEST_F(Turns, AnAmbiguousChangeIsUndoneWithoutMemory) {
+TEST_F(WriterLocks, AnAmbiguousChangeIsUndoneWithoutMemory) {
   std::vector<Edit> namesakes = insertions(10, 100);
   for (Edit& edit : namesakes) edit.key.number = 5;
   ASSERT_TRUE(writer_.apply(namesakes));

@@ -6,7 +6,7 @@
 
 namespace gracetree::classifier {
 
-struct Mark {
+struct AppliedPosition {
   cluster::Position position{};
   // For a legacy record, which is made in parts: how many of its edits are behind. Otherwise 0.
   std::uint16_t edits = 0;
@@ -16,7 +16,7 @@ struct Mark {
     const auto place = static_cast<std::uint64_t>(position);
     return edits == 0 ? place : kInParts | place << 16 | edits;
   }
-  static Mark unpack(std::uint64_t word) {
+  static AppliedPosition unpack(std::uint64_t word) {
     if ((word & kInParts) == 0) return {cluster::Position{word}};
     return {cluster::Position{(word ^ kInParts) >> 16}, static_cast<std::uint16_t>(word)};
   }
@@ -26,7 +26,8 @@ struct Mark {
 
 // An unconfirmed record is never repeated, so the mark can be its gate, which a restore may open.
 inline Stamp stamp_at(cluster::Position position, cluster::Position gate) {
-  return {static_cast<std::uint64_t>(position), static_cast<std::uint64_t>(gate), Mark{gate}.pack()};
+  return {static_cast<std::uint64_t>(position), static_cast<std::uint64_t>(gate),
+          AppliedPosition{gate}.pack()};
 }
 
 }  // namespace gracetree::classifier

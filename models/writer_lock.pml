@@ -1,31 +1,31 @@
-/* The classifier's turn (src/classifier/write/turn.hpp). Two writers each give one rule a new match, and either may take
- * the turn from the other at any moment. A third replaces the rule in place, through a lane. The first may be
+/* The classifier's writer lock (src/classifier/write/writer_lock.hpp). Two writers each give one rule a new match, and either may take
+ * the lock from the other at any moment. A third replaces the rule in place, through a lane. The first may be
  * killed between the steps of its change, and the first and third may stop for ever. Each change adds 1 to the rule's value.
  *
  * Safety: one version is visible in the current epoch, and its value counts the changes that have committed.
- * Liveness: the second writer commits. Memory is sequentially consistent. Rebuilds, switches, spare desks, totals and
+ * Liveness: the second writer commits. Memory is sequentially consistent. Rebuilds, switches, spare workspaces, totals and
  * readers of earlier epochs are left out.
  *
- * WITHOUT_CHECK (safety): a writer does not check its turn after it has entered a slot in its journal.
+ * WITHOUT_CHECK (safety): a writer does not check its lock after it has entered a slot in its journal.
  * WITHOUT_PLUG (safety): recovery leaves empty the slot that a paused writer is about to fill.
  * WITHOUT_REVIVAL (safety): recovery leaves alone the lifetime that a paused writer is about to end.
- * WITHOUT_OUTRUN (safety): a turn ignores a replacement that is paused in its lane.
- * WITHOUT_TAKING (liveness): a turn is never taken from a writer that is alive. */
+ * WITHOUT_OUTRUN (safety): a lock holder ignores a replacement that is paused in its lane.
+ * WITHOUT_TAKING (liveness): the lock is never taken from a writer that is alive. */
 
-#define DESKS 3
-#define LANE DESKS /* the third writer's; each desk has a lane too */
+#define WORKSPACES 3
+#define LANE WORKSPACES /* the third writer's; each workspace has a lane too */
 #define SLOTS 5
 #define PLUG 15
 
 /* The phase. */
-byte epoch = 1, desk, source;
+byte epoch = 1, workspace, source;
 bool mixed;
 
-/* By desk. A journal has two entries. */
-bool locked[DESKS], held[DESKS], interrupted[DESKS], staged[DESKS];
-byte next_epoch[DESKS], touched[DESKS], touched_slot[2 * DESKS], touched_block[2 * DESKS];
+/* By workspace. A journal has two entries. */
+bool locked[WORKSPACES], held[WORKSPACES], interrupted[WORKSPACES], staged[WORKSPACES];
+byte next_epoch[WORKSPACES], touched[WORKSPACES], touched_slot[2 * WORKSPACES], touched_block[2 * WORKSPACES];
 
-byte lane_block[DESKS + 1], lane_slot[DESKS + 1], lane_epoch[DESKS + 1];
+byte lane_block[WORKSPACES + 1], lane_slot[WORKSPACES + 1], lane_epoch[WORKSPACES + 1];
 
 /* A slot holds 0, PLUG or a block. A lifetime is birth + 16 * death, with 256 if it was revived. */
 byte slot[SLOTS], value[PLUG + 1];
@@ -55,20 +55,20 @@ inline may_stop_or_die() {
 }
 
 inline check() { assert(VISIBLE == 1 && value[slot[FIND(epoch)]] == commits) }
-inline keep_turn() { if :: desk == me :: else -> goto leave fi }
+inline keep_lock() { if :: workspace == me :: else -> goto leave fi }
 inline set_phase(e, m, commit) {
   if
-  :: atomic { desk == me -> epoch = e; mixed = m; commits = commits + commit; done = done || (commit && !first); check() }
+  :: atomic { workspace == me -> epoch = e; mixed = m; commits = commits + commit; done = done || (commit && !first); check() }
   :: else -> goto leave
   fi
 }
 inline swap(at, from, to) { d_step { slot[at] = (slot[at] == from -> to : slot[at]); check() } }
-inline plug(at) { if :: atomic { slot[at] == 0 && desk == me }; swap(at, 0, PLUG) :: else fi }
+inline plug(at) { if :: atomic { slot[at] == 0 && workspace == me }; swap(at, 0, PLUG) :: else fi }
 
 inline touch(at, block) {
   d_step { touched_slot[2 * me + touched[me]] = at; touched_block[2 * me + touched[me]] = block; touched[me]++ };
 #ifndef WITHOUT_CHECK
-  keep_turn()
+  keep_lock()
 #endif
 }
 
@@ -83,7 +83,7 @@ inline clear_lanes() {
 #ifndef WITHOUT_OUTRUN
      :: atomic { slot[at] == old -> fresh++; life[fresh] = life[old]; value[fresh] = value[old] };
         d_step { lane_block[me] = old; lane_slot[me] = at; lane_epoch[me] = epoch };
-        keep_turn();
+        keep_lock();
         swap(at, old, fresh);
         d_step { lane_block[me] = 0; lane_slot[me] = 0; lane_epoch[me] = 0 }
      :: slot[at] != old
@@ -105,7 +105,7 @@ inline abandon() {
 #endif
      if
      :: atomic { slot[at] == old -> seen = life[old] };
-        keep_turn();
+        keep_lock();
         atomic {
           if
           :: life[old] != seen
@@ -129,7 +129,7 @@ inline unlink_dead() {
   do
   :: atomic { touched[me] > 0 -> at = touched_slot[2 * me + touched[me] - 1]; old = touched_block[2 * me + touched[me] - 1] };
      seen = (slot[at] == old -> DEATH(life[old]) : 0);
-     keep_turn();
+     keep_lock();
      if :: seen != 0 -> swap(at, old, 0) :: else fi;
      d_step { touched[me]--; at = 0; old = 0; seen = 0 }
   :: else -> break
@@ -143,18 +143,18 @@ proctype writer(bool first) {
   short seen;
 again:
   if
-  :: atomic { !locked[desk] -> me = desk; locked[me] = true };
+  :: atomic { !locked[workspace] -> me = workspace; locked[me] = true };
      d_step { interrupted[me] = interrupted[me] || held[me]; held[me] = true }
 #ifndef WITHOUT_TAKING
   :: atomic {
-       locked[desk] -> me = 0;
-       do :: me == desk || me == source || locked[me] -> me++ :: else -> break od;
-       locked[me] = true; held[me] = true; desk = me
+       locked[workspace] -> me = 0;
+       do :: me == workspace || me == source || locked[me] -> me++ :: else -> break od;
+       locked[me] = true; held[me] = true; workspace = me
      }
 #endif
   fi;
   may_stop_or_die();
-  /* Turn::inherit(). */
+  /* WriterLock::inherit(). */
   if
   :: atomic { source != me -> at = source; staged[me] = staged[at] };
      d_step {
@@ -162,12 +162,12 @@ again:
        for (i : 0 .. 1) { touched_slot[2 * me + i] = touched_slot[2 * at + i]; touched_block[2 * me + i] = touched_block[2 * at + i] };
        i = 0; at = 0
      };
-     if :: atomic { desk == me -> source = me } :: else -> goto leave fi
+     if :: atomic { workspace == me -> source = me } :: else -> goto leave fi
   :: else
   fi;
   /* Editor::settle(). */
   seen = (staged[me] && epoch < next_epoch[me]);
-  keep_turn();
+  keep_lock();
   clear_lanes();
   if
   :: seen -> abandon()
@@ -178,7 +178,7 @@ again:
   if :: staged[me] -> unlink_dead() :: else fi;
   /* Editor::change(). */
   d_step { next_epoch[me] = epoch + 1; touched[me] = 0; at = FIND(epoch); old = slot[at] };
-  keep_turn();
+  keep_lock();
   staged[me] = true;
   set_phase(next_epoch[me] - 1, true, 0);
   d_step { fresh++; life[fresh] = next_epoch[me]; value[fresh] = value[old] + 1; vacant = VACANT };
@@ -201,14 +201,14 @@ stopped:
 
 /* Writer::prepare() and Writer::commit_beside_others(). */
 proctype replacer() {
-  byte at, old, in_epoch, at_desk;
+  byte at, old, in_epoch, in_workspace;
 end:
-  atomic { !mixed && desk == source -> in_epoch = epoch; at_desk = desk; at = FIND(epoch); old = slot[at] };
+  atomic { !mixed && workspace == source -> in_epoch = epoch; in_workspace = workspace; at = FIND(epoch); old = slot[at] };
   d_step { lane_block[LANE] = old; lane_slot[LANE] = at; lane_epoch[LANE] = in_epoch };
   if
-  :: !held[at_desk] && !interrupted[at_desk];
+  :: !held[in_workspace] && !interrupted[in_workspace];
      if
-     :: epoch == in_epoch && !mixed && desk == at_desk;
+     :: epoch == in_epoch && !mixed && workspace == in_workspace;
         MAY_STOP(true);
         d_step {
           if
@@ -220,7 +220,7 @@ end:
      fi
   :: else
   fi;
-  d_step { lane_block[LANE] = 0; lane_slot[LANE] = 0; lane_epoch[LANE] = 0; at = 0; old = 0; in_epoch = 0; at_desk = 0 };
+  d_step { lane_block[LANE] = 0; lane_slot[LANE] = 0; lane_epoch[LANE] = 0; at = 0; old = 0; in_epoch = 0; in_workspace = 0 };
 stopped:
   skip
 }

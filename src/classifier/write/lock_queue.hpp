@@ -1,5 +1,5 @@
-// What the writers that wait for a table's turn tell each other, so that thousands of them cost its holder no
-// more than two do.
+// What the writers that wait for a table's writer lock tell each other, so that thousands of them cost its
+// holder no more than two do.
 //
 // Waiters poll, since a waiter that had to be woken would depend on a thread that may be paused. They book
 // their looks, which bounds the rate of all looks together. They share what they have seen of the holder, so
@@ -15,11 +15,11 @@
 
 namespace gracetree::classifier {
 
-class TurnQueue {
+class LockQueue {
  public:
   static constexpr host::Duration kLookGap = std::chrono::microseconds(10);
 
-  // Books a look at the turn, and returns how long to wait for it.
+  // Books a look at the lock, and returns how long to wait for it.
   host::Duration book_look(host::Instant now) noexcept {
     host::Instant booked = booked_until_.load(host::kRelaxed);
     host::Instant own;

@@ -11,9 +11,9 @@ namespace gracetree::protocol {
 /// Earlier than any time a driver passes, yet safe to add durations to and subtract from.
 inline constexpr Time kLongAgo = Time(Duration::min() / 4);
 
-class Turn {
+class PollClock {
  public:
-  explicit Turn(Time now) : now_(now), wake_(now + std::chrono::seconds(1)) {}
+  explicit PollClock(Time now) : now_(now), wake_(now + std::chrono::seconds(1)) {}
 
   [[nodiscard]] Time now() const { return now_; }
   [[nodiscard]] Time wake() const { return wake_; }
