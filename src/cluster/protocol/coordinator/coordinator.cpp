@@ -104,12 +104,12 @@ class CoordinatorMachine final : public Coordinator {
     try {
       const Time confirmed_before = store_.confirmed_at();
       const LogStore::News news = store_.receive(std::move(reply), now);
-      if (news.foreign) {
+      if (news.head == LogStore::HeadChange::kForeign) {
         if (leading()) step_down("another coordinator has taken over", now);
         observe(confirmed_before, now);
       } else if (root_) {
         root_->receive(news, now);
-      } else if (news.written) {
+      } else if (news.head == LogStore::HeadChange::kWritten) {
         start_loading(now);
       } else if (loading_ && news.values) {
         replay_.receive(*news.values);

@@ -105,7 +105,8 @@ void Root::take_removal(Remove remove, Time now) {
 }
 
 void Root::receive(const LogStore::News& news, Time now) {
-  if (news.written && committing_ && store.head().point != committing_->previous)
+  if (news.head == LogStore::HeadChange::kWritten && committing_ &&
+      store.head().point != committing_->previous)
     note_commit(*std::exchange(committing_, nullptr), now);
   if (news.values) backfill_.receive(*news.values, now);
 }

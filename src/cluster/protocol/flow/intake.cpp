@@ -34,7 +34,7 @@ void Intake::add(Run&& run, Time now) {
   const Sequence first = run.first;
   if (!origin.runs.try_emplace(first, Queued{std::move(run), now}).second) return;
   bytes_ += size;
-  stuck_ = false;
+  unstick();
   urgent_ = urgent_ || expedited;
 }
 
@@ -51,7 +51,7 @@ bool Intake::add_own(const Record& record, Address root) {
   run.member = root;
   run.append(record);
   bytes_ += run.size();
-  stuck_ = false;
+  unstick();
   return true;
 }
 
@@ -170,8 +170,11 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
     origin.runs.erase(origin.runs.begin());
     if (has_next(origin)) line.emplace(origin.served, incarnation);
   }
-  overflowed_ = !line.empty();
-  stuck_ = batch.runs.empty() && !overflowed_;
+  if (line.empty()) {
+    last_take_ = batch.runs.empty() ? Take::kStuck : Take::kOpen;
+  } else {
+    last_take_ = Take::kOverflowed;
+  }
   return oldest;
 }
 
@@ -184,7 +187,7 @@ std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes, Time now
 }
 
 void Intake::note_commit() {
-  stuck_ = false;
+  unstick();
   std::erase_if(origins_, [](const auto& each) { return each.second.runs.empty(); });
 }
 

@@ -35,10 +35,12 @@ class Intake {
   void note_commit();
 
   /// Whether take() may find any.
-  [[nodiscard]] bool has_runs(Time now) const { return bytes_ > 0 && (!stuck_ || now >= reopens_at_); }
+  [[nodiscard]] bool has_runs(Time now) const {
+    return bytes_ > 0 && (last_take_ != Take::kStuck || now >= reopens_at_);
+  }
   [[nodiscard]] bool has_controls() const { return !controls_.empty(); }
   /// Whether the last take() left runs only because the batch was full.
-  [[nodiscard]] bool overflowed() const { return overflowed_; }
+  [[nodiscard]] bool overflowed() const { return last_take_ == Take::kOverflowed; }
   /// The last of that member's records that are in the log, in the batch under way, or here without a gap.
   [[nodiscard]] Sequence received(const Member& member) const;
   [[nodiscard]] std::optional<Time> oldest_arrival() const;
@@ -48,6 +50,12 @@ class Intake {
   [[nodiscard]] bool is_superseded(Incarnation incarnation) const;
 
  private:
+  /// How a take() has left the queue.
+  enum class Take : std::uint8_t {
+    kOpen,
+    kOverflowed,  ///< Runs were left only because the batch was full.
+    kStuck,       ///< No run fitted, and nothing has changed since.
+  };
   struct Queued {
     Run run;
     Time since;
@@ -79,6 +87,9 @@ class Intake {
   bool has_next(Origin& origin);
   void clear(Origin& origin);
   void find_namesakes();
+  void unstick() {
+    if (last_take_ == Take::kStuck) last_take_ = Take::kOpen;
+  }
 
   const Config& config_;
   const Ledger& ledger_;
@@ -94,8 +105,7 @@ class Intake {
   std::optional<Time> large_ended_at_ = kLongAgo;  ///< Empty from taking a large run until the next take().
   std::pair<Incarnation, Time> last_behind_{{}, kLongAgo};  ///< The last that had to catch up.
   bool urgent_ = false;
-  bool overflowed_ = false;
-  bool stuck_ = false;             ///< The last try found no run that fits, and nothing has changed since.
+  Take last_take_ = Take::kOpen;
   Time reopens_at_ = Time::max();  ///< When a run that the last try left may first be taken.
 };
 

@@ -77,7 +77,7 @@ Time HostMachine::poll(Time now) {
                        .wants_ledger = lacks_ledger(),
                        .cached = feed_.doubts_cache(),
                        .admitted = admitted_ || state_ == HostState::kMember,
-                       .leaving = leaving_,
+                       .leaving = is_leaving(),
                        .lineage = lineage_,
                        .history = ledger_ && in_step() ? ledger_->history() : History{}});
   children_.dismiss_if(
@@ -127,9 +127,12 @@ void HostMachine::request(Control control) {
   sender_.request(std::move(control));
 }
 
+void HostMachine::set_draining(bool draining) {
+  if (!is_leaving()) exit_ = draining ? Exit::kDraining : Exit::kStaying;
+}
+
 void HostMachine::leave() {
-  leaving_ = !is_keeper();
-  done_with_handlers_ = leaving_ && outbox_.drained();
+  if (!is_keeper()) exit_ = outbox_.drained() ? Exit::kDoneWithHandlers : Exit::kLeaving;
   retried_at_ = kLongAgo;
 }
 
@@ -158,7 +161,7 @@ HostStatus HostMachine::status() const {
 }
 
 Refusal HostMachine::closed(Time now) const {
-  if (leaving_ || draining_) return Refusal::kNotMember;
+  if (exit_ != Exit::kStaying) return Refusal::kNotMember;
   if (outbox_.has_lost_track() || lacks_ledger()) return Refusal::kUnavailable;
   // A record's verdict would have to wait for the replica.
   if (feed_.is_held(now)) return Refusal::kRetiredLimit;
@@ -275,11 +278,12 @@ void HostMachine::poll_requests(PollClock& clock, const Ledger& ledger, ParentSe
   outbox_.find_track(ledger, driver_);
   if (!caught_up_ && finder_.parent() && caught_up(clock.now())) retried_at_ = kLongAgo;
   // Its last records may be waiting for room that only its own handlers can make.
-  done_with_handlers_ = done_with_handlers_ || (leaving_ && outbox_.drained());
-  if (state_ == HostState::kMember && !feed_.restoring() && !done_with_handlers_ &&
-      !(draining_ && outbox_.drained()))
+  if (exit_ == Exit::kLeaving && outbox_.drained()) exit_ = Exit::kDoneWithHandlers;
+  const bool starts_handlers =
+      exit_ == Exit::kStaying || (exit_ != Exit::kDoneWithHandlers && !outbox_.drained());
+  if (state_ == HostState::kMember && !feed_.restoring() && starts_handlers)
     duty_.start_due(ledger, self_.incarnation, driver_);
-  const bool wants = state_ != HostState::kMember || leaving_ || duty_.has_finished() ||
+  const bool wants = state_ != HostState::kMember || is_leaving() || duty_.has_finished() ||
                      outbox_.withdrawal(ledger) || namesakes_clear_at_ != ledger.members_changed_at();
   if (wants && clock.every(retried_at_, 3 * config_.heartbeat)) request_controls(ledger);
   if (std::vector<Position> tickets = duty_.take_unreported(); !tickets.empty()) {

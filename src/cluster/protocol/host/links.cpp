@@ -94,7 +94,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
                ", which this replica has applied");
       break;
     case Reason::kLogDiffers:
-      if (leaving_ && refuse.start != LogPoint{}) return finish(Departure::kLeft, now);
+      if (is_leaving() && refuse.start != LogPoint{}) return finish(Departure::kLeft, now);
       complain("refusing the cluster's log: it differs from what this replica has applied through position " +
                have);
       break;

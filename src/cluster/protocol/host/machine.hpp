@@ -36,7 +36,7 @@ class HostMachine final : public Host {
   Admission submit(const Record& record, Time now) override;
   Admission synchronize(bool expedited, Time now) override;
   void set_notices(std::vector<Notice> notices) override;
-  void set_draining(bool draining) override { draining_ = draining; }
+  void set_draining(bool draining) override;
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] const Ledger* ledger() const override { return ledger_.get(); }
@@ -136,6 +136,15 @@ class HostMachine final : public Host {
   void poll_requests(PollClock& clock, const Ledger& ledger, ParentSender::Pace pace);
   ParentSender::Pace poll_reports(PollClock& clock);
 
+  /// How far the host is on its way out of the cluster. Only kDraining leads back to kStaying.
+  enum class Exit : std::uint8_t {
+    kStaying,
+    kDraining,          ///< See Host::set_draining.
+    kLeaving,           ///< See Host::leave. Handlers still start, to make room for the last records.
+    kDoneWithHandlers,  ///< Leaving and drained. A handler that reads would now wait at a closed door.
+  };
+  [[nodiscard]] bool is_leaving() const { return exit_ >= Exit::kLeaving; }
+
   struct Chase {
     Position target;
     Time since;
@@ -177,9 +186,7 @@ class HostMachine final : public Host {
 
   std::optional<Chase> chase_;
   bool caught_up_ = false;
-  bool draining_ = false;
-  bool leaving_ = false;
-  bool done_with_handlers_ = false;  ///< For good, since one that reads would now wait at a closed door.
+  Exit exit_ = Exit::kStaying;
   bool has_namesake_ = false;
   Position namesakes_clear_at_;
   Time retried_at_ = kLongAgo;

@@ -57,7 +57,7 @@ void HostMachine::request_controls(const Ledger& ledger) {
   const Member* self = member();
   // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
   const bool may_join = caught_up_ && !driver_.proof_pending();
-  if (leaving_) {
+  if (is_leaving()) {
     // Only a running host can release its earlier incarnations.
     const bool alone = namesakes_clear_at_ == ledger.members_changed_at();
     if (alone && outbox_.drained() && duty_.idle())

@@ -180,9 +180,9 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     require(reply.head.empty() || head.cluster_id == config_.cluster_id, "it belongs to another cluster");
     const bool newer = std::pair(head.epoch, head.writes) > std::pair(head_.epoch, head_.writes);
     if (newer || reply.id >= head_known_from_) {
-      news.written = write_ && reply.head == *write_->request.puts.back().second;
-      news.foreign = !news.written;
-      if (news.written) write_time_ += (now - write_->since - write_time_) / 4;
+      const bool written = write_ && reply.head == *write_->request.puts.back().second;
+      news.head = written ? HeadChange::kWritten : HeadChange::kForeign;
+      if (written) write_time_ += (now - write_->since - write_time_) / 4;
       write_.reset();
       head_ = head;
       head_bytes_ = reply.head;
@@ -190,7 +190,7 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     }
   }
   if (reply.head == head_bytes_) confirmed_at_ = std::max(confirmed_at_, issued.mapped());
-  if (news.written || news.foreign) error_.clear();
+  if (news.head != HeadChange::kNone) error_.clear();
   if (read_ && read_->includes(reply.id)) {
     read_.reset();
     std::uint64_t largest = 1;

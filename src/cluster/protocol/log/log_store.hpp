@@ -61,10 +61,14 @@ KeyRange batches_between(std::uint64_t after, std::uint64_t through);
 
 class LogStore {
  public:
+  enum class HeadChange : std::uint8_t {
+    kNone,
+    kWritten,  ///< The pending write took effect.
+    kForeign,  ///< Someone else has changed the head. Any pending write is void.
+  };
   /// What a reply has shown.
   struct News {
-    bool written = false;  ///< The pending write took effect.
-    bool foreign = false;  ///< Someone else has changed the head. Any pending write is void.
+    HeadChange head = HeadChange::kNone;
     std::optional<std::vector<Frame>> values;  ///< The answer to the pending read.
   };
 
