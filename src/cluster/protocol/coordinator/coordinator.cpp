@@ -252,6 +252,7 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void become_root(Replay::Result replayed, Time now) {
+    ensure(!root_, "a root resigns before its coordinator takes over again");
     const Head& head = store_.head();
     root_ =
         std::make_unique<Root>(config_, driver_, store_, std::move(replayed.ledger), std::move(replayed.log),

@@ -2,6 +2,8 @@
 
 #include <queue>
 
+#include "cluster/protocol/invariant.hpp"
+
 namespace gracetree::protocol {
 namespace {
 
@@ -189,6 +191,7 @@ std::optional<Time> Intake::take(BatchBody& batch, std::uint64_t bytes, Time now
 void Intake::note_commit() {
   unstick();
   std::erase_if(origins_, [](const auto& each) { return each.second.runs.empty(); });
+  ensure((bytes_ == 0) == (origins_.empty() && !own_), "the intake counts bytes exactly while it holds runs");
 }
 
 Sequence Intake::received(const Member& member) const {
@@ -219,6 +222,7 @@ void Intake::take_controls(BatchBody& batch) {
     size += encoded.size();
     batch.controls.push_back(std::move(controls_.front()));
   }
+  ensure(encoded_.size() == controls_.size(), "only a control that is queued bars its repeats");
 }
 
 }  // namespace gracetree::protocol

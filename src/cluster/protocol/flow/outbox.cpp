@@ -1,5 +1,7 @@
 #include "cluster/protocol/flow/outbox.hpp"
 
+#include "cluster/protocol/invariant.hpp"
+
 namespace gracetree::protocol {
 namespace {
 
@@ -266,6 +268,9 @@ std::optional<Probe> Outbox::poll(PollClock& clock, const Ledger& ledger) {
   probed_at_ = clock.now();
   clock.wake_by(probed_at_ + patience);
   ++unanswered_;
+  ensure(committed_ <= sent_ && sent_ <= runs_.size(),
+         "an outbox has committed, then sent, then unsent runs");
+  ensure(!open_ || sent_ < runs_.size(), "a run never grows once it has been sent");
   return Probe{self_.incarnation, self_.session, runs_[sent_ - 1].last(), ++probes_};
 }
 

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cluster/protocol/invariant.hpp"
+
 namespace gracetree::protocol {
 
 void Writers::grant(Incarnation origin, Writer* writer, std::optional<Probed> probed) {
@@ -24,6 +26,8 @@ void Writers::forget_idle(Time now) {
     if (idle && writer.direct) --direct_;
     return idle;
   });
+  const auto direct = std::ranges::count_if(writers_, [](const auto& each) { return each.second.direct; });
+  ensure(std::cmp_equal(direct, direct_), "the count of direct writers is exact");
 }
 
 void Writers::note_run(const Run& run, bool directly, Time now) {

@@ -35,6 +35,7 @@ class LogCache {
   [[nodiscard]] bool is_recent(std::uint64_t offset) const { return offset + capacity_ / 2 >= head().offset; }
   /// Where they end.
   [[nodiscard]] const LogPoint& point(std::uint64_t batches) const {
+    ensure(reaches(batches), "only a cached point is looked up");
     return batches == base_.batches ? base_ : entries_[batches - 1 - base_.batches].point;
   }
   /// The end of the last batch that lies wholly at or before `position`, unless that is before base().

@@ -81,6 +81,7 @@ void LogStore::read(KeyRange range, Time now) {
 }
 
 void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
+  ensure(!write_, "one write is pending at a time");
   StoreRequest request;
   if (config_.coordinators > 1) request.erase = pieces_of(head_.point.batches + 1);
   write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
