@@ -331,10 +331,27 @@ Each rig still starts its own agents, in a few lines: the audit logs every start
 
 ### Names that remain
 
-*Seal* and *witness* now mean etcd's in `src`, apart from the public `seal()`, `seal_batch` and the `.witness` file of 0.5.0. `seal()` and `Terms` are in released headers, and stay.
-These were left because other work was changing the same files:
+As a name in `src`, *turn* now means a reader's time on a shared core, but for one class. *Seal* and *witness* mean etcd's. Older pages of this journal, the names of some cases and the patches in `experiments/` have the old words:
 
-- *Turn* still has three meanings. `protocol::Turn` is in 30 files, and the classifier's `Turn`, `Desk`, `Seat`, `Grip` and `Trail` in 21.
-- `seal_batch`, `Patience`, `Verdicts::Span`, `Applier::persist`, the replica's `Mark`, the index's `Place`, keeper, spare, leeway, tier, ring and bell.
-- `ThreadState` has seven bools, and the host's protocol, the intake and etcd's restart have clusters of them too.
-- `src/cluster` has ten calls of `ensure`, and `src/classifier` none.
+| Was | Is |
+|---|---|
+| The classifier's `Turn`, `TurnQueue`, `Desk`, `Seat`, `Furniture`, `Trail` | `WriterLock`, `LockQueue`, `Workspace`, `Binding`, `LaneParts`, `UnlinkLog` |
+| The index's `Place`; the replica's `Mark`, `spare`, `leeway` | `IndexEntry`; `AppliedPosition`, `retired_reserve`, `undeclared_allowance` |
+| `protocol::Turn`, `seal_batch` | `PollClock`, `encode_batch` |
+| `Verdicts::Span`, `Applier::persist` | `VerdictRun`, `retry_until_done` |
+| The turn of the event loop, of a sweeper, at a turnstile | iteration, lease, attempt |
+| The timetable's `ring` and `bell`; the default domain's `tiers` | `wake`, `futex_of`; `domain_chain` |
+
+Seven of the protocol's bools became three enums: `HostMachine::Exit`, `Intake::Take` and `LogStore::HeadChange`. `src/cluster` has 17 calls of `ensure`, up from ten.
+A wrong one would end a user's agent, so none of the new ones depends on what a peer, a disk or a client sends.
+
+**Nothing changed in behaviour.** The simulator's traces are the same, byte for byte, for 430 seeds of `chaos` on 1 to 20 hosts, and for runs of `drills`, `blackout`, `age` and `steps`.
+The objects of `src` outside the protocol have the same machine code, apart from one that another change had altered.
+
+These remain:
+
+- A client's turn in `Submissions`, `Patience` and a coordinator's keeper, since fixes were changing the same files. Quantum, `QueueDeadline` and checkpointer would be better.
+- `Grip`, `Writer::in_turn`, `turns_lost_`, `seal()` and `Terms` are in released headers. The regions `classifier.desk.N` and `classifier.trail`, and the `.witness` file, are stored names.
+- "In turn" and "take turns" are still used as plain English.
+- `ThreadState` has seven bools, and etcd's restart has a cluster too. `KeeperNews` has four, which are its wire format.
+- `src/classifier` has no `ensure`.
