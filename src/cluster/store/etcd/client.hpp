@@ -32,6 +32,8 @@ class Client {
   void compact(std::uint64_t revision, std::chrono::milliseconds timeout);
   /// Shrinks this member's database, which serves nobody meanwhile.
   void defragment();
+  /// Brings `bytes_in_use` up to date within a few seconds, on every member. etcd counts only when it writes.
+  void recount_free_pages();
   /// Whether a linearizable read succeeds. Does not throw.
   bool has_quorum(std::chrono::milliseconds timeout = std::chrono::milliseconds(500));
   /// Throws unless one does.

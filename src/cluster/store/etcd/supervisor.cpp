@@ -45,6 +45,8 @@ RestartMachine::Names names_of(const Config& config) {
   return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
 }
 
+bool is_mostly_unused(const OwnStatus& status) { return status.bytes_in_use < status.database_bytes / 4; }
+
 }  // namespace
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
@@ -201,6 +203,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     // The leader's agent may be paused while a root writes.
     if ((is_root_ ? is_root_() : leads_) && std::exchange(compacted_, status.revision) != status.revision)
       client.compact(status.revision, timeout);
+    recount_once_idle(status);
   } catch (const LocalFailure&) {
     if (found.result != Probe::Result::kQuorum) return {};
   } catch (const std::exception&) {
@@ -245,12 +248,22 @@ void Supervisor::watch_for_damage() {
   }
 }
 
+// Pages that the last compaction freed can count as used until etcd writes again, which an idle one never
+// does.
+void Supervisor::recount_once_idle(const OwnStatus& status) {
+  const auto now = Clock::now();
+  if (std::exchange(revision_seen_, status.revision) != status.revision) recount_at_ = now + kBloatPatience;
+  if (!recount_at_ || now < *recount_at_) return;
+  if (status.database_bytes > kBloatedBytes && !is_mostly_unused(status))
+    clients_[self_]->recount_free_pages();
+  recount_at_.reset();
+}
+
 // Shrinking stops this member, which would unseat a root. So the root's member only keeps from leading, since
 // joiners copy the leader's file.
 bool Supervisor::wants_to_shrink(const OwnStatus& status) {
   const auto now = Clock::now();
-  if (status.database_bytes <= kBloatedBytes || status.bytes_in_use >= status.database_bytes / 4)
-    bloated_since_ = now;
+  if (status.database_bytes <= kBloatedBytes || !is_mostly_unused(status)) bloated_since_ = now;
   if (now - bloated_since_ < kBloatPatience) return false;
   if (!is_root_ || !is_root_()) return true;
   bloated_since_ = now;

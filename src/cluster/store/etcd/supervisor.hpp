@@ -49,6 +49,7 @@ class Supervisor {
   Probe probe(Coordinator target, std::chrono::milliseconds timeout);
   void update_address(const Members& members, MemberId own);
   bool wants_to_shrink(const OwnStatus& status);
+  void recount_once_idle(const OwnStatus& status);
   Peers ask_peers(std::chrono::milliseconds timeout);
   [[nodiscard]] std::chrono::milliseconds longest_round_trip() const;
   void redial(const Peers& peers);
@@ -90,6 +91,8 @@ class Supervisor {
   Time check_at_;
   std::string damage_;  // The last that was warned of.
   Time bloated_since_ = std::chrono::steady_clock::now();
+  std::uint64_t revision_seen_ = 0;
+  std::optional<Time> recount_at_;
 
   mutable std::mutex mutex_;  // Guards the next three. It is never held across I/O.
   RestartMachine machine_;
