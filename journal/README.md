@@ -120,6 +120,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Figures of earlier releases](earlier-figures.md)
 - [Measurements after the redesign](measurements-after-the-redesign.md)
 - [The durable job after the second round of tuning](durable-job-after-tuning.md)
+- [The durable job before release 0.6.0](durable-job-at-0-6.md)
 - [The main job with no disk, beside the peers and 0.5.0](beside-the-peers.md)
 - [The sweep before 0.6.0](sweep-before-0-6.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
