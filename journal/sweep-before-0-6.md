@@ -35,7 +35,7 @@ so only the first was quiet. The answers agreed in every draw of commands. Each 
 
 ## Causes
 
-The sweep did not run again after the commits that are named here.
+These were written before [the second run](#the-second-run), which includes the commits named here.
 
 | Slowdown | Cause | Evidence |
 |---|---|---|
@@ -44,7 +44,44 @@ The sweep did not run again after the commits that are named here.
 | The load of 52004, by 46 ms, and edits of 300,000 rules | Building and editing a forest, which 0.5.0 lacked at that size | Inferred from [the loads of other policies](loading-policies.md). fdd02335 and 368ecec4 shorten the two |
 | Four writers' new matches in 1,000 ranges, 52018 | Probably edits of overlapping ranges in a forest | Not profiled |
 | The load of 52016, 86 ms against 46 | Probably the spread of so short a command | Loads of 1,000 rules took 46 to 148 ms under 0.5.0, and 69 to 86 now. 52014 is the same kind of draw |
-| Frees in 52019, 16.6 µs against 12.4 | Probably the hypervisor, since p99 was 3.8 ms | Two small forms of the draw, nine times each on three busy cores, gave 6.3 against 6.3 and 23.0 against 25.1. Without lingering they gave 6.3 and 21.8. A third, five times under heavier load, gave 35 against 26 |
+| Frees in 52019, 16.6 µs against 12.4 | First put down to the hypervisor, since p99 was 3.8 ms. The second run speaks against that | Two small forms of the draw, nine times each on three busy cores, gave 6.3 against 6.3 and 23.0 against 25.1. Without lingering they gave 6.3 and 21.8. A third, five times under heavier load, gave 35 against 26 |
 
-**Seed 52005 is open.** Its readers make all the replacements, and half alter a match. Both releases exited with 1, and the reasons that the sweep printed were cut from the saved output. The same file passed three times of three on three cores.
-The guess is that under 95% of the scheduled replacements were made in time, with 28 cores competing for one turn. That is not shown.
+**Seed 52005.** Its readers make all the replacements, and half alter a match. Both releases exited with 1, and the reasons that the sweep printed were cut from the saved output. The same file passed three times of three on three cores.
+
+## The second run
+
+51569d78 ran against 0.5.0 in every draw that had a figure over 1.1, in 52023, and in three new draws. The method and the size of the machine were the same. Cores waited 2.75 s during 52019 and 52015 together, and at most 0.6 s in each other part.
+The answers agreed in every draw of commands.
+
+| Seed | Load | Apply | Lookup | List |
+|---|---|---|---|---|
+| 52002 | 0.54 | 0.95 | 0.95 | 1.03 |
+| 52004 | 1.11 | 0.91 | 0.47 | 1.03 |
+| 52008 | 0.98 | 0.89 | 0.75 | 1.08 |
+| 52010 | 0.85 | 0.98 | 0.99 | 0.96 |
+| 52012 | 0.54 | 0.85 | 0.78 | 0.96 |
+| 52014 | 0.60 | 0.86 | 0.95 | **1.16** |
+| 52016 | 0.59 | 0.88 | 1.03 | **1.18** |
+| 52018 | 0.55 | **1.49** | 1.02 | 1.11 |
+| 52020 | 0.75 | 1.00 | 1.05 | 1.07 |
+| 52022 | 0.60 | 0.98 | 1.01 | **1.18** |
+| 53002: a block list of 30,000, actions, 1 writer | 0.48 | 0.78 | 0.94 | 1.05 |
+| 53004: 30,000 ranges, groups, 1 writer | 0.57 | 0.93 | 0.85 | 0.97 |
+| 53008: a block list of 300,000, inserts, 4 writers | 0.69 | 0.82 | 0.80 | 1.03 |
+
+| Seed | A read | p50 | p99 |
+|---|---|---|---|
+| 52015 | 1.00 | 0.62 | 0.76 |
+| 52019 | 1.00 | **1.58** | **29** |
+| 52023 | 1.00 | 1.02 | 1.00 |
+
+These slowdowns remain:
+
+- **Frees in 52019:** p50 is 21.0 µs against 13.3, and p99 is 4.1 ms against 0.14. No new round was as good as an old one, and the first run gave nearly the same p99, so this is probably a regression. Its cause is unknown.
+  The draw has 256 processors, a 2 MB table, 2 million skewed reads and 200,000 replacements a second, and its readers make half of the replacements.
+- **Four writers' new matches in 52018:** 176 ms against 118. It is still not profiled.
+- **The load of 52004:** 235 ms against 211, with rounds that overlap.
+- **A list of 1,000 rules:** up to 2.6 ms longer.
+
+**Seed 52005** ran three times on each program, in turn, through `gracetree run --check inline --json`. No run had a violation or a wrong answer. 51569d78 passed all three. 0.5.0 failed two for missing 95% of the schedule:
+"only 568947 of 600000 scheduled replacements were accepted outside faults", and the same with 554497. The failure of 0d15ae1d probably had that reason too, but it did not recur on the new code, so that is not shown.
