@@ -22,7 +22,7 @@ struct NewRule {
 };
 
 struct BuildOptions {
-  unsigned threads = 0;     // the most that build, each as a processor; 0 for one a housekeeping core
+  unsigned threads = 0;     // the most processors that build; 0 for one a housekeeping core, up to 32
   std::uint64_t bytes = 0;  // of all the rules' blocks, if known: that much is taken at once, on huge pages
 };
 

@@ -26,6 +26,8 @@ constexpr std::size_t kRunsForWorker = 4;
 // One worker takes the rules in the order given, which gives a small table the same tuples each time.
 constexpr std::uint64_t kRulesWorthAThread = 1 << 16;
 constexpr std::uint64_t kBytesWorthAThread = 32 << 20;
+// Each is a processor, and a member has only kProcessorsForCommands beyond its readers.
+constexpr unsigned kMostWorkersByDefault = 32;
 constexpr unsigned kMostPlanners = 8;  // A plan's steps last for milliseconds, and each starts its threads.
 
 void require(Status status) {
@@ -55,8 +57,9 @@ class TableBuilder::Impl {
     const CoreList cores = housekeeping_cores(table_.domain());
     workers_.emplace_back(cores, [this] { reporting([this] { hold(); }); });
     wait_until([this] { return static_cast<bool>(index_); });
-    const unsigned threads = threads_for(
+    unsigned threads = threads_for(
         options_.threads, std::max(most_ / kRulesWorthAThread, options_.bytes / kBytesWorthAThread), cores);
+    if (options_.threads == 0) threads = std::min(threads, kMostWorkersByDefault);
     try {
       for (unsigned i = 1; i < threads; ++i)
         workers_.emplace_back(cores, [this, i] { reporting([this, i] { help(i); }); });

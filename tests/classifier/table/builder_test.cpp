@@ -1,4 +1,6 @@
 // Building a second table and switching to it.
+#include <sched.h>
+
 #include <thread>
 
 #include "classifier/table/view.hpp"
@@ -55,6 +57,16 @@ TEST_F(Builds, ThreadsThatAddOneKeyAgreeOnWhichStays) {
     ASSERT_EQ(table_.lookup(generator.packet(index)), rules[index]);
   }
   expect_no_leak();
+}
+
+// A member has few places beyond its readers', and the rest of a load needs some of them.
+TEST_F(Builds, AMachineWithManyCoresKeepsPlacesForOtherProcessors) {
+  const std::vector<unsigned> many_cores(256, static_cast<unsigned>(sched_getcpu()));
+  const Domain domain = Domain::anonymous({.heap_bytes = 256 << 20, .housekeeping_cores = many_cores});
+  const Table table = Table::create(domain);
+  const TableBuilder builder(table, 2'400'000);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));  // for its threads to take their places
+  EXPECT_LE(domain.snapshot().processors.size(), 32);
 }
 
 TEST_F(Builds, ALargeTableGivesEachCommonShapeATuple) {
