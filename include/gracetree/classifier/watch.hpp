@@ -25,7 +25,9 @@ struct WatchedChange {
 
 class RuleWatch {
  public:
-  // Gives the changes after `revision`. It needs no agent. Throws InputError if the host has no such table.
+  // Gives the changes after `revision`. Throws InputError if the host has no such table. The agent is needed
+  // only to name a host that the cluster file lacks: such a host's first change waits while the agent is
+  // down, and next() may then return half a second late.
   RuleWatch(const cluster::Config& config, cluster::MemberIndex host, std::uint64_t revision,
             std::string_view table = kMainTableName);
   ~RuleWatch();
