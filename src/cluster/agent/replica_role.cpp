@@ -35,6 +35,7 @@ void ReplicaRole::poll(protocol::Host* host) {
     applier_.note_unread(self->joined_at);
   applier_.note_trimmed(ledger->trimmed().position);
   applier_.note_reclaimable(ledger->reclaimed_through());
+  if (keeper_) keeper_->hurry(*host, *ledger);
   if (!ledger->files().staged() && staging_ == protocol::LoadId{} && !staged_file_) return;
   follow_staging(*host, *ledger);
   if (keeper_) keeper_->poll(host);

@@ -39,6 +39,9 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
       return server_.choose_source(question);
     case FileQuestion::kKeeperState:
       return protocol::encode(keeper_state({take<std::uint64_t>(question)}));
+    case FileQuestion::kWritten:
+      on_written();
+      break;
   }
   return std::nullopt;
 }

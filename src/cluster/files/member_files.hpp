@@ -46,6 +46,8 @@ class MemberFiles {
   CheckpointShelf shelf;
   /// Answers FileQuestion::kKeeperState, on a coordinator.
   std::function<KeeperState(protocol::Position needed)> keeper_state;
+  /// Hears FileQuestion::kWritten there.
+  std::function<void()> on_written;
 
  private:
   Requests::Reply answer(std::string_view question);

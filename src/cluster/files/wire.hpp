@@ -13,6 +13,8 @@ enum class FileQuestion : std::uint8_t {
   /// The position from which on the asker needs a checkpoint, or 0 (64). The answer is an encoded
   /// KeeperState.
   kKeeperState,
+  /// The sender has just written a checkpoint, so its state is worth asking for. There is no answer.
+  kWritten,
 };
 
 /// The frames of a stream that carries one file.

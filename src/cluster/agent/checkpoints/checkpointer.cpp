@@ -5,6 +5,12 @@
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+/// A tick comes early once the replica has applied one part in this many of the log's limit.
+constexpr std::uint64_t kTicksInLog = 8;
+
+}  // namespace
 
 Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applier)
     : context_(context),
@@ -12,8 +18,10 @@ Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applie
       applier_(applier),
       inventory_(context, files, applier),
       policy_(context.protocol_config(), context.self),
-      asking_(context.config.coordinator_count()) {
+      asking_(context.config.coordinator_count()),
+      newest_of_(asking_.size()) {
   files.keeper_state = std::bind_front(&Checkpointer::state, this);
+  files.on_written = std::bind_front(&Checkpointer::ask_others, this);
 }
 
 protocol::KeeperNews Checkpointer::news() const {
@@ -44,7 +52,14 @@ void Checkpointer::poll(protocol::Host* host) {
   host->set_stored_files(reported_ = stored_files);
 }
 
+void Checkpointer::hurry(protocol::Host& host, const protocol::Ledger& ledger) {
+  const std::uint64_t due = looked_at_ + context_.logged.log_limit_bytes / kTicksInLog;
+  if (has_news_ || (ledger.point().offset > due && applier_.holding().point.offset > due)) tick(&host);
+}
+
 void Checkpointer::tick(protocol::Host* host) {
+  has_news_ = false;
+  looked_at_ = applier_.holding().point.offset;
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
   // A batch is applied only if it extends the replica's own history.
   follows_ = ledger != nullptr && host->status().problem.empty() &&
@@ -68,10 +83,30 @@ void Checkpointer::ask_others() {
                            kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
                              asking_[other] = false;
                              auto state = KeeperState::from(reply);
-                             if (state) policy_.heard(other, state->news, now());
+                             if (state) hear(other, state->news);
                              inventory_.heard(other, std::move(state));
                            });
   }
+}
+
+// A tick asks again, so the same answer must not bring on another.
+void Checkpointer::hear(MemberIndex other, const protocol::KeeperNews& news) {
+  policy_.heard(other, news, now());
+  if (std::exchange(newest_of_[other], news.newest) != news.newest) note_available(news.newest);
+}
+
+void Checkpointer::tell_others() {
+  for (MemberIndex other = 0; other < asking_.size(); ++other) {
+    if (other == context_.self) continue;
+    context_.requests.call(other, Service::kFiles, pack(FileQuestion::kWritten), kFileQuestionTimeout,
+                           [](const Requests::Reply&) {});
+  }
+}
+
+void Checkpointer::note_available(const std::optional<CheckpointFile>& checkpoint) {
+  if (!checkpoint || checkpoint->point.batches <= context_.checkpoint.batches) return;
+  has_news_ = true;
+  context_.poll_soon();
 }
 
 void Checkpointer::start_work(const protocol::Ledger& ledger) {
@@ -89,6 +124,8 @@ void Checkpointer::start_work(const protocol::Ledger& ledger) {
   applier_.write_checkpoint([this](protocol::Duration cost) {
     writing_ = false;
     policy_.wrote(cost, now());
+    tell_others();
+    note_available(inventory_.newest_complete());
   });
 }
 
@@ -105,6 +142,7 @@ void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
     asio::post(context_.io, [this, checkpoint, failed] {
       copying_ = false;
       if (failed) policy_.copy_failed(checkpoint.file, now());
+      note_available(inventory_.newest_complete());
     });
   });
 }

@@ -21,6 +21,8 @@ class Checkpointer {
   void poll(protocol::Host* host);
   /// To be called a few times a second.
   void tick(protocol::Host* host);
+  /// To be called before each poll of the host. Takes a checkpoint's next step without waiting for a tick.
+  void hurry(protocol::Host& host, const protocol::Ledger& ledger);
 
   [[nodiscard]] const Inventory& inventory() const { return inventory_; }
   /// Whether the disk has lacked nothing at some time since this agent started. A later load is on two other
@@ -31,6 +33,9 @@ class Checkpointer {
   [[nodiscard]] protocol::KeeperNews news() const;
   KeeperState state(protocol::Position needed);
   void ask_others();
+  void hear(MemberIndex other, const protocol::KeeperNews& news);
+  void tell_others();
+  void note_available(const std::optional<CheckpointFile>& checkpoint);
   void start_work(const protocol::Ledger& ledger);
   void copy(const protocol::CheckpointPolicy::Copy& copy);
 
@@ -40,8 +45,11 @@ class Checkpointer {
   Inventory inventory_;
   protocol::CheckpointPolicy policy_;
   std::vector<Pin> pins_;
-  std::vector<bool> asking_;  // For each coordinator.
+  std::vector<bool> asking_;  // For each coordinator, as is the next.
+  std::vector<std::optional<CheckpointFile>> newest_of_;
   protocol::StoredFiles reported_;
+  std::uint64_t looked_at_ = 0;  // The replica's offset in the log at the last tick.
+  bool has_news_ = false;        // Of a checkpoint, since then.
   bool follows_ = false;
   bool writing_ = false;
   bool copying_ = false;

@@ -209,7 +209,9 @@ void Root::poll_files(PollClock& clock) {
     const std::size_t away = config.reclaims_by_host ? behind : watch_.count_silent();
     if (std::optional<Abort> abort = load_.poll(away, clock)) intake_.add(std::move(*abort));
   }
-  if (now - trim_checked_at_ < config.heartbeat / 2 || losses_.log_lost()) return;
+  // The next batch may be a large one, and a trim that missed it would wait for all its pieces.
+  const bool is_urgent = !committing_ && ledger.load().log > config.log_limit / 2;
+  if ((!is_urgent && now - trim_checked_at_ < config.heartbeat / 2) || losses_.log_lost()) return;
   trim_checked_at_ = now;
   if (const std::optional<Publish> publish = trimmer_.next_publish()) intake_.add(*publish);
   if (const std::optional<Trim> trim = trimmer_.next_trim(complete_, reception_.awaited_after(now)))
