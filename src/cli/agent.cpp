@@ -72,7 +72,7 @@ void leave_signposts(const std::string& file) {
 void grow_arenas_in_large_steps() {
   // NOLINTBEGIN(concurrency-mt-unsafe): mallopt() locks the allocator
   ::mallopt(M_TOP_PAD, 48 << 20);
-  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The first call ends its adapting.
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // A mapping takes that lock too.
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
@@ -81,11 +81,13 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   const StopSignals stop;
   const bool is_coordinator = config.members[self].role == cluster::Role::kCoordinator;
   // open_etcd_store() sets the allocator otherwise.
-  if (!is_coordinator || config.coordinator_count() == 1) grow_arenas_in_large_steps();
+  const bool uses_etcd = is_coordinator && config.coordinator_count() > 1;
+  if (!uses_etcd) grow_arenas_in_large_steps();
 
   auto domain = open_own_domain(config, self);
   const auto replica = classifier::make_replica(domain, {.compact = is_coordinator});
   cluster::Agent agent(config, self, domain, *replica);
+  if (!uses_etcd) grow_arenas_in_large_steps();  // The agent has lowered the threshold.
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {
     // SIGHUP comes from a closed terminal or a log rotator, and neither asks for the member to stop.

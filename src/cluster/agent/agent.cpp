@@ -1,4 +1,6 @@
 // Puts one member together, and runs its event loop.
+#include <malloc.h>
+
 #include <asio/post.hpp>
 
 #include "cluster/agent/checkpoints/log_check.hpp"
@@ -33,6 +35,15 @@ Config checked(Config config, MemberIndex member, const Replica& replica) {
     throw Error(fmt::format("the cluster has no member number {}", member));
   check_credentials(config, member);
   return config;
+}
+
+/// Once glibc has freed one large record, it serves the next from its heaps, where each of its copies then
+/// leaves a hole that stays in memory.
+void map_large_records() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): mallopt() locks the allocator
+  ::mallopt(M_MMAP_THRESHOLD, kLongFrameBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kLongFrameBytes);  // As glibc would have set it.
+  // NOLINTEND(concurrency-mt-unsafe)
 }
 
 /// The application knows members by their places in its cluster file, and knows of no others.
@@ -101,6 +112,8 @@ class Agent::Impl {
     if (context_.is_coordinator() &&
         domain.counters().heap_bytes >= config_.heap_bytes + kBarredHandlersBytes)
       verdicts_.expect_handlers();
+    // open_etcd_store() sets the allocator otherwise.
+    if (!context_.is_coordinator() || config_.coordinator_count() == 1) map_large_records();
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };

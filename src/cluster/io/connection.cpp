@@ -7,6 +7,14 @@
 #include "host/os/cancellation.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+/// Otherwise each connection would keep the room of the longest frame that it ever carried.
+void shrink_if_oversized(std::string& buffer) {
+  if (buffer.capacity() > kLongFrameBytes && buffer.size() < kLongFrameBytes / 2) buffer.shrink_to_fit();
+}
+
+}  // namespace
 
 Connection::Connection(Socket socket, std::optional<TlsSession> tls, std::size_t frame_limit)
     : socket_(std::move(socket)), tls_(std::move(tls)), frame_limit_(frame_limit) {
@@ -111,8 +119,9 @@ void Connection::consume(std::string_view bytes) {
   }
   if (received_.empty()) {
     received_.assign(bytes);
-  } else {
-    received_.erase(0, received_.size() - bytes.size());
+  } else if (bytes.size() < readable) {
+    received_.erase(0, readable - bytes.size());
+    shrink_if_oversized(received_);
   }
   // A long frame is not to be moved each time that it outgrows the buffer. Its length has been checked.
   if (std::string_view start = received_; is_open() && start.size() >= kReadBytes)
@@ -166,6 +175,7 @@ void Connection::write_queued() {
   // Moving a long backlog up after each write would cost more than sending it.
   if (2 * written_ >= wire_.size()) wire_.erase(0, std::exchange(written_, 0));
   if (wire_.empty()) {
+    shrink_if_oversized(wire_);
     if (tls_ && tls_->established() && queued_bytes() > 0) flush_soon();
     return;
   }

@@ -10,6 +10,8 @@
 namespace gracetree::cluster {
 
 inline constexpr std::size_t kMaxFrameBytes = (16 << 20) + 64;
+/// Only a large record makes a longer frame. That is rare, so its memory is not kept for the next.
+inline constexpr std::size_t kLongFrameBytes = 4 << 20;
 
 struct Frame {
   std::uint8_t type = 0;

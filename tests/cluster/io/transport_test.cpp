@@ -128,6 +128,21 @@ TEST_F(Links, SendALongMessageInSlicesWithoutCopyingIt) {
   EXPECT_TRUE(second.received == (std::vector<std::string>{"before", noise, "between", noise}));
 }
 
+TEST_F(Links, DoNotKeepTheMemoryOfALongMessage) {
+  auto& first = open(0, config_);
+  auto& second = open(1, config_);
+  first.transport.send(1, Channel::kProtocol, "before");
+  ASSERT_TRUE(run_until([&] { return !second.received.empty(); }));
+  const auto message = std::make_shared<const std::string>(8 << 20, 'x');
+  const auto allocated = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  const auto before = allocated();
+  first.transport.send_shared(1, Channel::kProtocol, message);
+  ASSERT_TRUE(run_until([&] { return second.received.size() == 2; }));
+  EXPECT_TRUE(second.received.back() == *message);
+  second.received.clear();
+  EXPECT_LT(allocated(), before + message->size());
+}
+
 TEST_F(Links, ReportARefusedDialAndRecover) {
   auto& first = open(0, config_);
   first.transport.send(1, Channel::kProtocol, "lost");

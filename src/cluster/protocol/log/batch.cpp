@@ -84,6 +84,9 @@ void Run::tally(const Record& record) {
   }
   if (record.retired_bytes != last_retired_) flags |= kNamesRetired;
   const bool flagged = flags != implied_flags(last_client_);
+  // The few bytes that follow a large update must not move it.
+  if (record.update.size() > kLargeRunBytes)
+    records_.bytes.reserve(records_.bytes.size() + Load::of(record).log + kRunBytes);
   Encoder encoder(records_.bytes);
   encoder(2 * record.update.size() + (flagged ? 1 : 0));
   records_.bytes.append(record.update);

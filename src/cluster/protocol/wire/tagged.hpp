@@ -107,6 +107,8 @@ class TaggedEncoder {
   }
 
   bool put_bytes(Tag tag, std::string_view bytes) {
+    // The fields that follow a long one must not move it.
+    if (constexpr std::size_t kLong = 1 << 20; bytes.size() > kLong) out_.reserve(bytes.size() + kLong);
     if (!bytes.empty()) out_.add_bytes(tag, bytes.data(), bytes.size());
     return !bytes.empty();
   }
