@@ -46,6 +46,20 @@ void DraftFile::write_at(std::uint64_t offset, std::string_view bytes) {
   file_->write_behind();
 }
 
+void DraftFile::write_ahead(std::uint64_t offset, std::string_view bytes) {
+  file_->write_at(offset, bytes);
+  if (!path_.empty()) ahead_ = std::max(ahead_, offset + bytes.size());
+}
+
+bool DraftFile::catch_up(const std::function<bool()>& should_stop) {
+  for (std::uint64_t offset = 0; offset < ahead_; offset += kWriteStepBytes) {
+    if (should_stop()) return false;
+    file_->write_out(offset, kWriteStepBytes);
+  }
+  ahead_ = 0;
+  return true;
+}
+
 void DraftFile::rename_to(const fs::path& path) {
   rename_durably(path_, path);
   path_.clear();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "cluster/files/manifest.hpp"
@@ -22,11 +23,18 @@ class DraftFile {
   /// In memory, for a member whose disk fails.
   DraftFile();
   DraftFile(DraftFile&& other) noexcept
-      : path_(std::exchange(other.path_, {})), file_(std::move(other.file_)), unwritten_(other.unwritten_) {}
+      : path_(std::exchange(other.path_, {})),
+        file_(std::move(other.file_)),
+        unwritten_(other.unwritten_),
+        ahead_(other.ahead_) {}
   DraftFile& operator=(DraftFile&&) = delete;
   ~DraftFile();
 
   void write_at(std::uint64_t offset, std::string_view bytes);
+  /// The same, but it does not keep to the disk's pace. catch_up() does that later.
+  void write_ahead(std::uint64_t offset, std::string_view bytes);
+  /// False if it was stopped first.
+  [[nodiscard]] bool catch_up(const std::function<bool()>& should_stop);
   /// Flush it first.
   void rename_to(const fs::path& path);
   [[nodiscard]] const std::shared_ptr<const File>& file() const { return file_; }
@@ -35,6 +43,7 @@ class DraftFile {
   fs::path path_;
   std::shared_ptr<const File> file_;
   std::uint64_t unwritten_ = 0;  // Bytes that the disk has not been asked to write.
+  std::uint64_t ahead_ = 0;      // The end of what write_ahead() has written.
 };
 
 /// Thread-safe. Failures throw Error; Malformed means that bytes were read, and are wrong.

@@ -177,12 +177,13 @@ class FileFetcher::Fetch {
     };
     const Pace asked = owner_.pace_of(id_);
     send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms),
-                                               static_cast<std::uint8_t>(asked == Pace::kFull)));
+                                               static_cast<std::uint8_t>(asked != Pace::kBackground)));
     const auto listed = receive(stream, FileFrame::kManifest, wait);
     if (!listed) return;
     Manifest manifest = Manifest::decode(*listed);
     if (manifest.id() != id_) throw Malformed("it sent another file's list of chunks");
     if (!arrival_) begin(std::move(manifest));
+    if (asked == Pace::kAheadOfDisk) arrival_->run_ahead();
 
     std::vector<std::uint32_t> missing;
     std::string request;
@@ -238,12 +239,18 @@ class FileFetcher::Fetch {
   void begin(Manifest manifest) {
     writing([&] {
       arrival_.emplace(store_, std::move(manifest), medium_);
+      if (owner_.pace_of(id_) == Pace::kAheadOfDisk) arrival_->run_ahead();
       arrival_->take_local_chunks([this] { return is_unwanted(); });
     });
   }
 
   void finish_if_whole() {
     if (!arrival_ || !arrival_->copy().is_whole()) return;
+    const auto should_stop = [this] {
+      owner_.note_part(id_, Clock::now());  // Whoever waits for the flush must see progress.
+      return is_unwanted();
+    };
+    if (!writing([&] { return arrival_->catch_up(should_stop); })) return;
     writing([this] { arrival_->finish(); });
     arrival_.reset();
   }
@@ -321,13 +328,14 @@ std::optional<MemberIndex> FileFetcher::origin_of(const FileId& id) const {
   return found == origins_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void FileFetcher::await(const FileId& id, const OnStall& on_stall, const std::function<bool()>& reached) {
+void FileFetcher::await(const FileId& id, Pace pace, const OnStall& on_stall,
+                        const std::function<bool()>& reached) {
   std::uint64_t arrived = 0;
   for (auto since = Clock::now();;) {
     on_stall(std::chrono::duration_cast<milliseconds>(Clock::now() - since));
     const std::uint64_t seen = store_.arrivals();
     if (reached()) return;
-    fetch(id);
+    fetch(id, pace);
     store_.await_arrival(seen, kPoll);
     if (const std::uint64_t now = store_.arrivals(id); std::exchange(arrived, now) != now)
       since = Clock::now();
@@ -336,12 +344,12 @@ void FileFetcher::await(const FileId& id, const OnStall& on_stall, const std::fu
 }
 
 std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, OnStall on_stall,
-                                              std::atomic<std::uint64_t>* consumed) {
+                                              std::atomic<std::uint64_t>* consumed, Pace pace) {
   return std::make_unique<BlockInput>([this, pin = store_.pin(id), on_stall = std::move(on_stall), consumed,
-                                       index = std::size_t{0}, offset = std::uint64_t{0}]() mutable {
+                                       pace, index = std::size_t{0}, offset = std::uint64_t{0}]() mutable {
     std::optional<std::string> chunk;
     if (offset == pin->bytes) return std::string();
-    await(*pin, on_stall, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
+    await(*pin, pace, on_stall, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
     ++index;
     offset += chunk->size();
     if (consumed != nullptr) *consumed = offset;
@@ -350,7 +358,7 @@ std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, OnStall on_stall
 }
 
 void FileFetcher::await_flushed(const FileId& id, const OnStall& on_stall) {
-  await(id, on_stall, [&] { return store_.is_flushed(id); });
+  await(id, Pace::kFull, on_stall, [&] { return store_.is_flushed(id); });
 }
 
 std::future<Requests::Reply> ask_about_files(Context& context, MemberIndex coordinator,

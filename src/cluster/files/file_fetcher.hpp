@@ -23,8 +23,9 @@ class FileFetcher {
   /// Told how long nothing has arrived, many times a second. It throws to end the wait.
   using OnStall = std::function<void(std::chrono::milliseconds stalled)>;
 
-  /// A file that nobody waits for is fetched slowly, so that it costs the log's traffic little.
-  enum class Pace : std::uint8_t { kFull, kBackground };
+  /// A file that nobody waits for is fetched slowly, so that it costs the log's traffic little. A host that
+  /// is being restored does not even wait for its disk, since its copy is only a cache.
+  enum class Pace : std::uint8_t { kAheadOfDisk, kFull, kBackground };
 
   FileFetcher(Context& context, FileStore& store) : context_(context), store_(store) {}
   ~FileFetcher() { stop(); }
@@ -44,7 +45,7 @@ class FileFetcher {
 
   /// The file's contents, which can be read while they are being fetched. `consumed` counts the bytes.
   std::unique_ptr<BlockInput> open(const FileId& id, OnStall on_stall,
-                                   std::atomic<std::uint64_t>* consumed = nullptr);
+                                   std::atomic<std::uint64_t>* consumed = nullptr, Pace pace = Pace::kFull);
   /// Waits until this member has a whole, flushed copy of a pinned file.
   void await_flushed(const FileId& id, const OnStall& on_stall);
 
@@ -59,7 +60,7 @@ class FileFetcher {
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
   void note_part(const FileId& id, Clock::time_point came_at);
-  void await(const FileId& id, const OnStall& on_stall, const std::function<bool()>& reached);
+  void await(const FileId& id, Pace pace, const OnStall& on_stall, const std::function<bool()>& reached);
 
   Context& context_;
   FileStore& store_;

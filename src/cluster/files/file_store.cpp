@@ -321,7 +321,8 @@ bool FileStore::Arrival::add(std::size_t index, std::string_view bytes) {
 }
 
 void FileStore::Arrival::write(std::size_t index, std::string_view bytes) {
-  draft_.write_at(copy_->manifest().chunks()[index].offset, bytes);
+  const std::uint64_t offset = copy_->manifest().chunks()[index].offset;
+  runs_ahead_ ? draft_.write_ahead(offset, bytes) : draft_.write_at(offset, bytes);
   copy_->note_sound(index, FileCopy::quick_hash(bytes));
   store_.note_arrival();
 }

@@ -37,6 +37,11 @@ class FileStore {
     void take_local_chunks(const std::function<bool()>& should_stop);
     /// False if those are not the chunk's bytes. Throws Error if they cannot be written.
     [[nodiscard]] bool add(std::size_t index, std::string_view bytes);
+    /// From now on, chunks do not wait for the disk. Call catch_up() before finish().
+    void run_ahead() { runs_ahead_ = true; }
+    [[nodiscard]] bool catch_up(const std::function<bool()>& should_stop) {
+      return draft_.catch_up(should_stop);
+    }
     /// Makes the whole copy the store's.
     void finish();
 
@@ -47,6 +52,7 @@ class FileStore {
     Medium medium_;
     DraftFile draft_;
     std::shared_ptr<FileCopy> copy_;
+    bool runs_ahead_ = false;
   };
 
   /// `warn` is told of each copy that turns out to be damaged or unreadable.

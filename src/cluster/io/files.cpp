@@ -92,6 +92,12 @@ void File::write_behind() const {
     throw_errno("flush", path_);
 }
 
+void File::write_out(std::uint64_t offset, std::uint64_t bytes) const {
+  if (::sync_file_range(fd_, static_cast<off_t>(offset), static_cast<off_t>(bytes),
+                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0)
+    throw_errno("flush", path_);
+}
+
 bool File::try_lock() const {
   struct flock lock {};
   lock.l_type = F_WRLCK;

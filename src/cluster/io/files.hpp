@@ -47,6 +47,8 @@ class File {
   void sync_data() const;
   /// Waits for what the last call started, and starts writing out what has been written since.
   void write_behind() const;
+  /// Writes out those bytes, and waits for them. It is no flush.
+  void write_out(std::uint64_t offset, std::uint64_t bytes) const;
   /// Takes the lock that the kernel drops when this process dies. False if another process holds it.
   [[nodiscard]] bool try_lock() const;
   /// The process that holds that lock, if another does.

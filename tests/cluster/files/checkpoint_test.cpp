@@ -1,4 +1,23 @@
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "cluster/files/loading_rig.hpp"
+
+namespace {
+std::atomic<bool> first_hosts_disk_stalls{false};
+}  // namespace
+
+// Takes the place of the C library's in this program.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int sync_file_range(int fd, off64_t offset, off64_t count, unsigned flags) {
+  const auto path = [fd] {
+    return std::filesystem::read_symlink("/proc/thread-self/fd/" + std::to_string(fd));
+  };
+  while (first_hosts_disk_stalls && path().string().find("/host0/") != std::string::npos)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  return static_cast<int>(::syscall(SYS_sync_file_range, fd, offset, count, flags));
+}
 
 namespace gracetree::cluster {
 namespace {
@@ -58,6 +77,32 @@ TEST_F(Checkpoints, AHostRestoresThoughEveryCopyIsDamagedInAnotherPlace) {
     for (MemberIndex member = 0; member < 3; ++member) damage(rig, member, 0.05 + 0.45 * member);
   });
   EXPECT_TRUE(rig.all_hold(contents_));
+}
+
+TEST_F(Checkpoints, AHostRestoresOneWithoutWaitingForItsDiskAndCachesItLater) {
+  LoadingRig rig(1, 1);
+  fill(rig);
+  restart_with_empty_hosts(rig, [] { first_hosts_disk_stalls = true; });
+  EXPECT_TRUE(rig.all_hold(contents_));
+  EXPECT_TRUE(rig.joins(rig.host(0)));
+  EXPECT_EQ(newest(rig, rig.host(0)), fs::path());
+  first_hosts_disk_stalls = false;
+  EXPECT_TRUE(eventually([&] { return !newest(rig, rig.host(0)).empty(); }));
+}
+
+TEST_F(Checkpoints, TheFirstRecordThatFindsTheLogFullWaitsForOne) {
+  LoadingRig rig(1, 1);
+  rig.make_the_log_small();
+  rig.start_all();
+  rig.replica(0).holds_checkpoint = true;
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const std::string half(rig.config.log_limit_bytes / 2, '#');
+  EXPECT_TRUE(client.submit({.update = half}));
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(client.submit({.update = half}).outcome, Outcome::kStoreFull);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 500ms);
+  rig.replica(0).holds_checkpoint = false;
+  EXPECT_TRUE(eventually([&] { return bool(client.submit({.update = half})); }));
 }
 
 TEST_F(Checkpoints, ACoordinatorAppliesRecordsWhileItWritesOne) {

@@ -142,11 +142,13 @@ void Checkpoints::note_logged(const CheckpointFile& checkpoint) {
 
 void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check,
                        const Restore& restore) {
-  const auto contents =
-      files_.fetcher.open(checkpoint.file, [&, patience = patience_until(stop_)](auto stalled) {
-        patience(stalled);
-        if (check) check(stalled);
-      });
+  using Pace = FileFetcher::Pace;
+  const auto on_stall = [&, patience = patience_until(stop_)](auto stalled) {
+    patience(stalled);
+    if (check) check(stalled);
+  };
+  const auto contents = files_.fetcher.open(checkpoint.file, on_stall, nullptr,
+                                            context_.is_coordinator() ? Pace::kFull : Pace::kAheadOfDisk);
   restore(read_header(files_, checkpoint, *contents), *contents);
   // A replica that caught the stream's exception must not take a part of the snapshot for the whole.
   contents->rethrow_failure();

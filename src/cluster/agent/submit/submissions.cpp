@@ -10,6 +10,10 @@ using protocol::Refusal;
 
 /// While answers take longer than this, a flood's further records might miss their second, and are not taken.
 constexpr auto kLateAnswer = 500ms;
+/// A log that stays full for this long is held by something, and records are then refused at once.
+constexpr auto kTrimWait = 500ms;
+/// No record waits for a trim beyond this age, since its verdict is due within a second.
+constexpr auto kOldestAwaitingTrim = 800ms;
 /// What one client may hand to the host before the next has its turn.
 constexpr std::size_t kTurnBytes = 16 << 10;
 /// A record counts for no more than this in a backlog, since a single large one is no surge.
@@ -137,7 +141,8 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && !source->next_is_large() &&
            host.has_room(now));
   source->record_bytes_ -= taken;
-  source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
+  if (taken > 0 || !source->held_by_)
+    source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
   return !source->waiting_.empty();
 }
 
@@ -153,7 +158,8 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
     const Request request = Request::take_from(after);
     const auto [outcome, passing] = admit(source, bundle, request, host, now);
     // Only the host can tell that a resent request is not in the log, so it is here that its wait ends.
-    if (passing && now - bundle.since < source->wait_for_room_) {
+    if ((passing && now - bundle.since < source->wait_for_room_) ||
+        (outcome == Outcome::kStoreFull && awaits_trim(*host.ledger(), bundle.since, now))) {
       source->held_by_ = outcome;
       break;
     }
@@ -168,6 +174,12 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
     source->waiting_.pop_front();
   }
   return taken;
+}
+
+bool Submissions::awaits_trim(const protocol::Ledger& ledger, protocol::Time since, protocol::Time now) {
+  const std::uint64_t trimmed = ledger.trimmed().batches;
+  if (!full_log_ || full_log_->trimmed != trimmed) full_log_ = FullLog{trimmed, now};
+  return now - full_log_->since < kTrimWait && now - since < kOldestAwaitingTrim;
 }
 
 // Moves the bundle past one request. The caller sends the last stretch of `refusals`.

@@ -7,6 +7,7 @@
 // - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
 //   A normal synchronize is never refused for waiting: it goes on once the records before it have an answer.
 //   A resent request may be in the log already, and is never refused for waiting.
+// - A log that has only just filled is usually about to be trimmed, so a record waits a moment for that.
 // - Consecutive requests that fare alike are kept, and answered, as one.
 #pragma once
 
@@ -100,6 +101,11 @@ class Submissions {
     Outcome outcome = Outcome::kOk;  ///< kOk if the answer is yet to come.
     bool may_pass = false;           ///< It is refused for something that a wait may end.
   };
+  /// When a record first found the log full, since the trim to that many batches.
+  struct FullLog {
+    std::uint64_t trimmed = 0;
+    protocol::Time since;
+  };
   struct Unfreed {
     protocol::Position last;
     std::uint64_t count = 0;
@@ -113,6 +119,8 @@ class Submissions {
                                protocol::Time now);
   [[nodiscard]] Taking admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
                              const Request& request, protocol::Host& host, protocol::Time now);
+  /// For a record that came at `since`, and finds the log full.
+  bool awaits_trim(const protocol::Ledger& ledger, protocol::Time since, protocol::Time now);
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
@@ -130,6 +138,7 @@ class Submissions {
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
   protocol::Patience::Holdups holdups_;
+  std::optional<FullLog> full_log_;
   std::uint64_t refused_ = 0;
   protocol::RecentMax queue_time_;
   LatencyBuckets retire_to_free_{};
