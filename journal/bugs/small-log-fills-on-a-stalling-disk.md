@@ -1,29 +1,40 @@
-# A small log fills for a moment in a healthy cluster
+# A small log filled for a moment in a healthy cluster
 
-**Partly fixed.** The audit's `cluster-torrent` still failed with seed 262177. The run has since been changed, as below, and no longer meets what remains.
+**Found by** the audit's `cluster-torrent`, with seeds 262177 and 68970. It offers 12 MB a second, and now and then a record of 8 MiB, to a log of 24 MiB.
 
-**Symptom.** It offers 12 MB a second to a log of 24 MiB. With every member well, about 200 to 340 records were refused as `kStoreFull`, and a host's memory grew by over 20 MB. Nothing was lost or wrong.
+**Symptom.** With every member well, hundreds of records were refused as `kStoreFull`, and a host's memory grew by up to 27 MB where `bounded` allows 18. Nothing was lost or wrong.
 
-**Wrong guesses.** We blamed a stalling disk, but it failed at the 28th second again with no flush over 21 ms. [Checkpoints beside the applier](../frozen-checkpoints.md) play no part, since the audit's replica has no `freeze`.
+**Cause of the refusals.** Those seeds draw two large records within 0.15 to 0.6 s. Of the 22.5 MiB that records may use, they leave 6.5, or 0.57 s of the stream. So a correct system can pass both draws.
+But checkpoints began at least 0.55 s apart, the way from one to a trim had four waits for a tick of 0.1 s, and no trim is committed between the pieces of a large batch. A record that came meanwhile was refused at once.
 
-**Cause.** That seed twice draws two records of 8 MiB about half a second apart. They leave room for 0.57 s of the stream. But checkpoints began at least 0.55 s apart, whatever the log's size,
-and the way from one to a trim has four more waits for a tick of 0.1 s.
+**Cause of the growth.** Each connection kept the room of its longest frame. And once glibc has freed one large block it serves the next from its heaps, where each copy of a record left a hole that stayed in memory.
 
-**Fix.** The pause ends once the log has grown by an eighth of its limit. In one run each on a quiet disk, breaches of `verdicts` fell from 337 to 2, and memory stayed within its bound.
-The two that remain came at the times of the second large records.
+**Fix.**
 
-**Test.** `Policy.PausesAfterACheckpointUnlessTheLogFillsMeanwhile`.
+1. The pause between checkpoints ends once the log has grown by an eighth of its limit. By itself, in one run each, that cut the breaches of `verdicts` from 337 to 2.
+2. Such growth also brings on the tick. The writer tells the other coordinators, each reports its copy at once, and past half the limit the root looks for a trim before every batch.
+   The simulator runs that root. Its checkpoints still wait for ticks, since the rules for writing, logging and trimming are as before.
+3. A record that finds the log full waits for a trim, until the log has been full for 0.5 s. After that, records are refused at once until the next trim.
+4. A connection gives up a buffer of over 4 MiB, and an `Agent` has glibc map blocks of that size. `gracetree agent` keeps its threshold of 32 MiB, [for the applier's sake](../bulk-work-yields.md), and so its holes.
 
-**Next.** Start the copy, and report it, without waiting for ticks. That has not been tried.
+The last three were measured only together. These are all the runs, each on four cores of a machine with a load of 50 to 100:
 
-**On shared cores.** Two runs before the fix had other clusters on their four cores. They had 13,057 and 2,440 refusals, which began with `kBusy`. In the second, nothing was committed for 0.6 s, with no slow flush. That was not explained.
+| | Before them; one run of each seed | With them; two runs of each |
+|---|---|---|
+| Breaches of `verdicts` | 432, 115 | None |
+| Breaches of `bounded` | 2, 2 | None |
+| Hosts' memory | 62 to 135 MiB | 56 to 102 MiB |
 
-## The change to the run
+**Cost.** The first refusal at a log that stays full comes 0.5 s later. Mapped blocks are faulted in anew: side by side, a large record typically took 0.55 to 0.65 s, against 0.45 to 0.5.
+A host's memory still rises by 8 MiB for each large record in its cache of 48 MiB, and falls as that leaves.
 
-Before the fix it also failed with seed 68970: one of two large records 0.2 s apart was refused, and a host's memory grew by 17 MB. Large records move a host's memory up and down in steps of 8 MiB, where `bounded` allows 8 to 18 MB.
-That is no leak: hosts that were offered 153 to 178 of them in a minute, against a full log, stayed at 66, 102 and 113 MiB after the first 6 s.
+**Test.** `Policy.PausesAfterACheckpointUnlessTheLogFillsMeanwhile`, `Checkpoints.TheFirstRecordThatFindsTheLogFullWaitsForOne` and `Links.DoNotKeepTheMemoryOfALongMessage`. Only the run covers the early ticks and the threshold.
 
-So the run's stream now has no large records. They come after the last weighing, ten times as often, against the full log. Its checks and limits are as before, every other cluster run keeps such records, and `kept-log` is still caught.
-But no run now offers them to a healthy cluster with so small a log. The change was made on the guess that such a log is simply full, before the delays above were known.
+**Wrong turns.** We blamed a stalling disk, but it failed again with no flush over 21 ms. Then we took the large records out of the run's stream, on the guess that such a log is simply full. That was less strict, and was reverted: the run is unchanged.
 
-With the change and without the fix, both seeds first failed again, with `kBusy` and once with a standby's memory. Other streams and 2 GB checkpoints shared the disk and the cores, and flushes took up to 0.56 s. Both held without those neighbours.
+## What remains
+
+With other clusters and 2 GB checkpoints on the same cores and disk, earlier runs had thousands of refusals that began with `kBusy`, and once a standby's memory grew by 65 MiB. Flushes took up to 0.56 s. That was not tried again.
+
+A large record holds the log for about 0.3 s. We found no quadratic buffer and no small reads: links read 256 KiB at a time, and etcd's 64. Its batch is up to 17 writes to etcd, one after another, [so that the root keeps its seat](large-record-deposes-the-root.md).
+By the count of page faults, six members' event loops make over 20 copies of it in all, and each archive five. Three came from a string that doubled for its last few bytes, and are gone; that gain was not timed. The rest would need runs that share their frame's bytes.
