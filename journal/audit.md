@@ -331,7 +331,7 @@ Each rig still starts its own agents, in a few lines: the audit logs every start
 
 ### Names that remain
 
-As a name in `src`, *turn* now means a reader's time on a shared core, but for one class. *Seal* and *witness* mean etcd's. Older pages of this journal, the names of some cases and the patches in `experiments/` have the old words:
+As a name in `src`, *turn* now means a reader's time on a shared core. *Seal* and *witness* mean etcd's. Older pages of this journal, the names of some cases and the patches in `experiments/` have the old words:
 
 | Was | Is |
 |---|---|
@@ -339,6 +339,7 @@ As a name in `src`, *turn* now means a reader's time on a shared core, but for o
 | The index's `Place`; the replica's `Mark`, `spare`, `leeway` | `IndexEntry`; `AppliedPosition`, `retired_reserve`, `undeclared_allowance` |
 | `protocol::Turn`, `seal_batch` | `PollClock`, `encode_batch` |
 | `Verdicts::Span`, `Applier::persist` | `VerdictRun`, `retry_until_done` |
+| A client's turn in `Submissions`, `Patience`, a coordinator's keeper | quantum, `QueueDeadline`, checkpointer |
 | The turn of the event loop, of a sweeper, at a turnstile | iteration, lease, attempt |
 | The timetable's `ring` and `bell`; the default domain's `tiers` | `wake`, `futex_of`; `domain_chain` |
 
@@ -350,8 +351,7 @@ The objects of `src` outside the protocol have the same machine code, apart from
 
 These remain:
 
-- A client's turn in `Submissions`, `Patience` and a coordinator's keeper, since fixes were changing the same files. Quantum, `QueueDeadline` and checkpointer would be better.
 - `Grip`, `Writer::in_turn`, `turns_lost_`, `seal()` and `Terms` are in released headers. The regions `classifier.desk.N` and `classifier.trail`, and the `.witness` file, are stored names.
 - "In turn" and "take turns" are still used as plain English.
-- `ThreadState` has seven bools, and etcd's restart has a cluster too. `KeeperNews` has four, which are its wire format.
+- `ThreadState` has seven bools, and etcd's restart has a cluster too. `CheckpointerNews` has four, which are its wire format.
 - `src/classifier` has no `ensure`.

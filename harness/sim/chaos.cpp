@@ -22,9 +22,10 @@ class Chaos {
       world_.store().full = true;
       undo(span, [this] { world_.store().full = false; });
     } else if (kind == 18) {
-      Machine& keeper = world_.machine(static_cast<Address>(events_.below(world_.setup.config.coordinators)));
-      keeper.disk_full = true;
-      undo(span, [&keeper] { keeper.disk_full = false; });
+      Machine& checkpointer =
+          world_.machine(static_cast<Address>(events_.below(world_.setup.config.coordinators)));
+      checkpointer.disk_full = true;
+      undo(span, [&checkpointer] { checkpointer.disk_full = false; });
     } else if (events_.chance(0.3)) {
       for (Address address = 0; address < world_.size(); ++address)
         power_cycle(world_.machine(address), Disk::kKept, span);

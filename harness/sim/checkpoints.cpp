@@ -15,14 +15,14 @@ CheckpointFile file_of(const Replica& replica) {
 
 }  // namespace
 
-KeeperNews Machine::keeper_news() const {
+CheckpointerNews Machine::checkpointer_news() const {
   const Ledger* ledger = host_->ledger();
   const bool whole = !replica_.half_restored;
   return {
       .follows = ledger != nullptr && whole && host_->status().problem.empty(),
       .is_root = cluster_status().is_root,
-      .writing = keeper_->writing,
-      .resting = keeper_->policy.resting(clock()),
+      .writing = checkpointer_->writing,
+      .resting = checkpointer_->policy.resting(clock()),
       .newest = disk_.checkpoint.point.batches > 0 ? std::optional(file_of(disk_.checkpoint)) : std::nullopt};
 }
 
@@ -32,34 +32,35 @@ void Machine::keep_checkpoint(const Replica& replica) {
   world_.oracle.checkpoint_flushed(replica.point, address_);
 }
 
-void Machine::tick_keeper() {
-  Checkpointer& keeper = *keeper_;
-  const KeeperNews own = keeper_news();
+void Machine::tick_checkpointer() {
+  Checkpointer& checkpointer = *checkpointer_;
+  const CheckpointerNews own = checkpointer_news();
   for (Address other = 0; other < world_.setup.config.coordinators; ++other) {
     Machine& peer = world_.machine(other);
-    if (reaches(peer)) peer.keeper_->policy.heard(address_, own, peer.clock());
+    if (reaches(peer)) peer.checkpointer_->policy.heard(address_, own, peer.clock());
   }
-  if (own.newest && (keeper.listed.empty() || keeper.listed.back() != own.newest)) {
-    keeper.listed.push_back(*own.newest);
-    if (keeper.listed.size() > 2) keeper.listed.erase(keeper.listed.begin());
+  if (own.newest && (checkpointer.listed.empty() || checkpointer.listed.back() != own.newest)) {
+    checkpointer.listed.push_back(*own.newest);
+    if (checkpointer.listed.size() > 2) checkpointer.listed.erase(checkpointer.listed.begin());
   }
-  host_->set_stored_files({loads_.flushed(), own.follows ? keeper.listed : std::vector<CheckpointFile>{}});
-  if (!own.follows || keeper.writing || keeper.copying) return;
+  host_->set_stored_files(
+      {loads_.flushed(), own.follows ? checkpointer.listed : std::vector<CheckpointFile>{}});
+  if (!own.follows || checkpointer.writing || checkpointer.copying) return;
 
   const Duration cost = world_.events.between(1ms, 100ms);
-  if (const auto copy = keeper.policy.to_copy(own, *host_->ledger(), clock())) {
-    keeper.copying = true;
+  if (const auto copy = checkpointer.policy.to_copy(own, *host_->ledger(), clock())) {
+    checkpointer.copying = true;
     later(cost, [this, wanted = copy->checkpoint, found = find_checkpoint(copy->checkpoint.point.position)] {
-      keeper_->copying = false;
+      checkpointer_->copying = false;
       if (found) keep_checkpoint(*found);
-      if (!found || disk_full) keeper_->policy.copy_failed(wanted.file, clock());
+      if (!found || disk_full) checkpointer_->policy.copy_failed(wanted.file, clock());
     });
-  } else if (keeper.policy.should_write(own, *host_->ledger(), replica_.point, clock())) {
-    keeper.writing = true;
+  } else if (checkpointer.policy.should_write(own, *host_->ledger(), replica_.point, clock())) {
+    checkpointer.writing = true;
     later(cost, [this, cost, snapshot = replica_] {
-      keeper_->writing = false;
+      checkpointer_->writing = false;
       keep_checkpoint(snapshot);
-      keeper_->policy.wrote(cost, clock());
+      checkpointer_->policy.wrote(cost, clock());
     });
   }
 }
@@ -87,7 +88,7 @@ void Machine::advance_readers(Position at_least) {
           (!found || each.point.batches < found->point.batches))
         found = each;
     }
-    if (!found) peer.keeper_->policy.note_need(at_least);
+    if (!found) peer.checkpointer_->policy.note_need(at_least);
   }
   later(found ? world_.setup.restore_time : 10ms, [this, found] {
     if (!found) return host_->restored(std::nullopt);
@@ -113,7 +114,7 @@ void Machine::fetch_checkpoint(Position at_least) {
   replica_.half_restored |= found.has_value();
   for (Address source = 0; !found && source < world_.setup.config.coordinators; ++source) {
     Machine& peer = world_.machine(source);
-    if (reaches(peer)) peer.keeper_->policy.note_need(std::max(at_least, Position{1}));
+    if (reaches(peer)) peer.checkpointer_->policy.note_need(std::max(at_least, Position{1}));
   }
   later(found ? world_.setup.restore_time : 10ms, [this, found] {
     if (found) {

@@ -44,7 +44,7 @@ bool Loads::fetch(const FileId& file) {
   if (world_.now() < fetched_at_.try_emplace(file, world_.now() + fetch_time).first->second) return false;
   fetched_at_.erase(file);
   files_.insert(file);
-  if (is_keeper()) world_.oracle.file_flushed(file, self_);
+  if (is_checkpointer()) world_.oracle.file_flushed(file, self_);
   return true;
 }
 
@@ -82,20 +82,20 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
     }
     if (short_of_room) readiness.failure = world_.machine(self_).name() + " is short of room";
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
-    if (is_keeper()) readiness.built = readiness.ready;
+    if (is_checkpointer()) readiness.built = readiness.ready;
     readiness.arriving = arriving;
   }
   host.set_readiness(std::move(readiness));
 
   // Only coordinators are relied on, so a host keeps nothing but the staged file and its own.
   const std::vector<FileId> pins = ledger.pins();
-  if (is_keeper()) {
+  if (is_checkpointer()) {
     for (const auto& [position, file] : ledger.switches()) fetch(file);
   }
   const bool in_step = world_.machine(self_).replica().point == host.ledger()->point();
   std::erase_if(files_, [&](const FileId& file) {
-    const bool pinned = is_keeper() ? std::count(pins.begin(), pins.end(), file) > 0
-                                    : ledger.staged() && ledger.staged()->file == file;
+    const bool pinned = is_checkpointer() ? std::count(pins.begin(), pins.end(), file) > 0
+                                          : ledger.staged() && ledger.staged()->file == file;
     return in_step && !pinned && !(own_ && own_->file == file);
   });
 }

@@ -115,7 +115,7 @@ void Machine::start_agent() {
       Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
                    *this, clock());
   if (is_coordinator()) {
-    keeper_.emplace(Checkpointer{{setup.config, address_}});
+    checkpointer_.emplace(Checkpointer{{setup.config, address_}});
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());
     world_.events.after(0us, [this] { world_.store().reconsider(); });
   }
@@ -438,7 +438,7 @@ void Machine::alert(const Alert& alert) {
 
 void Machine::tick() {
   loads_.poll(*host_, incarnation_, session_);
-  if (keeper_) tick_keeper();
+  if (checkpointer_) tick_checkpointer();
   later(kTick, [this] { tick(); });
 }
 

@@ -129,7 +129,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
-  [[nodiscard]] const Ledger* keeper_ledger() const override { return host_->ledger(); }
+  [[nodiscard]] const Ledger* checkpointer_ledger() const override { return host_->ledger(); }
   [[nodiscard]] std::string name_of(Address coordinator) const override {
     return world_.machine(coordinator).name();
   }
@@ -163,11 +163,11 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void publish_notices();
   void write_periodically();
   void tick();
-  void tick_keeper();
+  void tick_checkpointer();
   void extend_cache();
   LogPoint open_cache();
   void finish_replay();
-  [[nodiscard]] KeeperNews keeper_news() const;
+  [[nodiscard]] CheckpointerNews checkpointer_news() const;
   void keep_checkpoint(const Replica& replica);
   /// The newest that a coordinator can send.
   [[nodiscard]] std::optional<Replica> find_checkpoint(Position at_least) const;
@@ -206,7 +206,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::uint64_t life_ = 0;
   std::unique_ptr<Host> host_;
   std::unique_ptr<Coordinator> coordinator_;
-  std::optional<Checkpointer> keeper_;
+  std::optional<Checkpointer> checkpointer_;
   HostState state_ = HostState::kCatchingUp;
   bool must_resend_ = false;
   unsigned unheard_withdrawals_ = 0;

@@ -13,7 +13,7 @@ void Writer::reset() {
   client_ = world_.events.draw() | 1;
   last_number_ = 0;
   queue_.clear();
-  patience_ = {};
+  queue_deadline_ = {};
   unanswered_.clear();
   waiting_.clear();
   in_log_.clear();
@@ -80,11 +80,11 @@ void Writer::feed(Host& host, Time clock) {
   for (; !queue_.empty(); queue_.pop_front()) {
     const Time now = world_.now();
     const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;
-    if (now - queue_.front() > patience_.longest_wait(queue_.size() * bytes, queue_.front(), now)) {
-      patience_.note_refusal(now);
+    if (now - queue_.front() > queue_deadline_.longest_wait(queue_.size() * bytes, queue_.front(), now)) {
+      queue_deadline_.note_refusal(now);
       note_refusal(Refusal::kBusy, queue_.front());
     } else if (host.has_room(clock)) {
-      patience_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);
+      queue_deadline_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);
       const bool has_handler = world_.events.chance(world_.setup.handler_share);
       submit(host,
              {Kind::kRecord, queue_.front(), world_.oracle.head().position, ++last_number_, has_handler},
@@ -102,7 +102,7 @@ void Writer::write(Host& host, Time clock) {
   if (!world_.writing) return feed(host, clock);
   owed_ +=
       setup.records_per_second / setup.writers * std::chrono::duration<double>(setup.writer_period).count();
-  if (queue_.empty()) patience_.note_first(events.now());
+  if (queue_.empty()) queue_deadline_.note_first(events.now());
   for (; owed_ >= 1; --owed_) queue_.push_back(events.now());
   feed(host, clock);
   for (const Kind kind : {Kind::kSynchronize, Kind::kExpedited}) {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "cluster/protocol/flow/patience.hpp"
+#include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "harness/sim/world.hpp"
 
@@ -58,7 +58,7 @@ class Writer {
   std::uint64_t last_number_ = 0;
   double owed_ = 0;
   Position freed_;
-  protocol::Patience patience_;
+  protocol::QueueDeadline queue_deadline_;
   std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.
   std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
   std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.

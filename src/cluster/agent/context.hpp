@@ -60,7 +60,7 @@ struct Context {
   std::atomic<bool> is_quiet{false};
   /// See Record::unnamed_log. Any thread may read it.
   std::atomic<bool> log_is_unnamed{false};
-  protocol::LogPoint checkpoint;  ///< A keeper's newest. Belongs to the event loop.
+  protocol::LogPoint checkpoint;  ///< A checkpointer's newest. Belongs to the event loop.
   /// Where the store's log ended at some moment since this coordinator started. Belongs to the event loop.
   std::optional<protocol::LogPoint> stored_head;
   /// By the request's "verb". Each part adds its own when it is made.

@@ -22,13 +22,15 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   [[nodiscard]] protocol::Coordinator& machine() { return *coordinator_; }
   /// To be called a few times a second.
   void tick();
-  /// As of the last tick. `awaits_checkpoint` is the keeper's.
+  /// As of the last tick. `awaits_checkpoint` is the checkpointer's.
   void describe(NodeStatus& status, bool awaits_checkpoint) const;
 
  private:
   void store(protocol::StoreRequest request) override;
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
-  [[nodiscard]] const protocol::Ledger* keeper_ledger() const override { return context_.current_ledger(); }
+  [[nodiscard]] const protocol::Ledger* checkpointer_ledger() const override {
+    return context_.current_ledger();
+  }
   [[nodiscard]] std::string name_of(protocol::Address machine) const override {
     return context_.directory().name_of(machine);
   }

@@ -1,4 +1,4 @@
-// Drives protocol::Host: on a host as a member, and on a coordinator as the keeper of checkpoints.
+// Drives protocol::Host: on a host as a member, and on a coordinator as the checkpointer of checkpoints.
 #pragma once
 
 #include "cluster/agent/checkpoints/given_up_changes.hpp"

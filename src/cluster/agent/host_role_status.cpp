@@ -9,7 +9,7 @@ bool HostRole::awaits_checkpoint() const {
   if (!host_) return true;
   const auto host = host_->status();
   // A host that refuses the log will get nothing from it, and says why.
-  return host.awaits_checkpoint || (host.problem.empty() && !replica_.keeper()->has_caught_up());
+  return host.awaits_checkpoint || (host.problem.empty() && !replica_.checkpointer()->has_caught_up());
 }
 
 std::vector<std::string> HostRole::hosts_behind() const {
@@ -35,7 +35,8 @@ std::map<MemberId, std::string> HostRole::host_names() const {
 }
 
 void HostRole::describe(NodeStatus& status) const {
-  if (const Checkpointer* keeper = replica_.keeper()) status.disk_lacks = keeper->inventory().lack();
+  if (const Checkpointer* checkpointer = replica_.checkpointer())
+    status.disk_lacks = checkpointer->inventory().lack();
   status.progress = progress();
   status.batches = marks_.batches;
   gateway_.submissions().describe(status);
@@ -67,9 +68,9 @@ void HostRole::describe(NodeStatus& status) const {
   status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
   if (status.detail.empty()) status.detail = replica_.problem();
   if (status.detail.empty() && status.state == "leaving") status.detail = handlers_.unfinished();
-  if (const Checkpointer* keeper = replica_.keeper()) {
+  if (const Checkpointer* checkpointer = replica_.checkpointer()) {
     if (!host.problem.empty()) status.disk_lacks = host.problem;
-    if (status.detail.empty() && !keeper->inventory().given_up().empty())
+    if (status.detail.empty() && !checkpointer->inventory().given_up().empty())
       status.detail = "no coordinator has the state from before the last load, so it cannot be rolled back";
   }
   if (status.detail.empty()) status.detail = unreleased();

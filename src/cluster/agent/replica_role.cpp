@@ -23,7 +23,7 @@ ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Res
       cache_(context.is_coordinator() ? nullptr : std::make_unique<HostCache>(context, files_, folder)),
       applier_(context, domain, replica, resume, files_, cache_.get(), std::move(moved)),
       origin_(context, folder, files_.store, applier_, resume) {
-  if (context.is_coordinator()) keeper_.emplace(context, files_, applier_);
+  if (context.is_coordinator()) checkpointer_.emplace(context, files_, applier_);
 }
 
 void ReplicaRole::poll(protocol::Host* host) {
@@ -35,10 +35,10 @@ void ReplicaRole::poll(protocol::Host* host) {
     applier_.note_unread(self->joined_at);
   applier_.note_trimmed(ledger->trimmed().position);
   applier_.note_reclaimable(ledger->reclaimed_through());
-  if (keeper_) keeper_->hurry(*host, *ledger);
+  if (checkpointer_) checkpointer_->hurry(*host, *ledger);
   if (!ledger->files().staged() && staging_ == protocol::LoadId{} && !staged_file_) return;
   follow_staging(*host, *ledger);
-  if (keeper_) keeper_->poll(host);
+  if (checkpointer_) checkpointer_->poll(host);
 }
 
 void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& ledger) {
@@ -47,7 +47,8 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   const protocol::LoadId load = staged ? staged->load : protocol::LoadId{};
   if (const protocol::LoadId before = std::exchange(announced_, load); before != load) {
     const protocol::LoadEnd* end = files.end_of(before);
-    if (!keeper_ && end != nullptr && end->switched_at != protocol::Position{}) loaded_file_ = staged_file_;
+    if (!checkpointer_ && end != nullptr && end->switched_at != protocol::Position{})
+      loaded_file_ = staged_file_;
     staged_file_ = staged ? files_.store.pin(staged->file) : nullptr;
     if (const protocol::Member* origin = staged ? ledger.find(staged->origin) : nullptr)
       files_.fetcher.note_origin(staged->file, origin->identity.address);
@@ -64,18 +65,18 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
   const bool is_member = context_.host() != nullptr;
   if (const Stager::Status status = applier_.staging(); status.load == load) {
     readiness.ready = is_member && status.ready ? 1 : 0;
-    readiness.built = keeper_ && status.ready ? 1 : 0;
+    readiness.built = checkpointer_ && status.ready ? 1 : 0;
     readiness.needed_bytes = status.needed_bytes;
     if (!status.failure.empty())
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
   constexpr std::chrono::seconds kLately{2};
   readiness.arriving =
-      keeper_ && FileFetcher::Clock::now() - files_.fetcher.part_came_at(staged->file) < kLately;
+      checkpointer_ && FileFetcher::Clock::now() - files_.fetcher.part_came_at(staged->file) < kLately;
   // A smaller load may be what gives a failing coordinator its memory back.
-  if (keeper_ && !applier_.trouble().failure.empty()) readiness.built = 1;
+  if (checkpointer_ && !applier_.trouble().failure.empty()) readiness.built = 1;
   // A member that cannot apply the log would never become ready.
-  if (const std::string why = problem(); !keeper_ && readiness.failure.empty() && !why.empty())
+  if (const std::string why = problem(); !checkpointer_ && readiness.failure.empty() && !why.empty())
     readiness.failure = fmt::format("{} does not keep up: {}", context_.member().name, why);
   readiness.failure.resize(std::min(readiness.failure.size(), protocol::kMaxTextBytes));
   host.set_readiness(std::move(readiness));
@@ -87,7 +88,7 @@ void ReplicaRole::tick(protocol::Host* host) {
   if (ticks_in_one_call_ == kTicksUntilStuck) context_.log.warn("{}", problem());
 
   if (host != nullptr && host->ledger() != nullptr) note_ledger(*host->ledger());
-  if (keeper_) return keeper_->tick(host);
+  if (checkpointer_) return checkpointer_->tick(host);
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
   // Behind a trim, the file would share the link with the checkpoint that takes its place.
@@ -121,7 +122,7 @@ void ReplicaRole::note_ledger(const protocol::Ledger& ledger) {
   const protocol::Incarnation self{resume_.incarnation};
   if (const protocol::Member* member = ledger.find(self)) {
     applier_.note_unread(member->joined_at);
-  } else if (keeper_ || !ledger.departure(self)) {
+  } else if (checkpointer_ || !ledger.departure(self)) {
     applier_.note_unread(ledger.point().position);
   }
 }

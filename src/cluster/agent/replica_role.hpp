@@ -31,7 +31,7 @@ class ReplicaRole {
   /// The same for a status. Empty if all is well.
   [[nodiscard]] std::string problem() const;
   /// Null on a host.
-  [[nodiscard]] const Checkpointer* keeper() const { return keeper_ ? &*keeper_ : nullptr; }
+  [[nodiscard]] const Checkpointer* checkpointer() const { return checkpointer_ ? &*checkpointer_ : nullptr; }
 
  private:
   void drop_unfinished_file();
@@ -44,7 +44,7 @@ class ReplicaRole {
   const std::unique_ptr<HostCache> cache_;  // Null on a coordinator.
   Applier applier_;
   LoadOrigin origin_;
-  std::optional<Checkpointer> keeper_;
+  std::optional<Checkpointer> checkpointer_;
 
   protocol::LoadId announced_;               // The staged load whose origin the fetcher has been told.
   std::optional<protocol::LoadId> staging_;  // What the applier was last told to stage. Zero is nothing.

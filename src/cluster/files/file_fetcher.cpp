@@ -114,8 +114,8 @@ class FileFetcher::Fetch {
 
   void try_trees() {
     const auto coordinators = context_.config.coordinator_count();
-    for (std::size_t turn = 0; turn < coordinators; ++turn) {
-      if (try_tree(static_cast<MemberIndex>((context_.id() + turn) % coordinators))) return;
+    for (std::size_t tried = 0; tried < coordinators; ++tried) {
+      if (try_tree(static_cast<MemberIndex>((context_.id() + tried) % coordinators))) return;
     }
     // Not at once: the news of a load may have reached this host just before the coordinators.
     constexpr std::size_t kRoundsBeforeOrigin = 6;

@@ -11,9 +11,9 @@ FileStore::Warn warnings_of(Context& context) {
 
 }  // namespace
 
-std::optional<KeeperState> KeeperState::from(const Requests::Reply& reply) {
+std::optional<CheckpointerState> CheckpointerState::from(const Requests::Reply& reply) {
   try {
-    if (reply) return protocol::decode<KeeperState>(*reply);
+    if (reply) return protocol::decode<CheckpointerState>(*reply);
   } catch (const protocol::Malformed&) {
     // As good as no answer.
   }
@@ -37,8 +37,8 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
   switch (take<FileQuestion>(question)) {
     case FileQuestion::kSource:
       return server_.choose_source(question);
-    case FileQuestion::kKeeperState:
-      return protocol::encode(keeper_state({take<std::uint64_t>(question)}));
+    case FileQuestion::kCheckpointerState:
+      return protocol::encode(checkpointer_state({take<std::uint64_t>(question)}));
     case FileQuestion::kWritten:
       on_written();
       break;

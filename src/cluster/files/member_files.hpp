@@ -14,9 +14,9 @@ struct CheckpointOffer {
   static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.with_image); }
 };
 
-/// A coordinator's answer to FileQuestion::kKeeperState.
-struct KeeperState {
-  protocol::KeeperNews news;
+/// A coordinator's answer to FileQuestion::kCheckpointerState.
+struct CheckpointerState {
+  protocol::CheckpointerNews news;
   protocol::Position applied;
   LastLoads last_loads;  ///< Each with an image only if the coordinator has a copy.
   std::optional<CheckpointOffer> offer;
@@ -26,7 +26,7 @@ struct KeeperState {
   bool failing = false;  ///< Its replica threw at the last try, so `applied` may never move.
 
   /// Empty unless the reply is one.
-  static std::optional<KeeperState> from(const Requests::Reply& reply);
+  static std::optional<CheckpointerState> from(const Requests::Reply& reply);
   static void fields(auto& self, auto& visit) {
     visit(self.news, self.applied, self.last_loads, self.offer, self.settled, self.images, self.lacking,
           self.failing);
@@ -44,8 +44,8 @@ class MemberFiles {
   FileStore store;
   FileFetcher fetcher;
   CheckpointShelf shelf;
-  /// Answers FileQuestion::kKeeperState, on a coordinator.
-  std::function<KeeperState(protocol::Position needed)> keeper_state;
+  /// Answers FileQuestion::kCheckpointerState, on a coordinator.
+  std::function<CheckpointerState(protocol::Position needed)> checkpointer_state;
   /// Hears FileQuestion::kWritten there.
   std::function<void()> on_written;
 

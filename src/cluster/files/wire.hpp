@@ -11,8 +11,8 @@ enum class FileQuestion : std::uint8_t {
   /// and its depth (32), or nothing if the coordinator neither has the file nor is fetching it.
   kSource,
   /// The position from which on the asker needs a checkpoint, or 0 (64). The answer is an encoded
-  /// KeeperState.
-  kKeeperState,
+  /// CheckpointerState.
+  kCheckpointerState,
   /// The sender has just written a checkpoint, so its state is worth asking for. There is no answer.
   kWritten,
 };

@@ -94,8 +94,8 @@ void Children::send_batch(Child& child, const LogPoint& point, const Frame& fram
   child.spoke_at = now;
 }
 
-// No wave waits for a keeper, and its packets would compete with the store's. So it gets the log in bundles.
-// The root's own keeper takes them on the root's thread, so they are short.
+// No wave waits for a checkpointer, and its packets would compete with the store's. So it gets the log in
+// bundles. The root's own checkpointer takes them on the root's thread, so they are short.
 Time Children::next_send(const Child& child) const {
   constexpr std::uint64_t kBundleBatches = 16;
   const bool bundled = child.address < config_.coordinators && child.sent_batches < log_.head().batches &&

@@ -73,7 +73,7 @@ class Children {
   [[nodiscard]] Claim claim() const;
   [[nodiscard]] Readiness readiness() const;
   [[nodiscard]] Progress progress() const;
-  /// Whether it is neither a member nor a keeper.
+  /// Whether it is neither a member nor a checkpointer.
   [[nodiscard]] bool is_guest(const Child& child, const Ledger& ledger) const {
     return child.address >= config_.coordinators && ledger.find(child.incarnation) == nullptr;
   }

@@ -28,7 +28,7 @@ struct Config {
   std::uint32_t fanout = 10;
   /// Each site's tree has shape_for() its hosts in the roster, and `fanout` only limits guests.
   bool fanout_grows = false;
-  /// Hosts directly under the root, whose machine also runs the store and feeds the keepers. 0 means
+  /// Hosts directly under the root, whose machine also runs the store and feeds the checkpointers. 0 means
   /// `fanout`, or with `fanout_grows` that of shape_for().
   std::uint32_t root_fanout = 0;
   /// Hosts that may send their records straight to the root, and hear from it at once what is complete.

@@ -22,7 +22,7 @@ class Policy : public testing::Test {
 
   Config config_;
   Ledger ledger_;
-  KeeperNews own_{.follows = true, .newest = checkpoint_at(1, 60 * kMiB)};
+  CheckpointerNews own_{.follows = true, .newest = checkpoint_at(1, 60 * kMiB)};
   Time now_{1000s};
 };
 

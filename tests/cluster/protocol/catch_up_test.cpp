@@ -99,7 +99,7 @@ TEST(ProtocolScenario, AHostThatRestoredAStaleCheckpointTakesANewerOne) {
   EXPECT_EQ(host.restores, 2U);
 }
 
-TEST(ProtocolScenario, KeepersThatReplayALongLogLeaveTheRootTimeToCommit) {
+TEST(ProtocolScenario, CheckpointersThatReplayALongLogLeaveTheRootTimeToCommit) {
   sim::Setup setup = small();
   setup.update_bytes = 4000;
   setup.kilobyte_cost = 5us;

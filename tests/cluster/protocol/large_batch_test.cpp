@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/flow/outbox.hpp"
-#include "cluster/protocol/flow/patience.hpp"
+#include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/log/pieces.hpp"
 #include "cluster/protocol/root_rig.hpp"
@@ -110,15 +110,15 @@ TEST(ProtocolLargeBatch, ReadersGetWholeBatchesOnly) {
 /// it is taken after each `gap`.
 Duration wait_behind_large_records(std::uint64_t bytes, Duration gap, Duration held) {
   const Time since = Time{} + 1h;
-  protocol::Patience patience;
-  protocol::Patience::Holdups holdups;
-  patience.note_first(since);
+  protocol::QueueDeadline deadline;
+  protocol::QueueDeadline::Holdups holdups;
+  deadline.note_first(since);
   for (Duration waited = 1ms;; waited += 1ms) {
     const Time now = since + waited;
     if (waited <= held) holdups.large_run_at = now;
-    if (waited % gap == 0ms) patience.note_taken(100, since, false, now);
-    if (waited >= patience.longest_wait(bytes, since, now) &&
-        !patience.is_excused(bytes, since, holdups, now))
+    if (waited % gap == 0ms) deadline.note_taken(100, since, false, now);
+    if (waited >= deadline.longest_wait(bytes, since, now) &&
+        !deadline.is_excused(bytes, since, holdups, now))
       return waited;
   }
 }
@@ -132,8 +132,8 @@ TEST(ProtocolLargeRecords, NoBacklogWaitsASecondBehindThem) {
 
 TEST(ProtocolLargeRecords, OnlyASmallBacklogWaitsLongerForThemAndOnlyWhileTheyLast) {
   EXPECT_EQ(wait_behind_large_records(100'000, 100ms, 1min), 800ms);
-  EXPECT_EQ(wait_behind_large_records(100'000, 100ms, 100ms), protocol::Patience::kSteadyWait);
-  EXPECT_EQ(wait_behind_large_records(2 << 20, 100ms, 1min), protocol::Patience::kSurgeWait);
+  EXPECT_EQ(wait_behind_large_records(100'000, 100ms, 100ms), protocol::QueueDeadline::kSteadyWait);
+  EXPECT_EQ(wait_behind_large_records(2 << 20, 100ms, 1min), protocol::QueueDeadline::kSurgeWait);
 }
 
 }  // namespace

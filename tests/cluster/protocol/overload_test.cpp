@@ -86,20 +86,21 @@ TEST_F(ProtocolOverload, OneSlowHostSetsTheRate) {
   EXPECT_LT(rate, 11'000);
 }
 
-TEST_F(ProtocolOverload, SlowKeepersSetTheRateBeforeTheLogFills) {
+TEST_F(ProtocolOverload, SlowCheckpointersSetTheRateBeforeTheLogFills) {
   sim::Setup setup = coarse_fleet();
   setup.config.log_limit = 24 << 20;
   setup.config.checkpoint_bytes = 4 << 20;
   World world(setup);
   world.start();
-  for (Address keeper = 0; keeper < 3; ++keeper) world.machine(keeper).apply_slowness = 20;
+  for (Address checkpointer = 0; checkpointer < 3; ++checkpointer)
+    world.machine(checkpointer).apply_slowness = 20;
   run_step(world, kFloodRate / 4, 4s);
   for (int second = 0; second < 5; ++second)
     EXPECT_GT(run_step(world, kFloodRate / 4, 1s).accepted_per_second, 8000);
   EXPECT_EQ(world.host(0).writer().refused(Refusal::kLogFull), 0U);
 }
 
-TEST_F(ProtocolOverload, KeepersThatReplayAfterARestartHoldNoWriterBack) {
+TEST_F(ProtocolOverload, CheckpointersThatReplayAfterARestartHoldNoWriterBack) {
   sim::Setup setup = loaded_fleet(3);
   setup.update_bytes = 4096;
   setup.kilobyte_cost = 1us;

@@ -130,14 +130,14 @@ TEST(ProtocolScenario, OverlappingLongSectionsDoNotStopTrimming) {
   world.drain(10s);
 }
 
-TEST(ProtocolScenario, AKeeperHoldsNoLogForChildren) {
+TEST(ProtocolScenario, ACheckpointerHoldsNoLogForChildren) {
   World world(small());
   world.start();
   world.run_for(10s);
   const std::uint64_t written = world.oracle.head().offset;
   EXPECT_GT(world.host(0).host_status().cached_bytes, written / 2);
-  for (Address keeper = 0; keeper < world.setup.config.coordinators; ++keeper)
-    EXPECT_LT(world.machine(keeper).host_status().cached_bytes, written / 100);
+  for (Address checkpointer = 0; checkpointer < world.setup.config.coordinators; ++checkpointer)
+    EXPECT_LT(world.machine(checkpointer).host_status().cached_bytes, written / 100);
 }
 
 TEST(ProtocolScenario, TheLogIsNotTrimmedBehindASingleCheckpoint) {

@@ -20,16 +20,16 @@ Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applie
       policy_(context.protocol_config(), context.self),
       asking_(context.config.coordinator_count()),
       newest_of_(asking_.size()) {
-  files.keeper_state = std::bind_front(&Checkpointer::state, this);
+  files.checkpointer_state = std::bind_front(&Checkpointer::state, this);
   files.on_written = std::bind_front(&Checkpointer::ask_others, this);
 }
 
-protocol::KeeperNews Checkpointer::news() const {
+protocol::CheckpointerNews Checkpointer::news() const {
   return {follows_, context_.is_root, writing_, policy_.resting(now()), inventory_.newest_complete()};
 }
 
-KeeperState Checkpointer::state(protocol::Position needed) {
-  KeeperState state = inventory_.state(needed);
+CheckpointerState Checkpointer::state(protocol::Position needed) {
+  CheckpointerState state = inventory_.state(needed);
   state.news = news();
   state.failing = !applier_.trouble().failure.empty();
   policy_.note_need(needed);
@@ -79,10 +79,10 @@ void Checkpointer::ask_others() {
   for (MemberIndex other = 0; other < asking_.size(); ++other) {
     if (other == context_.self || asking_[other]) continue;
     asking_[other] = true;
-    context_.requests.call(other, Service::kFiles, pack(FileQuestion::kKeeperState, std::uint64_t{0}),
+    context_.requests.call(other, Service::kFiles, pack(FileQuestion::kCheckpointerState, std::uint64_t{0}),
                            kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
                              asking_[other] = false;
-                             auto state = KeeperState::from(reply);
+                             auto state = CheckpointerState::from(reply);
                              if (state) hear(other, state->news);
                              inventory_.heard(other, std::move(state));
                            });
@@ -90,7 +90,7 @@ void Checkpointer::ask_others() {
 }
 
 // A tick asks again, so the same answer must not bring on another.
-void Checkpointer::hear(MemberIndex other, const protocol::KeeperNews& news) {
+void Checkpointer::hear(MemberIndex other, const protocol::CheckpointerNews& news) {
   policy_.heard(other, news, now());
   if (std::exchange(newest_of_[other], news.newest) != news.newest) note_available(news.newest);
 }
@@ -110,7 +110,7 @@ void Checkpointer::note_available(const std::optional<CheckpointFile>& checkpoin
 }
 
 void Checkpointer::start_work(const protocol::Ledger& ledger) {
-  protocol::KeeperNews own = news();
+  protocol::CheckpointerNews own = news();
   if (const auto wanted = policy_.to_copy(own, ledger, now())) return copy(*wanted);
   // Until it has its image, a new checkpoint is no more complete than the last.
   if (!inventory_.can_write_complete()) own.newest = inventory_.newest_flushed();

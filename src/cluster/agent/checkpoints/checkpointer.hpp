@@ -30,10 +30,10 @@ class Checkpointer {
   [[nodiscard]] bool has_caught_up() const { return caught_up_ || inventory_.lack().empty(); }
 
  private:
-  [[nodiscard]] protocol::KeeperNews news() const;
-  KeeperState state(protocol::Position needed);
+  [[nodiscard]] protocol::CheckpointerNews news() const;
+  CheckpointerState state(protocol::Position needed);
   void ask_others();
-  void hear(MemberIndex other, const protocol::KeeperNews& news);
+  void hear(MemberIndex other, const protocol::CheckpointerNews& news);
   void tell_others();
   void note_available(const std::optional<CheckpointFile>& checkpoint);
   void start_work(const protocol::Ledger& ledger);

@@ -88,8 +88,9 @@ std::optional<CheckpointFile> Checkpoints::newest_whole() {
 std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
   const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
   std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
-  for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper)
-    asked[keeper] = ask_about_files(context_, keeper, pack(FileQuestion::kKeeperState, needed));
+  for (MemberIndex checkpointer = 0; checkpointer < context_.config.coordinator_count(); ++checkpointer)
+    asked[checkpointer] =
+        ask_about_files(context_, checkpointer, pack(FileQuestion::kCheckpointerState, needed));
   std::optional<std::pair<CheckpointOffer, MemberIndex>> best;
   std::tuple<bool, bool, protocol::Position> best_rank;
   for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
@@ -97,14 +98,14 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
       break;
     asked.begin()->second.wait_for(kPoll);
     std::erase_if(asked, [&](const auto& each) {
-      const auto& [keeper, reply] = each;
+      const auto& [checkpointer, reply] = each;
       if (reply.wait_for(0s) != std::future_status::ready) return false;
-      const auto state = KeeperState::from(reply.get());
+      const auto state = CheckpointerState::from(reply.get());
       if (!state || !state->offer || state->offer->checkpoint.point.position < at_least) return true;
       const std::tuple rank(state->news.follows, state->offer->with_image,
                             state->offer->checkpoint.point.position);
       if (best && rank <= best_rank) return true;
-      best = {*state->offer, keeper};
+      best = {*state->offer, checkpointer};
       best_rank = rank;
       return true;
     });

@@ -84,9 +84,9 @@ std::vector<LastLoad> Inventory::last_loads() const {
   return loads;
 }
 
-KeeperState Inventory::state(protocol::Position needed) const {
+CheckpointerState Inventory::state(protocol::Position needed) const {
   const Applier::Holding holding = applier_.holding();
-  KeeperState state{.applied = holding.point.position};
+  CheckpointerState state{.applied = holding.point.position};
   for (const LastLoad& own : applier_.last_loads()) state.last_loads.set({own.position, {}, own.part});
   // Snapshots of one state may differ between coordinators, and any of them will do.
   for (const LastLoad& load : last_loads()) {
@@ -112,7 +112,7 @@ KeeperState Inventory::state(protocol::Position needed) const {
   return state;
 }
 
-bool Inventory::all_answer(const std::function<bool(const KeeperState&)>& holds) const {
+bool Inventory::all_answer(const std::function<bool(const CheckpointerState&)>& holds) const {
   return std::ranges::all_of(states_,
                              [&](const auto& each) { return each && each->settled && holds(*each); });
 }
@@ -149,7 +149,7 @@ void Inventory::watch_image(Part part, ImageWatch& watch) {
   }
   const protocol::Ledger* ledger = confirmed_ledger();
   // A replica that has yet to apply the switch makes the image as it does.
-  const auto has_none = [&](const KeeperState& state) {
+  const auto has_none = [&](const CheckpointerState& state) {
     return !contains(state.images, load) && (state.applied >= load || ledger->trimmed().position >= load);
   };
   const auto has_one = [&](const auto& state) { return state && contains(state->images, load); };
@@ -187,7 +187,9 @@ std::string Inventory::lack() const {
     return "it has yet to copy the state from before the last load";
   for (const auto& [position, file] : ledger->files().switches()) {
     // A member that is behind may need even a file that the checkpoint covers.
-    const auto lacks_it = [at = position](const KeeperState& state) { return contains(state.lacking, at); };
+    const auto lacks_it = [at = position](const CheckpointerState& state) {
+      return contains(state.lacking, at);
+    };
     if (!files_.store.is_flushed(file) && (position > base.position || !all_answer(lacks_it)))
       return fmt::format("it has no sound copy yet of the file that was loaded at position {}",
                          position.value);

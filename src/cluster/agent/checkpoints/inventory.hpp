@@ -18,7 +18,9 @@ class Inventory {
   /// To be called a few times a second. `follows`: the replica is known to be of the cluster's history.
   void tick(bool follows);
   /// Empty if that coordinator did not answer.
-  void heard(MemberIndex other, std::optional<KeeperState> state) { states_.at(other) = std::move(state); }
+  void heard(MemberIndex other, std::optional<CheckpointerState> state) {
+    states_.at(other) = std::move(state);
+  }
 
   /// Null unless it has reached the head that the store showed after this agent started.
   [[nodiscard]] const protocol::Ledger* confirmed_ledger() const;
@@ -31,7 +33,7 @@ class Inventory {
   /// Whether a checkpoint of the replica would be complete.
   [[nodiscard]] bool can_write_complete() const;
   /// All but the news. The offer is for a member that needs a checkpoint from that position on.
-  [[nodiscard]] KeeperState state(protocol::Position needed) const;
+  [[nodiscard]] CheckpointerState state(protocol::Position needed) const;
   /// What the disk lacks besides the log, for people. Empty if nothing.
   [[nodiscard]] std::string lack() const;
 
@@ -51,7 +53,7 @@ class Inventory {
   [[nodiscard]] bool is_complete(const Held& held) const;
   /// The loads that the replica and the checkpoints name.
   [[nodiscard]] std::vector<LastLoad> last_loads() const;
-  [[nodiscard]] bool all_answer(const std::function<bool(const KeeperState&)>& holds) const;
+  [[nodiscard]] bool all_answer(const std::function<bool(const CheckpointerState&)>& holds) const;
   void replace_lost_image(const LastLoad& own);
   void watch_images();
   void watch_image(Part part, ImageWatch& watch);
@@ -59,7 +61,7 @@ class Inventory {
   Context& context_;
   MemberFiles& files_;
   Applier& applier_;
-  std::vector<std::optional<KeeperState>> states_;  // Of each coordinator, this one too.
+  std::vector<std::optional<CheckpointerState>> states_;  // Of each coordinator, this one too.
   bool follows_ = false;
   std::uint64_t most_batches_ = 0;  // Of any ledger so far.
   std::map<Part, ImageWatch> watches_;

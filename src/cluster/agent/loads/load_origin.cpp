@@ -172,7 +172,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
   load->questions = context_.config.coordinator_count();
   const auto answered = [this, load, last](const Requests::Reply& reply) {
     --load->questions;
-    const auto state = KeeperState::from(reply);
+    const auto state = CheckpointerState::from(reply);
     if (!state || !state->news.follows || load->file) return;
     // A coordinator stores the image as it applies the switch, which can take a while.
     if (state->applied < last && !state->failing) load->advanced_at = now();
@@ -183,9 +183,10 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     load->advanced_at = now();
     context_.poll_soon();
   };
-  for (MemberIndex keeper = 0; keeper < context_.config.coordinator_count(); ++keeper) {
-    context_.requests.call(keeper, Service::kFiles, pack(FileQuestion::kKeeperState, std::uint64_t{0}),
-                           kFileQuestionTimeout, answered);
+  for (MemberIndex checkpointer = 0; checkpointer < context_.config.coordinator_count(); ++checkpointer) {
+    context_.requests.call(checkpointer, Service::kFiles,
+                           pack(FileQuestion::kCheckpointerState, std::uint64_t{0}), kFileQuestionTimeout,
+                           answered);
   }
 }
 

@@ -14,8 +14,8 @@ constexpr auto kLateAnswer = 500ms;
 constexpr auto kTrimWait = 500ms;
 /// No record waits for a trim beyond this age, since its verdict is due within a second.
 constexpr auto kOldestAwaitingTrim = 800ms;
-/// What one client may hand to the host before the next has its turn.
-constexpr std::size_t kTurnBytes = 16 << 10;
+/// What one client may hand to the host before the next is served.
+constexpr std::size_t kQuantumBytes = 16 << 10;
 /// A record counts for no more than this in a backlog, since a single large one is no surge.
 constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -74,8 +74,8 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
   if (source->waiting_.empty()) {
-    turns_.push_back(source);
-    source->patience_.note_first(now());
+    round_robin_.push_back(source);
+    source->queue_deadline_.note_first(now());
     source->yields_since_.reset();
   }
   // A wait for room has to end before the client's timeout, which began with the call.
@@ -87,33 +87,33 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
 
 void Submissions::note_shed(Source& source, std::uint64_t count) {
   refused_ += count;
-  source.patience_.note_refusal(now());
+  source.queue_deadline_.note_refusal(now());
 }
 
 void Submissions::poll() {
-  if (turns_.empty()) return;
+  if (round_robin_.empty()) return;
   auto* host = context_.host();
   const auto time = now();
   std::deque<std::shared_ptr<Source>> held;
-  while (host != nullptr && !turns_.empty() && host->has_room(time)) {
-    auto source = std::move(turns_.front());
-    turns_.pop_front();
+  while (host != nullptr && !round_robin_.empty() && host->has_room(time)) {
+    auto source = std::move(round_robin_.front());
+    round_robin_.pop_front();
     if (source->outruns_answers(time) || must_yield(*source, *host, time)) {
       held.push_back(std::move(source));
     } else if (admit_some(source, *host, time)) {
-      (source->held_by_ ? held : turns_).push_back(std::move(source));
+      (source->held_by_ ? held : round_robin_).push_back(std::move(source));
     }
   }
-  turns_.insert(turns_.end(), held.begin(), held.end());
+  round_robin_.insert(round_robin_.end(), held.begin(), held.end());
   // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
-  if (host != nullptr && !turns_.empty() && !host->status().rooted) holdups_.unrooted_at = time;
-  if (host != nullptr && !turns_.empty() && host->sends_large_run(time)) holdups_.large_run_at = time;
-  for (const auto& source : turns_) refuse_overdue(source, host, time);
-  std::erase_if(turns_, [](const auto& source) { return source->waiting_.empty(); });
+  if (host != nullptr && !round_robin_.empty() && !host->status().rooted) holdups_.unrooted_at = time;
+  if (host != nullptr && !round_robin_.empty() && host->sends_large_run(time)) holdups_.large_run_at = time;
+  for (const auto& source : round_robin_) refuse_overdue(source, host, time);
+  std::erase_if(round_robin_, [](const auto& source) { return source->waiting_.empty(); });
 }
 
 bool Submissions::Source::outruns_answers(protocol::Time now) const {
-  return patience_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
+  return queue_deadline_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
 }
 
 bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {
@@ -123,7 +123,8 @@ bool Submissions::must_yield(Source& source, const protocol::Host& host, protoco
   }
   if (!source.yields_since_) source.yields_since_ = now;
   const auto has_small = [](const auto& other) { return !other->next_is_large(); };
-  return now - *source.yields_since_ < protocol::kLongestYield && std::ranges::any_of(turns_, has_small);
+  return now - *source.yields_since_ < protocol::kLongestYield &&
+         std::ranges::any_of(round_robin_, has_small);
 }
 
 // Returns whether the client has more.
@@ -134,15 +135,15 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   const protocol::Time since = source->waiting_.front().since;
   queue_time_.note(now - since, now);
   source->held_by_.reset();
-  // Expedited calls cut a client's stream into small bundles, so a turn must not end with one.
+  // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {
-    taken += admit_from_first(source, kTurnBytes - taken, host, now);
-  } while (!source->waiting_.empty() && !source->held_by_ && taken < kTurnBytes && !source->next_is_large() &&
-           host.has_room(now));
+    taken += admit_from_first(source, kQuantumBytes - taken, host, now);
+  } while (!source->waiting_.empty() && !source->held_by_ && taken < kQuantumBytes &&
+           !source->next_is_large() && host.has_room(now));
   source->record_bytes_ -= taken;
   if (taken > 0 || !source->held_by_)
-    source->patience_.note_taken(taken, since, source->waiting_.empty(), now);
+    source->queue_deadline_.note_taken(taken, since, source->waiting_.empty(), now);
   return !source->waiting_.empty();
 }
 
@@ -254,11 +255,12 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
                                  protocol::Time now) {
   const protocol::Time since = source->waiting_.front().since;
   const bool waits_for_room = source->wait_for_room_ != 0us;
-  const protocol::Duration longest = waits_for_room
-                                         ? source->wait_for_room_
-                                         : source->patience_.longest_wait(source->record_bytes_, since, now);
+  const protocol::Duration longest =
+      waits_for_room ? source->wait_for_room_
+                     : source->queue_deadline_.longest_wait(source->record_bytes_, since, now);
   if (now - since < longest) return;
-  if (!waits_for_room && source->patience_.is_excused(source->record_bytes_, since, holdups_, now)) return;
+  if (!waits_for_room && source->queue_deadline_.is_excused(source->record_bytes_, since, holdups_, now))
+    return;
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (waits_for_room || !source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;
@@ -268,16 +270,16 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
       host = nullptr;
       ++bundle;
     } else {
-      turn_away(source, *bundle, host, now);
+      refuse_bundle(source, *bundle, host, now);
       bundle = source->waiting_.erase(bundle);
     }
   }
-  if (!waits_for_room && source->record_bytes_ < before) source->patience_.note_refusal(now);
+  if (!waits_for_room && source->record_bytes_ < before) source->queue_deadline_.note_refusal(now);
 }
 
 // Refuses the rest of the bundle. If there is a host, normal calls of synchronize go to it, room or not.
-void Submissions::turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
-                            protocol::Host* host, protocol::Time now) {
+void Submissions::refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
+                                protocol::Host* host, protocol::Time now) {
   const Outcome refusal = source->held_by_.value_or(Outcome::kBusy);
   Receipts refusals;
   for (auto rest = std::string_view(bundle.bytes).substr(bundle.taken); !rest.empty();) {
@@ -338,7 +340,7 @@ void Submissions::describe(NodeStatus& status) const {
   status.refused = refused_;
   status.retire_to_free = retire_to_free_;
   status.times.queue = queue_time_.get(now());
-  for (const auto& source : turns_)
+  for (const auto& source : round_robin_)
     status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
 }
 
@@ -377,7 +379,7 @@ std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
 
 void Submissions::forget_unaccepted() {
   take_unaccepted();
-  for (const auto& source : std::exchange(turns_, {})) {
+  for (const auto& source : std::exchange(round_robin_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();
     source->record_bytes_ = 0;

@@ -17,7 +17,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
-#include "cluster/protocol/flow/patience.hpp"
+#include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/recent_max.hpp"
 
@@ -50,7 +50,7 @@ class Submissions {
 
     /// Whether it floods while its own answers are late, so that further ones would be too.
     [[nodiscard]] bool outruns_answers(protocol::Time now) const;
-    /// A large record is the last of its bundle, and the few before it share its turn.
+    /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
       return waiting_.front().bytes.size() - waiting_.front().taken > protocol::kLargeRunBytes;
     }
@@ -64,7 +64,7 @@ class Submissions {
     std::deque<Bundle> waiting_;
     std::size_t waiting_bytes_ = 0;
     std::size_t record_bytes_ = 0;  // The part of those that is records.
-    protocol::Patience patience_;
+    protocol::QueueDeadline queue_deadline_;
     std::deque<Taken> unanswered_;  // What the host has taken, oldest first.
   };
 
@@ -112,7 +112,7 @@ class Submissions {
     protocol::Time since;
   };
 
-  /// For a source that is not in turns_.
+  /// For a source that is not in round_robin_.
   bool must_yield(Source& source, const protocol::Host& host, protocol::Time now) const;
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
   std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
@@ -124,8 +124,8 @@ class Submissions {
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
-  void turn_away(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
-                 protocol::Time now);
+  void refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
+                     protocol::Time now);
   void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
                    bool overload = false);
   void refuse(Source& source, const Receipts& refusals);
@@ -133,11 +133,12 @@ class Submissions {
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
 
   Context& context_;
-  std::deque<std::shared_ptr<Source>> turns_;  // Those with requests waiting, the next to be served first.
+  std::deque<std::shared_ptr<Source>>
+      round_robin_;  // Those with requests waiting, the next to be served first.
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
-  protocol::Patience::Holdups holdups_;
+  protocol::QueueDeadline::Holdups holdups_;
   std::optional<FullLog> full_log_;
   std::uint64_t refused_ = 0;
   protocol::RecentMax queue_time_;

@@ -3,19 +3,20 @@
 namespace gracetree::protocol {
 namespace {
 
-/// A read for keepers waits this many times as long as the last one took.
+/// A read for checkpointers waits this many times as long as the last one took.
 constexpr int kRestPerRead = 8;
-/// But keepers must gain on the log, so that wait ends once the log has grown by this part of that read.
+/// But checkpointers must gain on the log, so that wait ends once the log has grown by this part of that
+/// read.
 constexpr std::uint64_t kLeastGain = 4;
 
 }  // namespace
 
 void Backfill::poll(PollClock& clock, bool committing) {
   if (root_.store.reading()) return;
-  // A member that is behind holds up frees, so it goes before guests, and nobody waits for a keeper. Then the
-  // one furthest behind goes, so that it meets the others and one read serves them all.
+  // A member that is behind holds up frees, so it goes before guests, and nobody waits for a checkpointer.
+  // Then the one furthest behind goes, so that it meets the others and one read serves them all.
   const auto rank = [this](const Child& child) {
-    return std::tuple(root_.is_keeper(child), root_.ledger.find(child.incarnation) == nullptr,
+    return std::tuple(root_.is_checkpointer(child), root_.ledger.find(child.incarnation) == nullptr,
                       child.sent_batches);
   };
   const Child* chosen = nullptr;
@@ -25,9 +26,9 @@ void Backfill::poll(PollClock& clock, bool committing) {
     if (chosen == nullptr || rank(child) < rank(*chosen)) chosen = &child;
   }
   if (chosen == nullptr) return;
-  // Feeding three keepers flat out would starve the commits, and cost a one-core root its place.
+  // Feeding three checkpointers flat out would starve the commits, and cost a one-core root its place.
   const bool can_wait =
-      root_.is_keeper(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
+      root_.is_checkpointer(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
   const std::uint64_t head = root_.log.head().offset;
   if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !clock.due(rested_at_)) return;
   read_at_offset_ = head;

@@ -230,7 +230,7 @@ class CoordinatorMachine final : public Coordinator {
   void start_loading(Time now) {
     claimed_at_ = now;
     loading_ = true;
-    replay_.start(driver_.keeper_ledger());
+    replay_.start(driver_.checkpointer_ledger());
   }
 
   void reject_store(const Malformed& error, Time now) {

@@ -21,7 +21,7 @@ class Ledger;
 /// A replica that has applied batches which the store does not hold.
 struct LostCopy {
   std::string name;
-  Incarnation incarnation;  ///< None for a keeper.
+  Incarnation incarnation;  ///< None for a checkpointer.
 
   friend bool operator==(const LostCopy&, const LostCopy&) = default;
   static void fields(auto& self, auto& visit) { visit(self.name, self.incarnation); }
@@ -91,7 +91,7 @@ struct ClusterStatus {
   std::array<std::uint64_t, 40> latency_buckets{};
 };
 
-/// On a coordinator's machine: whether a frame is for the Coordinator rather than for its keeper Host.
+/// On a coordinator's machine: whether a frame is for the Coordinator rather than for its checkpointer Host.
 bool is_for_coordinator(std::string_view frame);
 
 /// No call may block or call back into the Coordinator.
@@ -102,8 +102,9 @@ class CoordinatorDriver : public Network {
   virtual void store(StoreRequest request) = 0;
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
-  /// The ledger of this machine's keeper, if it has one. A takeover that starts from it has little to replay.
-  [[nodiscard]] virtual const Ledger* keeper_ledger() const { return nullptr; }
+  /// The ledger of this machine's checkpointer, if it has one. A takeover that starts from it has little to
+  /// replay.
+  [[nodiscard]] virtual const Ledger* checkpointer_ledger() const { return nullptr; }
   [[nodiscard]] virtual std::string name_of(Address machine) const = 0;
   /// Names this run of this machine's kernel. See Remove::root_boot.
   [[nodiscard]] virtual std::string own_boot() const { return {}; }

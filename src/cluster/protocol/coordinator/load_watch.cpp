@@ -10,8 +10,10 @@ constexpr int kSlowerBuild = 30;
 
 bool LoadWatch::flushed(const FileId& file) const {
   std::size_t copies = 0;
-  for (const StoredFiles* keeper : root_.stored_files()) {
-    if (std::find(keeper->flushed.begin(), keeper->flushed.end(), file) != keeper->flushed.end()) ++copies;
+  for (const StoredFiles* checkpointer : root_.stored_files()) {
+    if (std::find(checkpointer->flushed.begin(), checkpointer->flushed.end(), file) !=
+        checkpointer->flushed.end())
+      ++copies;
   }
   return copies >= root_.copies_needed();
 }

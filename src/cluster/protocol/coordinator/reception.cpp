@@ -122,7 +122,7 @@ Refuse Reception::send_to_checkpoint(Address from, const Attach& attach, Time no
           .overtaken = true};
 }
 
-// Nobody reads a guest's replica, and a keeper that is past the damage writes a checkpoint when one is
+// Nobody reads a guest's replica, and a checkpointer that is past the damage writes a checkpoint when one is
 // needed.
 bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint64_t batches) const {
   const std::uint64_t cached_after = root_.log.base().batches;
@@ -130,7 +130,7 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
     return false;
   if (from < root_.config.coordinators || root_.ledger.find(incarnation) != nullptr) return false;
   return std::ranges::any_of(root_.children.all(), [&](const Child& child) {
-    return root_.is_keeper(child) && !child.unverified && child.report.batches >= cached_after;
+    return root_.is_checkpointer(child) && !child.unverified && child.report.batches >= cached_after;
   });
 }
 

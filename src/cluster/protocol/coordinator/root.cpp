@@ -160,13 +160,13 @@ void Root::poll_claims(PollClock& clock) {
   poll_members(clock, all.cover);
 }
 
-// Nobody waits for a keeper, but unless one keeps up there are no checkpoints, and the log fills. Below half
-// of the limit a keeper may lag only because Backfill is sparing the store.
+// Nobody waits for a checkpointer, but unless one keeps up there are no checkpoints, and the log fills. Below
+// half of the limit a checkpointer may lag only because Backfill is sparing the store.
 std::optional<std::uint64_t> Root::paced_by() const {
   Progress members{.applied = lag_.pace()};
   std::optional<std::uint64_t> best;
   for (const Child& child : children.all()) {
-    if (is_keeper(child) && !child.unverified) best = std::max(best, child.report.progress.applied);
+    if (is_checkpointer(child) && !child.unverified) best = std::max(best, child.report.progress.applied);
   }
   if (best) members.merge({.applied = std::min(*best + config.log_limit / 2, ledger.point().offset)});
   return members.applied;

@@ -41,7 +41,7 @@ void Root::describe(ClusterStatus& status, Time now) const {
     status.problem = "the replica of " + driver.name_of(child.address) +
                      " cannot catch up, since the stored log is damaged after batch " +
                      std::to_string(child.sent_batches);
-    if (is_keeper(child)) break;  // The hosts wait for its checkpoint.
+    if (is_checkpointer(child)) break;  // The hosts wait for its checkpoint.
   }
   if (losses_.log_lost())
     status.problem = "the store has lost records that " + status.lost_copies.front().name + " has applied";

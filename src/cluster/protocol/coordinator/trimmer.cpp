@@ -6,27 +6,29 @@ namespace {
 /// Files that only a straggler needs may come to this many times the newest checkpoint.
 constexpr std::uint64_t kOutdatedFilesFactor = 2;
 
-std::uint64_t newest_batches(const StoredFiles& keeper) {
+std::uint64_t newest_batches(const StoredFiles& checkpointer) {
   std::uint64_t newest = 0;
-  for (const CheckpointFile& each : keeper.checkpoints) newest = std::max(newest, each.point.batches);
+  for (const CheckpointFile& each : checkpointer.checkpoints) newest = std::max(newest, each.point.batches);
   return newest;
 }
 
 }  // namespace
 
 std::optional<Publish> Trimmer::next_publish() const {
-  // Until a host has named the application, the keepers may be running another, and their files be empty.
+  // Until a host has named the application, the checkpointers may be running another, and their files be
+  // empty.
   if (!root_.ledger.application()) return std::nullopt;
-  std::vector<const StoredFiles*> keepers = root_.stored_files();
+  std::vector<const StoredFiles*> checkpointers = root_.stored_files();
   std::optional<Publish> best;
-  for (const StoredFiles* keeper : keepers) {
-    for (const CheckpointFile& checkpoint : keeper->checkpoints) {
+  for (const StoredFiles* checkpointer : checkpointers) {
+    for (const CheckpointFile& checkpoint : checkpointer->checkpoints) {
       const LogPoint& point = checkpoint.point;
       if (best && point.batches <= best->checkpoint.point.batches) continue;
       if (root_.log.reaches(point.batches) && root_.log.point(point.batches) != point) continue;
-      const auto copies = std::count_if(keepers.begin(), keepers.end(), [&](const StoredFiles* each) {
-        return std::count(each->checkpoints.begin(), each->checkpoints.end(), checkpoint) > 0;
-      });
+      const auto copies =
+          std::count_if(checkpointers.begin(), checkpointers.end(), [&](const StoredFiles* each) {
+            return std::count(each->checkpoints.begin(), each->checkpoints.end(), checkpoint) > 0;
+          });
       if (std::cmp_greater_equal(copies, root_.copies_needed()) && root_.ledger.accepts(Publish{checkpoint}))
         best = Publish{checkpoint};
     }
@@ -49,18 +51,20 @@ bool Trimmer::is_pressed() const {
 
 std::optional<Trim> Trimmer::next_trim(Position complete, std::uint64_t awaited_after) const {
   const Ledger& ledger = root_.ledger;
-  // While there is room, the log also waits for every keeper's copy, and for hosts that are catching up.
+  // While there is room, the log also waits for every checkpointer's copy, and for hosts that are catching
+  // up.
   const bool pressed = is_pressed();
   std::uint64_t received = pressed ? ledger.point().batches : awaited_after;
   for (const Child& child : root_.children.all()) {
     if (pressed) break;
     received = std::min(received, child.report.batches);
-    if (root_.is_keeper(child)) received = std::min(received, newest_batches(child.report.stored_files));
+    if (root_.is_checkpointer(child))
+      received = std::min(received, newest_batches(child.report.stored_files));
   }
-  const std::vector<const StoredFiles*> keepers = root_.stored_files();
+  const std::vector<const StoredFiles*> checkpointers = root_.stored_files();
   const auto is_covered = [&](const LogPoint& point) {
     const auto covers = [&](const StoredFiles* each) { return newest_batches(*each) >= point.batches; };
-    return std::cmp_greater_equal(std::ranges::count_if(keepers, covers), root_.copies_needed());
+    return std::cmp_greater_equal(std::ranges::count_if(checkpointers, covers), root_.copies_needed());
   };
   const std::uint64_t budget = pressed ? 0 : root_.config.checkpoint_bytes;
   const auto is_passed = [&](const LogPoint& point) {

@@ -16,7 +16,7 @@ class Trimmer {
  public:
   explicit Trimmer(const RootState& root) : root_(root) {}
 
-  /// The newest checkpoint that enough keepers list, unless it is logged already.
+  /// The newest checkpoint that enough checkpointers list, unless it is logged already.
   [[nodiscard]] std::optional<Publish> next_publish() const;
   /// A host will soon ask for the log after `awaited_after` batches.
   [[nodiscard]] std::optional<Trim> next_trim(Position complete, std::uint64_t awaited_after) const;

@@ -23,31 +23,31 @@ bool is_newer(const CheckpointFile& checkpoint, const std::optional<CheckpointFi
 CheckpointPolicy::CheckpointPolicy(const Config& config, Address self)
     : config_(config), self_(self), peers_(config.coordinators) {}
 
-void CheckpointPolicy::heard(Address keeper, const KeeperNews& news, Time now) {
-  if (keeper != self_) peers_.at(keeper) = {news, now};
+void CheckpointPolicy::heard(Address checkpointer, const CheckpointerNews& news, Time now) {
+  if (checkpointer != self_) peers_.at(checkpointer) = {news, now};
 }
 
 bool CheckpointPolicy::counts(const Peer& peer, Time now) const {
   return peer.news.follows && now - peer.heard_at < 2 * config_.link_timeout;
 }
 
-std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const KeeperNews& own, const Ledger& ledger,
-                                                                Time now) const {
+std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const CheckpointerNews& own,
+                                                                const Ledger& ledger, Time now) const {
   std::optional<Copy> best;
   const auto consider = [&](const CheckpointFile& checkpoint, std::optional<Address> from) {
     const auto failed = failed_.find(checkpoint.file);
     if (failed != failed_.end() && now - failed->second < kCopyAgainAfter) return;
     if (is_newer(checkpoint, best ? best->checkpoint : own.newest)) best = {checkpoint, from};
   };
-  for (Address keeper = 0; keeper < peers_.size(); ++keeper) {
-    if (counts(peers_[keeper], now) && peers_[keeper].news.newest)
-      consider(*peers_[keeper].news.newest, keeper);
+  for (Address checkpointer = 0; checkpointer < peers_.size(); ++checkpointer) {
+    if (counts(peers_[checkpointer], now) && peers_[checkpointer].news.newest)
+      consider(*peers_[checkpointer].news.newest, checkpointer);
   }
   if (!ledger.files().checkpoints().empty()) consider(ledger.files().checkpoints().back(), std::nullopt);
   return best;
 }
 
-CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledger& ledger,
+CheckpointPolicy::Need CheckpointPolicy::need(const CheckpointerNews& own, const Ledger& ledger,
                                               const LogPoint& applied) const {
   const CheckpointFile last = own.newest.value_or(CheckpointFile{});
   // A half-restored host can join only after a restore, and the log may stay empty until it has joined.
@@ -68,18 +68,18 @@ CheckpointPolicy::Need CheckpointPolicy::need(const KeeperNews& own, const Ledge
   return tail + loaded >= outgrown ? Need::kEarly : Need::kNone;
 }
 
-bool CheckpointPolicy::should_write(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied,
-                                    Time now) {
+bool CheckpointPolicy::should_write(const CheckpointerNews& own, const Ledger& ledger,
+                                    const LogPoint& applied, Time now) {
   config_.adopt(ledger.settings());
   bool any_resting = resting(now);
   bool any_writing = false;
   int rank = 0;
-  for (Address keeper = 0; keeper < peers_.size(); ++keeper) {
-    const KeeperNews& news = peers_[keeper].news;
-    if (!counts(peers_[keeper], now)) continue;
+  for (Address checkpointer = 0; checkpointer < peers_.size(); ++checkpointer) {
+    const CheckpointerNews& news = peers_[checkpointer].news;
+    if (!counts(peers_[checkpointer], now)) continue;
     any_resting = any_resting || news.resting;
     any_writing = any_writing || news.writing;
-    if (std::tie(news.is_root, keeper) < std::tie(own.is_root, self_)) ++rank;
+    if (std::tie(news.is_root, checkpointer) < std::tie(own.is_root, self_)) ++rank;
   }
   const Need wanted = need(own, ledger, applied);
   if (wanted == Need::kNone || (wanted == Need::kEarly && any_resting)) {

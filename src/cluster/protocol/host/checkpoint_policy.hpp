@@ -10,7 +10,7 @@
 namespace gracetree::protocol {
 
 /// What a coordinator tells the others about its checkpoints.
-struct KeeperNews {
+struct CheckpointerNews {
   bool follows = false;  ///< Its replica is known to be of the cluster's history.
   bool is_root = false;
   bool writing = false;
@@ -31,14 +31,15 @@ class CheckpointPolicy {
 
   CheckpointPolicy(const Config& config, Address self);
 
-  void heard(Address keeper, const KeeperNews& news, Time now);
+  void heard(Address checkpointer, const CheckpointerNews& news, Time now);
   /// A member cannot go on without a checkpoint at this position or later.
   void note_need(Position at_least) { needed_ = std::max(needed_, at_least); }
 
   /// `own` is what this coordinator tells the others.
-  [[nodiscard]] std::optional<Copy> to_copy(const KeeperNews& own, const Ledger& ledger, Time now) const;
+  [[nodiscard]] std::optional<Copy> to_copy(const CheckpointerNews& own, const Ledger& ledger,
+                                            Time now) const;
   /// For when there is nothing to copy. `applied` is the replica's point. A yes starts the pause to the next.
-  bool should_write(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied, Time now);
+  bool should_write(const CheckpointerNews& own, const Ledger& ledger, const LogPoint& applied, Time now);
   [[nodiscard]] bool resting(Time now) const { return now < rested_at_; }
 
   /// `cost` is how much of the machine's time the attempt took.
@@ -48,11 +49,11 @@ class CheckpointPolicy {
  private:
   enum class Need : std::uint8_t { kNone, kEarly, kUrgent };
   struct Peer {
-    KeeperNews news;
+    CheckpointerNews news;
     Time heard_at = kLongAgo;
   };
 
-  [[nodiscard]] Need need(const KeeperNews& own, const Ledger& ledger, const LogPoint& applied) const;
+  [[nodiscard]] Need need(const CheckpointerNews& own, const Ledger& ledger, const LogPoint& applied) const;
   [[nodiscard]] bool counts(const Peer& peer, Time now) const;
 
   Config config_;

@@ -23,7 +23,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       children_(config_, driver, log_),
       waiting_(config_),
       outbox_(config_, self_) {
-  if (is_keeper()) finder_.seat({}, now);
+  if (is_checkpointer()) finder_.seat({}, now);
 }
 
 bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
@@ -123,7 +123,7 @@ void HostMachine::set_readiness(Readiness readiness) {
 }
 
 void HostMachine::request(Control control) {
-  if (is_keeper()) return finder_.send(Requests{.controls = {std::move(control)}});
+  if (is_checkpointer()) return finder_.send(Requests{.controls = {std::move(control)}});
   sender_.request(std::move(control));
 }
 
@@ -132,7 +132,7 @@ void HostMachine::set_draining(bool draining) {
 }
 
 void HostMachine::leave() {
-  if (!is_keeper()) exit_ = outbox_.drained() ? Exit::kDoneWithHandlers : Exit::kLeaving;
+  if (!is_checkpointer()) exit_ = outbox_.drained() ? Exit::kDoneWithHandlers : Exit::kLeaving;
   retried_at_ = kLongAgo;
 }
 
@@ -273,7 +273,7 @@ void HostMachine::poll_replica(PollClock& clock) {
 }
 
 void HostMachine::poll_requests(PollClock& clock, const Ledger& ledger, ParentSender::Pace pace) {
-  if (is_keeper()) return;
+  if (is_checkpointer()) return;
   if (lacks_ledger()) return;
   outbox_.find_track(ledger, driver_);
   if (!caught_up_ && finder_.parent() && caught_up(clock.now())) retried_at_ = kLongAgo;
@@ -307,12 +307,12 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
     }
     report.claim.merge(own_claim_);
   }
-  if (is_keeper() || member() != nullptr)
+  if (is_checkpointer() || member() != nullptr)
     report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), clock.now());
   const std::optional<std::uint64_t> applied = report.progress.applied;
   // A guest's shortage must not abort a load.
-  if (is_keeper() || member() != nullptr) report.readiness = readiness_;
-  if (is_keeper()) report.readiness.ready = 0;
+  if (is_checkpointer() || member() != nullptr) report.readiness = readiness_;
+  if (is_checkpointer()) report.readiness.ready = 0;
   // Nor must that of a member which the load does not wait for.
   if (config_.reclaims_by_host && ledger_ && ledger_->standing(self_.incarnation).behind) {
     report.readiness.ready = 0;

@@ -1,7 +1,7 @@
 // The state machine of one host: a replica of the log, a relay in the tree, and an origin of records.
 //
-// A coordinator's machine runs one too, beside its Coordinator. That one, a keeper, never joins or relays: it
-// follows the log and writes the checkpoints.
+// A coordinator's machine runs one too, beside its Coordinator. That one, a checkpointer, never joins or
+// relays: it follows the log and writes the checkpoints.
 //
 // It has no sockets, clocks or threads. The driver feeds it from one thread, and calls poll() after each
 // group of inputs and again by the time that poll() returns. That thread also carries the heartbeats, so slow
@@ -67,9 +67,10 @@ enum class CacheVerdict : std::uint8_t {
 class HostDriver : public Network {
  public:
   /// Batches come once each, in order. Free through `freed_through()`, apply the records, call
-  /// Host::applied, wait for a local grace period that starts after that, and call Host::passed (a keeper
-  /// need not). Both take `point().position`. Records are in force once `freed_through()` reaches them.
-  /// A replica that fails within a batch may pass the records before that one, and free through them.
+  /// Host::applied, wait for a local grace period that starts after that, and call Host::passed (a
+  /// checkpointer need not). Both take `point().position`. Records are in force once `freed_through()`
+  /// reaches them. A replica that fails within a batch may pass the records before that one, and free through
+  /// them.
   virtual void apply(Delivery batch) = 0;
 
   /// Every member has passed this position, though no batch that the driver has says so yet: free through
@@ -105,8 +106,8 @@ class HostDriver : public Network {
   [[nodiscard]] virtual bool proof_pending() const { return false; }
 
   /// The log no longer reaches back to this replica. Fetch a coordinator's checkpoint at `at_least` or later,
-  /// replace the replica with it, and call Host::restored. A keeper also keeps the file and reports it as
-  /// written. It is never asked while a batch waits to be applied. It is asked of a member only if blocks
+  /// replace the replica with it, and call Host::restored. A checkpointer also keeps the file and reports it
+  /// as written. It is never asked while a batch waits to be applied. It is asked of a member only if blocks
   /// have been reclaimed by host: the driver then moves its readers forward, and calls Host::passed after
   /// that.
   virtual void fetch_checkpoint(Position at_least) = 0;
@@ -125,7 +126,7 @@ class HostDriver : public Network {
 };
 
 struct HostStart {
-  Identity identity;  ///< A coordinator's address makes it a keeper, which stays kCatchingUp.
+  Identity identity;  ///< A coordinator's address makes it a checkpointer, which stays kCatchingUp.
   /// The last batch that the replica holds whole: from the surviving domain, from a checkpoint, or none.
   LogPoint applied;
   /// An earlier agent stopped inside a restore, so only a checkpoint can make the replica whole.
@@ -151,8 +152,8 @@ struct HostStatus {
   std::size_t members = 0;
   std::string problem;  ///< Why it cannot follow the log, if it cannot.
   bool fatal = false;   ///< That will not change: the log is for another application.
-  /// Keepers only: its checkpoint is not yet known to reach the start of the log. False for one that refuses
-  /// the log, which no wait would cure.
+  /// Checkpointers only: its checkpoint is not yet known to reach the start of the log. False for one that
+  /// refuses the log, which no wait would cure.
   bool awaits_checkpoint = false;
   bool announcing = false;  ///< It is fenced, and is still trying to tell a root that it was running.
 };
@@ -204,7 +205,7 @@ class Host {
 
   /// This machine's part in the staged load; `ready` is 0 or 1. Replaces the last.
   virtual void set_readiness(Readiness readiness) = 0;
-  /// Keepers only. Replaces the last.
+  /// Checkpointers only. Replaces the last.
   virtual void set_stored_files(StoredFiles stored_files) = 0;
 
   // Completions. They only take note; poll() acts on them. Positions may be skipped.

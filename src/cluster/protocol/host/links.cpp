@@ -11,7 +11,7 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   if (attach.cluster_id != config_.cluster_id) return Reason::kOtherCluster;
   if (ledger_ && !(ledger_->admits(attach.application) && attach.may_follow(ledger_->lineage())))
     return Reason::kNotCached;  // The root will tell it.
-  if (!ledger_ || is_keeper() || !finder_.rooted() || from == finder_.parent()) return Reason::kBusy;
+  if (!ledger_ || is_checkpointer() || !finder_.rooted() || from == finder_.parent()) return Reason::kBusy;
   if (clogged()) return Reason::kNotCached;
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
   if (attach.have.batches > log_.head().batches) return Reason::kBusy;

@@ -55,9 +55,9 @@ class HostMachine final : public Host {
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
  private:
-  [[nodiscard]] bool is_keeper() const { return self_.address < config_.coordinators; }
-  /// The cache is for children, and a keeper takes none.
-  [[nodiscard]] std::uint64_t cache_bytes() const { return is_keeper() ? 0 : config_.cache_bytes; }
+  [[nodiscard]] bool is_checkpointer() const { return self_.address < config_.coordinators; }
+  /// The cache is for children, and a checkpointer takes none.
+  [[nodiscard]] std::uint64_t cache_bytes() const { return is_checkpointer() ? 0 : config_.cache_bytes; }
   [[nodiscard]] bool finished() const {
     return state_ == HostState::kLeft || state_ == HostState::kFenced || fatal_;
   }

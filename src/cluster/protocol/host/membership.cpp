@@ -4,7 +4,7 @@
 namespace gracetree::protocol {
 
 void HostMachine::take_seat(const Ledger& ledger, Time now) {
-  if (is_keeper()) return;
+  if (is_checkpointer()) return;
   has_namesake_ = !ledger.namesakes(self_.name, self_.incarnation).empty();
   if (const std::optional<Departure> why = ledger.departure(self_.incarnation)) {
     finish(*why, now);

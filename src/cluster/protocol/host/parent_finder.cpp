@@ -8,7 +8,8 @@ constexpr Depth kMaxDepth = 24;
 constexpr unsigned kMaxFailedRedirects = 3;
 constexpr std::uint64_t kLongestRestUs = 8'000'000;
 
-/// A parent must not take a restarted child for the one it knew, even a keeper, which has no incarnation.
+/// A parent must not take a restarted child for the one it knew, even a checkpointer, which has no
+/// incarnation.
 Link first_link(const Identity& self, Time now) {
   const auto ticks = static_cast<std::uint64_t>(now.time_since_epoch().count());
   return {(self.incarnation.value + (self.session.value << 40) + ticks) * 0x9e3779b97f4a7c15 >> 16};

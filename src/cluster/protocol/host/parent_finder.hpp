@@ -14,7 +14,7 @@ class ParentFinder {
  public:
   ParentFinder(const Config& config, Network& network, const Identity& self, Time now);
 
-  /// Makes this a member's or keeper's link, with these ancestors, nearest first.
+  /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
   void seat(std::vector<Address> ancestors, Time now);
   /// Leaves the parent, if any, and starts a new search.
   void drop(Time now);

@@ -106,7 +106,7 @@ struct ProgressAck {
   bool resend = false;           ///< The next batch was lost.
   Claim claim;
   Readiness readiness;
-  StoredFiles stored_files;  ///< A keeper's.
+  StoredFiles stored_files;  ///< A checkpointer's.
   Progress progress;
   Lag lag;
   std::uint64_t sent_at = 0;  ///< In microseconds, on the child's clock.

@@ -17,7 +17,7 @@
 
 namespace gracetree::protocol {
 
-class Patience {
+class QueueDeadline {
  public:
   static constexpr Duration kSteadyWait = std::chrono::milliseconds(500);
   static constexpr Duration kSurgeWait = std::chrono::milliseconds(300);
