@@ -30,7 +30,7 @@ struct ClientOptions {
   /// Expedited calls are refused past half as many.
   std::size_t max_in_flight = 1 << 16;
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
-  /// Otherwise it is refused at once by a cap, or within 1 s by overload.
+  /// Otherwise it is refused at once by a cap, or within 1 s by overload or a log that has just filled.
   bool wait_for_room = false;
 };
 

@@ -105,6 +105,19 @@ TEST_F(Checkpoints, TheFirstRecordThatFindsTheLogFullWaitsForOne) {
   EXPECT_TRUE(eventually([&] { return bool(client.submit({.update = half})); }));
 }
 
+TEST_F(Checkpoints, ASurgeThatWaitsForOneLeavesTheReserveToAnEmergencyBehindIt) {
+  LoadingRig rig(1, 1);
+  rig.make_the_log_small();
+  rig.start_all();
+  rig.replica(0).holds_checkpoint = true;
+  Client client(rig.config, rig.host(0), {.timeout = 60s});
+  const std::string half(rig.config.log_limit_bytes / 2, '#');
+  EXPECT_TRUE(client.submit({.update = half}));
+  for (int i = 0; i < 12; ++i) client.submit({.update = half}, [](const Receipt&) {});
+  EXPECT_EQ(client.submit({.update = "urgent", .emergency = true}).outcome, Outcome::kOk);
+  rig.replica(0).holds_checkpoint = false;
+}
+
 TEST_F(Checkpoints, ACoordinatorAppliesRecordsWhileItWritesOne) {
   LoadingRig rig(1, 1);
   rig.start_all();

@@ -160,7 +160,7 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
     const auto [outcome, passing] = admit(source, bundle, request, host, now);
     // Only the host can tell that a resent request is not in the log, so it is here that its wait ends.
     if ((passing && now - bundle.since < source->wait_for_room_) ||
-        (outcome == Outcome::kStoreFull && awaits_trim(*host.ledger(), bundle.since, now))) {
+        (outcome == Outcome::kStoreFull && awaits_trim(*source, *host.ledger(), now))) {
       source->held_by_ = outcome;
       break;
     }
@@ -177,10 +177,12 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
   return taken;
 }
 
-bool Submissions::awaits_trim(const protocol::Ledger& ledger, protocol::Time since, protocol::Time now) {
+// An overdue backlog is refused whole, with any record in it that the log has room for.
+bool Submissions::awaits_trim(const Source& source, const protocol::Ledger& ledger, protocol::Time now) {
   const std::uint64_t trimmed = ledger.trimmed().batches;
   if (!full_log_ || full_log_->trimmed != trimmed) full_log_ = FullLog{trimmed, now};
-  return now - full_log_->since < kTrimWait && now - since < kOldestAwaitingTrim;
+  return now - full_log_->since < kTrimWait && now - source.waiting_.front().since < kOldestAwaitingTrim &&
+         !is_overdue(source, now);
 }
 
 // Moves the bundle past one request. The caller sends the last stretch of `refusals`.
@@ -251,16 +253,23 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
   unaccepted_.emplace_hint(unaccepted_.end(), sequence, RequestRange{source, request, 1, has_update, since});
 }
 
+protocol::Duration Submissions::Source::longest_wait(protocol::Time now) const {
+  if (wait_for_room_ != 0us) return wait_for_room_;
+  return queue_deadline_.longest_wait(record_bytes_, waiting_.front().since, now);
+}
+
+bool Submissions::is_overdue(const Source& source, protocol::Time now) const {
+  const protocol::Time since = source.waiting_.front().since;
+  if (now - since < source.longest_wait(now)) return false;
+  return source.wait_for_room_ != 0us ||
+         !source.queue_deadline_.is_excused(source.record_bytes_, since, holdups_, now);
+}
+
 void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host,
                                  protocol::Time now) {
-  const protocol::Time since = source->waiting_.front().since;
+  if (!is_overdue(*source, now)) return;
   const bool waits_for_room = source->wait_for_room_ != 0us;
-  const protocol::Duration longest =
-      waits_for_room ? source->wait_for_room_
-                     : source->queue_deadline_.longest_wait(source->record_bytes_, since, now);
-  if (now - since < longest) return;
-  if (!waits_for_room && source->queue_deadline_.is_excused(source->record_bytes_, since, holdups_, now))
-    return;
+  const protocol::Duration longest = source->longest_wait(now);
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (waits_for_room || !source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;

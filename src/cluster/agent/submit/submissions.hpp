@@ -50,6 +50,7 @@ class Submissions {
 
     /// Whether it floods while its own answers are late, so that further ones would be too.
     [[nodiscard]] bool outruns_answers(protocol::Time now) const;
+    [[nodiscard]] protocol::Duration longest_wait(protocol::Time now) const;
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
       return waiting_.front().bytes.size() - waiting_.front().taken > protocol::kLargeRunBytes;
@@ -119,8 +120,9 @@ class Submissions {
                                protocol::Time now);
   [[nodiscard]] Taking admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
                              const Request& request, protocol::Host& host, protocol::Time now);
-  /// For a record that came at `since`, and finds the log full.
-  bool awaits_trim(const protocol::Ledger& ledger, protocol::Time since, protocol::Time now);
+  /// For a source whose first request finds the log full.
+  bool awaits_trim(const Source& source, const protocol::Ledger& ledger, protocol::Time now);
+  [[nodiscard]] bool is_overdue(const Source& source, protocol::Time now) const;
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
