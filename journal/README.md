@@ -123,6 +123,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [The durable job before release 0.6.0](durable-job-at-0-6.md)
 - [The main job with no disk, beside the peers and 0.5.0](beside-the-peers.md)
 - [The sweep before 0.6.0](sweep-before-0-6.md)
+- [Readers that write fall into a bunch](bunched-writers.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [Making the benchmark take the customer's path](customers-path.md)

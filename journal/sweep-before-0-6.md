@@ -77,7 +77,7 @@ The answers agreed in every draw of commands.
 
 These slowdowns remain:
 
-- **Frees in 52019:** p50 is 21.0 µs against 13.3, and p99 is 4.1 ms against 0.14. No new round was as good as an old one, and the first run gave nearly the same p99, so this is probably a regression. Its cause is unknown.
+- **Frees in 52019:** p50 is 21.0 µs against 13.3, and p99 is 4.1 ms against 0.14. No new round was as good as an old one, and the first run gave nearly the same p99, so this is a regression. [Its readers fall into a bunch](bunched-writers.md).
   The draw has 256 processors, a 2 MB table, 2 million skewed reads and 200,000 replacements a second, and its readers make half of the replacements.
 - **Four writers' new matches in 52018:** 176 ms against 118. It is still not profiled.
 - **The load of 52004:** 235 ms against 211, with rounds that overlap.
