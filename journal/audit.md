@@ -324,6 +324,23 @@ Every part of `make audit` ran once, beside other tests and builds on 32 virtual
 **Three clusters on five cores miss deadlines.** With seed 149699, waits took up to 2.3 s against 2 in `cluster-silence` and `cluster-restarts`. In a second try, to find the cause, `cluster-impostor` failed too, and records were refused.
 The disk was quiet then. Each gap that was examined had a record of 8 MiB, which took 1 to 3 s there and about 0.3 s elsewhere. A standby's low priority was suspected, but no member lagged as the gaps began.
 
+### After the last fixes
+
+The audit's runs were repeated on 1266ad7 with seed 396148, eight at a time on 24 cores, while other checks used the other eight cores and the same disk. The long suites were not repeated, and the planted bugs only in part.
+No run showed an early or repeated free, a lost record or a wrong lookup, and the upgrades held. **Four runs failed, by lateness or refusals, and were not run again:**
+
+| Run | Breach |
+|---|---|
+| `cluster-silence` | Three calls of `synchronize` waited up to 2.5 s |
+| `cluster-restarts` | Frees halted for 2.2 s, a `synchronize` waited 3.0 s, and one `slow-host` report had no cause that the judge knew |
+| `cluster-torrent` | 586 breaches of `verdicts`, beginning with `kBusy` from a healthy cluster |
+| `flood-bursts` | Verdicts took up to 1.4 s |
+
+`cluster-torrent` also failed with seeds 262177 and 68970, with 900 and 1,628 breaches. Those two began together, and both first got `kBusy` at 70.4 s, which suggests a stall of the machine.
+No cause was established. [Large records have become slower](bugs/small-log-fills-on-a-stalling-disk.md), which may play a part.
+
+A separately written checker recorded 1.5 million changes through 178 faults, on one machine's cluster and on three coordinators, with both values of `reclaim`. All its checks held.
+
 ### What the harnesses share
 
 The audit and the cases share `auditor/faults.py`, `network.py` and `model.py`. The fleet starts and signals its processes through the runner's `ChildProcess`.

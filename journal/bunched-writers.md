@@ -58,3 +58,5 @@ These are p50/p99 in µs. Those in brackets are from runs in which the hyperviso
 
 Owning only puts the bunch off. Brisk ticks cut its tail to about 0.65 ms, at a price: in the last load the housekeeper took 0.3 of a core in place of 0.05. By day and at night it stayed at 0.01 in the quiet runs,
 and rose from 0.03 or 0.04 to about 0.1 in the disturbed ones.
+
+Neither is in the product, because of that price, and since the tests of idle wakeups have not run with them. Both are in `experiments/brisk_ticks`.
