@@ -326,7 +326,7 @@ The disk was quiet then. Each gap that was examined had a record of 8 MiB, which
 
 ### After the last fixes
 
-The audit's runs were repeated on 1266ad7 with seed 396148, eight at a time on 24 cores, while other checks used the other eight cores and the same disk. The long suites were not repeated, and the planted bugs only in part.
+72 of the audit's 75 runs, all but three of `overload-*`, were repeated on 1266ad7 with seed 396148, eight at a time on 24 cores, while other checks used the other eight cores and the same disk. The long suites were not repeated, and the planted bugs only in part.
 No run showed an early or repeated free, a lost record or a wrong lookup, and the upgrades held. **Four runs failed, by lateness or refusals, and were not run again:**
 
 | Run | Breach |
