@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSlowAfter = 700ms;
+/// A host that returns from silence has this long to work off what it missed, before its lag is blamed on it.
+constexpr Duration kCatchUpTime = 2s;
 constexpr Duration kStillFor = 2s;
 constexpr Duration kSlowUntil = 5s;
 constexpr std::size_t kHostsForEachSlowOne = 10;
@@ -105,7 +107,7 @@ std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
   const Duration elapsed = std::min(now - std::exchange(polled_at_, now), root_.config.heartbeat);
   std::erase_if(proposed_, [this](const auto& each) { return !root_.ledger.accepts(each.second); });
   remember_claims();
-  name_silent();
+  name_silent(now);
   name_late(now);
   name_slow(pacing.window, elapsed, now);
   clear_names(now);
@@ -121,14 +123,16 @@ std::size_t LagWatch::count_answering(bool Standing::*name) const {
   }));
 }
 
-void LagWatch::name_silent() {
+void LagWatch::name_silent(Time now) {
   const Ledger& ledger = root_.ledger;
+  std::erase_if(silent_at_, [now](const auto& each) { return now - each.second >= kCatchUpTime; });
   answering_ = ledger.members().size();
   ledger.slots().for_each_not_in(report_.claim.cover, [&](MemberBit slot) {
     const Member& member = ledger.in_slot(slot);
     --answering_;
-    if (members_.silent_for(member.identity.incarnation, root_.store.confirmed_at()))
-      propose(member, &Standing::behind, true);
+    if (!members_.silent_for(member.identity.incarnation, root_.store.confirmed_at())) return true;
+    silent_at_[member.identity.incarnation] = now;
+    propose(member, &Standing::behind, true);
     return true;
   });
 }
@@ -182,6 +186,7 @@ void LagWatch::name_slow(std::uint64_t window, Duration elapsed, Time now) {
   }
   const Member& member = ledger.in_slot(progress.pacesetter);
   const Identity& host = member.identity;
+  if (silent_at_.contains(host.incarnation)) return;
   const Duration blamed_for = blamed_for_[host.incarnation] += elapsed;
   if (blamed_for < kSlowAfter || now - held_at_ > root_.config.heartbeat) return;
   if (standing(member).slow || proposed_.contains(host.incarnation)) return;

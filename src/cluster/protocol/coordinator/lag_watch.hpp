@@ -49,7 +49,7 @@ class LagWatch {
   [[nodiscard]] std::size_t count_answering(bool Standing::*name) const;
   void list_behind();
   void remember_claims();
-  void name_silent();
+  void name_silent(Time now);
   void name_late(Time now);
   void name_slow(std::uint64_t window, Duration elapsed, Time now);
   [[nodiscard]] bool is_flooded(std::uint64_t window, Time now) const;
@@ -75,6 +75,7 @@ class LagWatch {
 
   std::map<Incarnation, Standing> proposed_;
   std::map<Incarnation, Time> late_since_;
+  std::map<Incarnation, Time> silent_at_;         ///< Of members that are silent, or have just returned.
   std::map<Incarnation, Duration> blamed_for_;    ///< Less the time since with no lag.
   std::map<Incarnation, Time> keeping_up_since_;  ///< Of slow members.
   std::size_t answering_ = 0;
