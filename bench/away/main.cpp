@@ -19,11 +19,14 @@ using Clock = std::chrono::steady_clock;
 /// The times from when changes were due, since the last line of the report.
 class Waits {
  public:
+  void note(Clock::time_point due) {
+    const std::lock_guard lock(mutex_);
+    milliseconds_.push_back(std::chrono::duration<double, std::milli>(Clock::now() - due).count());
+  }
+
   cluster::Client::Done timing(Clock::time_point due) {
     return [this, due](cluster::Receipt receipt) {
-      const std::lock_guard lock(mutex_);
-      if (receipt)
-        milliseconds_.push_back(std::chrono::duration<double, std::milli>(Clock::now() - due).count());
+      if (receipt) note(due);
     };
   }
 
@@ -44,6 +47,7 @@ class Waits {
 [[noreturn]] void write(const cluster::Config& config, cluster::MemberIndex host, unsigned rate,
                         std::chrono::seconds period) {
   constexpr std::uint32_t kChangesForEachTimed = 16;
+  Waits verdict;
   Waits healthy;
   Waits in_force;
   std::atomic<std::uint64_t> applied = 0;
@@ -62,17 +66,22 @@ class Waits {
       const std::uint32_t number = any(random);
       const RuleEdit edit{.number = number, .action = seal(number, version), .version = version};
       client.submit({&edit, 1}, [&, due, version, all_are_there](const ChangeReceipt& receipt) {
-        ++(receipt ? applied : failed);
+        if (receipt) {
+          ++applied;
+        } else if (failed++ == 0) {
+          fmt::print("failed: {}\n", receipt.reason);
+        }
         if (!receipt || version % kChangesForEachTimed != 0) return;
+        verdict.note(due);
         client.cluster().when_healthy(receipt.position, healthy.timing(due));
         if (all_are_there) client.cluster().when_in_force(receipt.position, in_force.timing(due));
       });
     }
     const std::vector<std::string> behind = client.cluster().hosts_behind();
     all_are_there = behind.empty();
-    fmt::print("{}: {}/s, {} failed; healthy {}; in force {}; behind: {}\n", std::time(nullptr),
-               applied.exchange(0) / period.count(), failed.exchange(0), healthy.take(), in_force.take(),
-               fmt::join(behind, " "));
+    fmt::print("{}: {}/s, {} failed; verdict {}; healthy {}; in force {}; behind: {}\n", std::time(nullptr),
+               applied.exchange(0) / period.count(), failed.exchange(0), verdict.take(), healthy.take(),
+               in_force.take(), fmt::join(behind, " "));
     std::fflush(stdout);
   }
 }

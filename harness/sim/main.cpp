@@ -6,6 +6,7 @@
 #include "harness/sim/campaigns.hpp"
 #include "harness/sim/measure.hpp"
 #include "harness/sim/overload.hpp"
+#include "harness/sim/slowdowns.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -17,6 +18,7 @@ struct Options {
   unsigned seconds = 20;
   std::uint64_t clients = 1'000'000;
   std::vector<double> rates{50'000};
+  Tenants tenants{.usual_share = 0.04, .usual_slice = 40ms, .victim_every = 5s};
   std::vector<std::string> drills;  ///< Empty for all.
 };
 
@@ -29,6 +31,15 @@ void run_drills(World& world, const std::vector<std::string>& chosen, std::map<D
     const DrillTimes times = run_drill(world, drill);
     worst[drill] = {std::max(worst[drill].named, times.named), std::max(worst[drill].flowing, times.flowing)};
   }
+  world.drain(30s);
+}
+
+void compare_slowdowns(World& world, const Tenants& tenants, Duration span) {
+  world.start();
+  world.run_for(3s);
+  std::cout << "no victim: " << run_slowdowns(world, {tenants.usual_share, tenants.usual_slice}, span / 3)
+            << std::endl;
+  std::cout << "victims: " << run_slowdowns(world, tenants, span) << std::endl;
   world.drain(30s);
 }
 
@@ -55,6 +66,8 @@ int run(const Options& options) {
         world.run_for(2s);
         for (const double rate : options.rates)
           std::cout << run_step(world, rate, std::chrono::seconds(options.seconds)) << std::endl;
+      } else if (options.mode == "slowdowns") {
+        compare_slowdowns(world, options.tenants, std::chrono::seconds(options.seconds));
       } else if (options.mode == "blackout") {
         world.start();
         std::cout << black_out(world) << '\n';
@@ -94,13 +107,22 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "age"}));
+      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "age"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
   app.add_flag_callback(
       "--loaded", [&setup] { setup = loaded_fleet(107); },
       "Start from the model of 110 one-core machines that charges for each record");
+  app.add_flag_callback(
+      "--shared", [&setup] { setup = shared_fleet(107); },
+      "The same at 50,000 records a second, reclaimed by host");
+  app.add_option("--stolen", options.tenants.usual_share, "For slowdowns: the share that every host loses")
+      ->check(CLI::Range(0.0, 0.9));
+  add_duration(app, "--stolen-slice-us", options.tenants.usual_slice, "The mean length of such a loss");
+  add_duration(app, "--victim-for-us", options.tenants.victim_for, "How long a victim loses 40 to 70%");
+  add_duration(app, "--victim-every-us", options.tenants.victim_every, "");
+  app.add_option("--victim-threads", options.tenants.threads, "How many share the time that it has left");
   app.add_option("--rates", options.rates, "For steps: the records a second of each")->delimiter(',');
   std::vector<std::string> drills(static_cast<std::size_t>(Drill::kCount));
   for (std::size_t index = 0; index < drills.size(); ++index)

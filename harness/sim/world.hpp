@@ -118,6 +118,8 @@ class World {
   std::function<Frame(const Frame&)> forge;
   /// If set, the frames for which it returns true are lost.
   std::function<bool(const Frame&)> drops;
+  /// If set, it is told of each record that a writer hears is accepted, and when that was due.
+  std::function<void(Position, Time)> on_accepted;
   std::vector<TimedAlert> alerts;
   std::vector<Duration> retire_to_free;
   std::vector<Duration> synchronize_times;

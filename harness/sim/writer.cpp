@@ -117,6 +117,7 @@ void Writer::confirm(const Request& request, Position position) {
   if (request.kind == Kind::kRecord) {
     world_.oracle.told_accepted(id_of(request), position);
     unanswered_.erase(request.number);
+    if (world_.on_accepted) world_.on_accepted(position, request.began);
     ++tally.accepted;
     tally.slowest_answer = std::max(tally.slowest_answer, world_.now() - request.began);
   }
