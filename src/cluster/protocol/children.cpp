@@ -181,6 +181,8 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
   for (Child& child : children_) {
     if (child.report.window_end != 0)
       child.throttle.note_sent(child.sent_offset, child.report.offset, clock.now());
+    if (config_.reclaims_by_host && child.has_claim())
+      child.throttle.stop_growth(child.sent_offset, child.report.offset, clock.now());
     keep_alive(child, clock, depth, head);
     if (const Time next = next_send(child); next > clock.now()) clock.wake_by(next);
     if (child.findings != Findings{} && clock.due(child.findings_at + 2 * config_.link_timeout)) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/scenarios.hpp"
+#include "harness/sim/slowdowns.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -196,6 +197,52 @@ TEST(ProtocolAway, ASlowLinkIsKeptBusyButItsQueueShortAlsoWithLogFromTheStore) {
   EXPECT_THAT(alerts_of(world), ElementsAre("slow-host host2"));
   slow.link_bytes_per_second = 0;
   EXPECT_TRUE(world.frees_within(3s));
+}
+
+TEST(ProtocolAway, HostsThatSlowDownOneAfterAnotherHoldBackNoWriter) {
+  sim::Setup setup = shared_fleet(12);
+  setup.writers = 2;
+  setup.update_bytes = 100;
+  World world(setup);
+  world.start();
+  const Slowdowns seen = run_slowdowns(world, {.victim_for = 2s, .victim_every = 2s, .threads = 30}, 6s);
+  EXPECT_EQ(seen.refused, 0U);
+  EXPECT_LT(seen.accept.p99, 100ms);
+  EXPECT_GT(seen.alerts, 0U);
+}
+
+TEST(ProtocolAway, MoreSlowHostsThanCanBeNamedStillSetThePace) {
+  sim::Setup setup = at_full_rate(true);
+  setup.record_cost = 500ns;
+  World world(setup);
+  world.start();
+  for (std::uint32_t index = 7; index < 12; ++index) world.host(index).apply_slowness = 60;
+  world.run_for(6s);
+  EXPECT_GT(world.host(0).writer().tally.refused, 0U);
+  EXPECT_LE(named(world, &MemberStatus::behind).size(), 2U);
+}
+
+TEST(ProtocolAway, ALinkThatIsCappedQueuesUnderASecondBeforeItsHostIsNamed) {
+  World world(at_full_rate(true));
+  world.start();
+  world.run_for(1s);
+  Machine& slow = world.host(7);
+  slow.link_bytes_per_second = 250'000;
+  EXPECT_FALSE(world.run_until([&] { return world.queue_to(slow.address()) > 1s; }, 2s));
+}
+
+TEST(ProtocolAway, OfTwoSilentHostsOnlyTheOneThatReturnsOnASlowLinkIsNamedSlow) {
+  sim::Setup setup = at_full_rate(true);
+  setup.hosts = 6;
+  World world(setup);
+  world.start();
+  world.partition({world.host(2).address(), world.host(4).address()}, Cut::kBothWays);
+  world.run_for(2s);
+  world.host(2).link_bytes_per_second = 250'000;
+  world.heal();
+  world.run_for(4s);
+  EXPECT_THAT(alerts_of(world),
+              UnorderedElementsAre("silent-host host2", "silent-host host4", "slow-host host2"));
 }
 
 TEST(ProtocolAway, AHostThatIsBehindCannotVetoALoad) {

@@ -102,14 +102,22 @@ void LagWatch::measure(const Claim& all, const Progress& progress, Position comp
 }
 
 std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
-  if (pacing.holds_writers) held_at_ = now;
+  const std::optional<std::uint64_t> least = slowest();
+  if (pacing.has_runs && least && *least + pacing.window <= root_.ledger.point().offset) held_at_ = now;
   if (now - polled_at_ < root_.config.heartbeat / 4) return {};
   const Duration elapsed = std::min(now - std::exchange(polled_at_, now), root_.config.heartbeat);
   std::erase_if(proposed_, [this](const auto& each) { return !root_.ledger.accepts(each.second); });
   remember_claims();
   name_silent(now);
   name_late(now);
-  name_slow(pacing.window, elapsed, now);
+  const bool flooded = is_flooded(pacing.window, now);
+  if (flooded) {
+    blamed_for_.clear();
+  } else {
+    blame_pacesetter(pacing.window, elapsed, now);
+    if (root_.config.reclaims_by_host) name_losing();
+  }
+  follows_lead_ = root_.config.reclaims_by_host && !flooded && count_trailing() <= most_slow();
   clear_names(now);
   route_round_laggards(now);
   std::vector<Standing> lacking;
@@ -137,11 +145,26 @@ void LagWatch::name_silent(Time now) {
   });
 }
 
+// A slow member's delays can add up to over a second, though no step of them takes that long.
+MemberSet LagWatch::late_members(Time now) const {
+  const Ledger& ledger = root_.ledger;
+  const Position overdue = meter_.head_before(now - LagMeter::kLate).position;
+  MemberSet late = report_.lag.late;
+  for (const Child& child : root_.children.all()) {
+    const Claim& claim = child.report.healthy_claim();
+    if (child.has_claim() && claim.cover.contains(claim.slowest) && claim.passed < overdue &&
+        ledger.slots().contains(claim.slowest) && standing(ledger.in_slot(claim.slowest)).slow)
+      late.insert(claim.slowest);
+  }
+  return late;
+}
+
 // The wait lets the reports of a flood's other late hosts come in, and a host that has just moved catch up.
+// A slow member has had that time.
 void LagWatch::name_late(Time now) {
   const Ledger& ledger = root_.ledger;
   std::map<Incarnation, Time> late;
-  report_.lag.late.for_each_not_in({}, [&](MemberBit slot) {
+  late_members(now).for_each_not_in({}, [&](MemberBit slot) {
     if (!ledger.slots().contains(slot) || standing(ledger.in_slot(slot)).behind) return true;
     const Incarnation incarnation = ledger.in_slot(slot).identity.incarnation;
     late[incarnation] = late_since_.try_emplace(incarnation, now).first->second;
@@ -153,8 +176,10 @@ void LagWatch::name_late(Time now) {
   const bool are_few = 2 * left_out <= answering_;
   if (left_out >= answering_) return;
   for (const auto& [incarnation, since] : late_since_) {
-    if (are_few ? now - since >= 2 * root_.config.heartbeat : now - std::max(since, moved_at_) >= kStillFor)
-      propose(*ledger.find(incarnation), &Standing::behind, true);
+    const Member& member = *ledger.find(incarnation);
+    const Duration wait = standing(member).slow ? 0s : 2 * root_.config.heartbeat;
+    if (are_few ? now - since >= wait : now - std::max(since, moved_at_) >= kStillFor)
+      propose(member, &Standing::behind, true);
   }
 }
 
@@ -171,13 +196,28 @@ bool LagWatch::is_flooded(std::uint64_t window, Time now) const {
   return 2 * std::size_t{report_.progress.strained} > answering_ || (full > 1 && 2 * full > links);
 }
 
-void LagWatch::name_slow(std::uint64_t window, Duration elapsed, Time now) {
+std::size_t LagWatch::most_slow() const {
+  return std::max(answering_ / kHostsForEachSlowOne, std::min<std::size_t>(2, answering_ / 2));
+}
+
+// A member that is only behind is catching up, which is no sign of a flood.
+std::size_t LagWatch::count_trailing() const {
+  std::size_t count = 0;
+  report_.lag.trailing.for_each_not_in({}, [&](MemberBit slot) {
+    if (!root_.ledger.slots().contains(slot)) return true;
+    const Standing named = standing(root_.ledger.in_slot(slot));
+    if (named.slow || !named.behind) ++count;
+    return true;
+  });
+  return count;
+}
+
+void LagWatch::blame_pacesetter(std::uint64_t window, Duration elapsed, Time now) {
   const Ledger& ledger = root_.ledger;
   const Progress& progress = report_.progress;
   const std::uint64_t pace = progress.pace.value_or(ledger.point().offset);
   const bool lags = pace + window / 2 <= ledger.point().offset &&
                     pace < meter_.head_before(now - root_.config.heartbeat).offset;
-  if (is_flooded(window, now)) return blamed_for_.clear();
   if (!lags || !ledger.slots().contains(progress.pacesetter)) {
     // A replica that stops for a moment drops out of the pace, so blame only fades.
     for (auto& [incarnation, time] : blamed_for_) time -= elapsed;
@@ -185,14 +225,23 @@ void LagWatch::name_slow(std::uint64_t window, Duration elapsed, Time now) {
     return;
   }
   const Member& member = ledger.in_slot(progress.pacesetter);
+  if (silent_at_.contains(member.identity.incarnation)) return;
+  const Duration blamed_for = blamed_for_[member.identity.incarnation] += elapsed;
+  if (blamed_for >= kSlowAfter && now - held_at_ <= root_.config.heartbeat) name_slow(member);
+}
+
+// A member that was behind first sets no pace, and so gets no blame.
+void LagWatch::name_losing() {
+  report_.lag.losing.for_each_not_in({}, [this](MemberBit slot) {
+    if (root_.ledger.slots().contains(slot)) name_slow(root_.ledger.in_slot(slot));
+    return true;
+  });
+}
+
+void LagWatch::name_slow(const Member& member) {
   const Identity& host = member.identity;
-  if (silent_at_.contains(host.incarnation)) return;
-  const Duration blamed_for = blamed_for_[host.incarnation] += elapsed;
-  if (blamed_for < kSlowAfter || now - held_at_ > root_.config.heartbeat) return;
   if (standing(member).slow || proposed_.contains(host.incarnation)) return;
-  const std::size_t most =
-      std::max(answering_ / kHostsForEachSlowOne, std::min<std::size_t>(2, answering_ / 2));
-  if (count_answering(&Standing::slow) >= most) return;
+  if (count_answering(&Standing::slow) >= most_slow()) return;
   propose(member, &Standing::slow, true);
   root_.driver.alert({"slow-host", host.name, host.incarnation, host.name,
                       root_.config.reclaims_by_host

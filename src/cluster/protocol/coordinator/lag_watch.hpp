@@ -1,13 +1,14 @@
 // Names the members that are behind or slow, and finds how far the others have passed.
 //
 // - A name is logged before anything rests on it. It bears on the healthy position and, if blocks are
-// reclaimed
-//   by host, on the caps, the pace and trimming. It never bears on what is in force.
+//   reclaimed by host, on the caps, the pace and trimming. It never bears on what is in force.
 // - A member stops being behind only once it has passed all that any root has excused it from. So whoever has
 //   not passed a healthy position is named in every ledger from then on, until it has.
 // - A flood makes many hosts late or busy at once. So at most half of those that answer are named for being
 //   late, at most two or a tenth as slow, and none as slow while most are busy. But a flood moves: hosts that
 //   have stood still for seconds are named as long as one host is left.
+// - Naming takes longer than a record may wait. So if blocks are reclaimed by host, the pace follows the
+//   leading member for as long as there is no flood and all who trail could be named as slow.
 #pragma once
 
 #include "cluster/protocol/coordinator/member_watch.hpp"
@@ -21,7 +22,7 @@ class LagWatch {
   /// What the pacer makes of the members' progress.
   struct Pacing {
     std::uint64_t window = 0;
-    bool holds_writers = false;
+    bool has_runs = false;  ///< Records wait at the root.
   };
 
   LagWatch(RootState& root, const MemberWatch& members);
@@ -39,10 +40,14 @@ class LagWatch {
   [[nodiscard]] const Claim& claim() const { return report_.healthy_claim(); }
   /// The offset that the pacer is to follow.
   [[nodiscard]] std::optional<std::uint64_t> pace() const {
-    return root_.config.reclaims_by_host ? report_.progress.pace : report_.progress.applied;
+    return follows_lead_ ? report_.progress.lead : slowest();
   }
 
  private:
+  /// The offset of the slowest member that writers may have to wait for.
+  [[nodiscard]] std::optional<std::uint64_t> slowest() const {
+    return root_.config.reclaims_by_host ? report_.progress.pace : report_.progress.applied;
+  }
   /// What the log has, or is about to have.
   [[nodiscard]] Standing standing(const Member& member) const;
   void propose(const Member& member, bool Standing::*name, bool value);
@@ -51,7 +56,12 @@ class LagWatch {
   void remember_claims();
   void name_silent(Time now);
   void name_late(Time now);
-  void name_slow(std::uint64_t window, Duration elapsed, Time now);
+  [[nodiscard]] MemberSet late_members(Time now) const;
+  void blame_pacesetter(std::uint64_t window, Duration elapsed, Time now);
+  void name_losing();
+  void name_slow(const Member& member);
+  [[nodiscard]] std::size_t most_slow() const;
+  [[nodiscard]] std::size_t count_trailing() const;
   [[nodiscard]] bool is_flooded(std::uint64_t window, Time now) const;
   void clear_names(Time now);
   void route_round_laggards(Time now);
@@ -79,8 +89,9 @@ class LagWatch {
   std::map<Incarnation, Duration> blamed_for_;    ///< Less the time since with no lag.
   std::map<Incarnation, Time> keeping_up_since_;  ///< Of slow members.
   std::size_t answering_ = 0;
+  bool follows_lead_ = false;
   Time polled_at_ = kLongAgo;
-  Time held_at_ = kLongAgo;
+  Time held_at_ = kLongAgo;  ///< When records last waited while the slowest member was a window behind.
   Time routed_at_ = kLongAgo;
   Position routed_at_head_;
 };

@@ -195,7 +195,7 @@ void Root::poll_members(PollClock& clock, const MemberSet& cover) {
 
 void Root::poll_standings(Time now) {
   if (losses_.log_lost()) return;
-  const LagWatch::Pacing pacing{pacer_.window(), intake_.has_runs(now) && pacer_.is_full(ledger.point())};
+  const LagWatch::Pacing pacing{pacer_.window(), intake_.has_runs(now)};
   for (const Standing& standing : lag_.poll(pacing, now)) intake_.add(standing);
 }
 

@@ -5,14 +5,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLate = 1s;
 constexpr Duration kSamplePeriod = 20ms;
-/// A named member keeps up once it has received and applied each batch within this,
+/// A member trails unless it receives and applies each batch within this. A named one keeps up if it does,
 constexpr Duration kKeepingUp = 300ms;
-/// and passed it within this,
+/// and passes it within this,
 constexpr Duration kPassingInTime = 800ms;
 /// for this long.
 constexpr Duration kProbation = 1s;
+constexpr Duration kGapPeriod = 1s;
 
 }  // namespace
 
@@ -36,21 +36,35 @@ bool LagMeter::still_lags(const Member& member, bool lags, Time now, Lag& lag) {
   return true;
 }
 
+// The first widening may be the throttle's slow start.
+bool LagMeter::loses_ground(const Child& child, const LogPoint& head, Time now) {
+  const std::uint64_t bytes = head.offset - std::min(head.offset, child.report.offset);
+  Gap& gap = gaps_.try_emplace(child.incarnation, Gap{now, bytes}).first->second;
+  if (now - gap.seen_at >= kGapPeriod)
+    gap = {now, bytes, bytes > gap.bytes ? gap.widenings + (child.is_throttled() ? 1 : 0) : 0};
+  return gap.widenings >= 2;
+}
+
 void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Children& children,
                        const std::optional<Own>& own, PollClock& clock, ProgressAck& report) {
   const Time now = clock.now();
   note_head(head, now);
   std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second > kProbation; });
+  std::erase_if(gaps_, [&](const auto& each) { return !lagged_at_.contains(each.first); });
   const LogPoint overdue = head_before(now - kLate);
   const LogPoint recent = head_before(now - kKeepingUp);
   Lag& lag = report.lag;
   Progress paced;
   const bool any_named = !ledger.standings().empty();
   Claim healthy;
+  // The head of a relay that is catching up moves faster than the log.
+  const bool is_level = !own || !ledger.standing(own->member.identity.incarnation).behind;
 
   if (own) {
     const Standing standing = ledger.standing(own->member.identity.incarnation);
     if (own->claim.passed < overdue.position) lag.late.insert(own->member.slot);
+    if (own->applied && *own->applied < recent.offset) lag.trailing.insert(own->member.slot);
+    report.progress.lead = std::max(report.progress.lead, own->applied);
     const bool lags =
         standing.named() && still_lags(own->member,
                                        own->applied.value_or(0) < recent.offset ||
@@ -65,10 +79,15 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
     const ProgressAck& below = child.report;
     lag.late.merge(below.lag.late);
     lag.lagging.merge(below.lag.lagging);
+    lag.trailing.merge(below.lag.trailing);
+    lag.losing.merge(below.lag.losing);
+    if (below.batches < recent.batches) lag.trailing.insert(member->slot);
     if (below.batches < overdue.batches) lag.late.insert(member->slot);
     // A child whose link lags has yet to hear that it is named, and so cannot leave itself out.
     const Standing standing = ledger.standing(child.incarnation);
     const bool lags = standing.named() && still_lags(*member, below.batches < recent.batches, now, lag);
+    if (standing.behind && lags && is_level && loses_ground(child, head, now))
+      lag.losing.insert(member->slot);
     if (any_named && !(standing.behind && lags)) healthy.merge(below.healthy_claim());
     if (!below.progress.pace || (lags && sets_no_pace(standing))) continue;
     const bool link_is_cause = head.offset + *below.progress.pace > 2 * below.offset;

@@ -12,6 +12,8 @@ namespace gracetree::protocol {
 
 class LagMeter {
  public:
+  static constexpr Duration kLate = std::chrono::seconds(1);
+
   /// A member's own part of its report.
   struct Own {
     const Member& member;
@@ -21,16 +23,25 @@ class LagMeter {
 
   explicit LagMeter(const Config& config) : config_(config) {}
 
-  /// Sets the report's `lag`, and the pace of its `progress`. To be called at each poll.
+  /// Sets the report's `lag`, and the pace and the lead of its `progress`. To be called at each poll.
   void measure(const Ledger& ledger, const LogPoint& head, const Children& children,
                const std::optional<Own>& own, PollClock& clock, ProgressAck& report);
   /// A point that this machine had by that time, which is at most a second ago.
   [[nodiscard]] LogPoint head_before(Time time) const;
 
  private:
+  /// How far a child that is behind was from the head, at the last of the looks that come a second apart.
+  struct Gap {
+    Time seen_at;
+    std::uint64_t bytes = 0;
+    unsigned widenings = 0;  ///< Since it last narrowed.
+  };
+
   void note_head(const LogPoint& head, Time now);
   /// Whether a named member lags, or did so lately.
   bool still_lags(const Member& member, bool lags, Time now, Lag& lag);
+  /// Whether a child's link keeps carrying less than the log grows by.
+  bool loses_ground(const Child& child, const LogPoint& head, Time now);
   [[nodiscard]] bool sets_no_pace(const Standing& standing) const {
     return standing.slow || (standing.behind && config_.reclaims_by_host);
   }
@@ -38,6 +49,7 @@ class LagMeter {
   const Config& config_;
   std::deque<std::pair<Time, LogPoint>> heads_;  ///< The first is the last from over a second ago.
   std::map<Incarnation, Time> lagged_at_;
+  std::map<Incarnation, Gap> gaps_;
 };
 
 }  // namespace gracetree::protocol

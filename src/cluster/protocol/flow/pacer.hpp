@@ -23,9 +23,6 @@ class Pacer {
   [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
   /// How far the log may run ahead of the slowest member.
   [[nodiscard]] std::uint64_t window() const;
-  [[nodiscard]] bool is_full(const LogPoint& head) const {
-    return applied_ && *applied_ + window() <= head.offset;
-  }
   /// The size at which a batch takes no more runs, for now.
   [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 

@@ -14,14 +14,19 @@ namespace gracetree::protocol {
 
 class Throttle {
  public:
-  /// Nothing is held back from a child unless the root has named it. `is_fresh` says that the link has
+  /// The allowance shrinks only for a child that the root has named. `is_fresh` says that the link has
   /// carried none of the log yet.
   void apply(bool named, bool is_fresh) {
-    if (!named) {
-      allowance_.reset();
-    } else if (!allowance_) {
-      allowance_ = is_fresh ? kLeastBytes : kMostBytes;
-    }
+    if (named_ && !named) allowance_.reset();
+    if (named && !allowance_) allowance_ = is_fresh ? kLeastBytes : kMostBytes;
+    named_ = named;
+  }
+
+  /// Once a report is overdue, allows no more on its way than there is. This stands in for the pacer, if that
+  /// does not wait for the child.
+  void stop_growth(std::uint64_t sent, std::uint64_t reported, Time now) {
+    if (timed_ && sent > reported && now - timed_->sent_at > quickest_ + kLongestQueue)
+      allowance_ = std::clamp(sent - reported, kLeastBytes, allowance_.value_or(kMostBytes));
   }
 
   /// Times one stretch of the log after another, from when it is sent until it is reported.
@@ -37,6 +42,7 @@ class Throttle {
     quickest_ = std::min(quickest_, took);
     if (!allowance_) return;
     const bool queued = took > quickest_ + kLongestQueue;
+    if (queued && !named_) return;
     allowance_ = std::clamp(queued ? std::min(*allowance_, stretch.bytes) / 2 : *allowance_ / 2 * 3,
                             kLeastBytes, kMostBytes);
   }
@@ -57,6 +63,7 @@ class Throttle {
     Time sent_at;
   };
 
+  bool named_ = false;
   std::optional<std::uint64_t> allowance_;
   std::optional<Stretch> timed_;
   Duration quickest_ = std::chrono::hours(1);

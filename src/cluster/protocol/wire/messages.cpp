@@ -39,6 +39,7 @@ void Progress::merge(const Progress& other) {
     pace = other.pace;
     pacesetter = other.pacesetter;
   }
+  lead = std::max(lead, other.lead);
   strained += other.strained;
   applying_us = std::max(applying_us, other.applying_us);
   grace_us = std::max(grace_us, other.grace_us);

@@ -36,10 +36,12 @@ struct Progress {
   std::optional<std::uint64_t> pace;  ///< As `applied`, without the members that LagMeter leaves out.
   MemberBit pacesetter = 0;           ///< The member whose replica or link accounts for most of that lag.
   std::uint32_t strained = 0;         ///< Members whose replicas have lately been busy most of the time.
+  std::optional<std::uint64_t> lead;  ///< The most that any member has applied.
 
   void merge(const Progress& other);
   static void fields(auto& self, auto& visit) {
-    visit(self.applied, self.applying_us, self.grace_us, self.pace, self.pacesetter, self.strained);
+    visit(self.applied, self.applying_us, self.grace_us, self.pace, self.pacesetter, self.strained,
+          self.lead);
   }
 };
 
@@ -48,8 +50,12 @@ struct Lag {
   std::optional<Claim> healthy;  ///< The subtree's claim without the members that are behind, if it has any.
   MemberSet late;                ///< Members that take over a second to receive a batch, or then to pass it.
   MemberSet lagging;             ///< Named members that have not kept up lately.
+  MemberSet trailing;            ///< Members that take over 0.3 s to receive a batch, or then to apply it.
+  MemberSet losing;              ///< Members that are behind, and lose ground though their links are full.
 
-  static void fields(auto& self, auto& visit) { visit(self.healthy, self.late, self.lagging); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.healthy, self.late, self.lagging, self.trailing, self.losing);
+  }
 };
 
 /// At `time`, the log had nothing after `head`.
