@@ -59,7 +59,7 @@ struct Options {
   std::filesystem::path directory = kDefaultDirectory;
   bool create = true;        // if false, open() fails when there is no such domain
   bool housekeeping = true;  // if false, start no housekeeper: for status tools, or when others do
-  bool runs_frees = true;    // if false, this process's housekeepers leave heap frees to other processes
+  bool runs_frees = true;    // if false, this process runs no heap frees but those of its writers' queues
   std::vector<unsigned> housekeeping_cores;  // empty: the cores that the process started with
   Sharing sharing = Sharing::yield_long_slice;
   std::chrono::nanoseconds stall_after = std::chrono::seconds{1};  // a longer section is reported

@@ -275,10 +275,11 @@ class Processor {
   // Makes a draft a live block without publishing it. It leaks if the caller dies before linking it.
   Ref keep(Draft&& draft) noexcept;
 
-  // One bounded step: moves grace periods along and runs this processor's due heap frees. Returns how
-  // many are still waiting, up to about 500,000. Optional, but a writer that polls it gets its frees
-  // within microseconds and lets the housekeepers sleep. It is not a safe point, so poll outside sections,
-  // and for a bounded time: a stalled reader or a closed gate keeps it from reaching 0.
+  // One bounded step: moves grace periods along and runs this processor's due heap frees, and a few that idle
+  // processors have left. Returns how many of its own are still waiting, up to about 500,000. Optional, but a
+  // writer that polls it gets its frees within microseconds and lets the housekeepers sleep. It is not a safe
+  // point, so poll outside sections, and for a bounded time: a stalled reader or a closed gate keeps it from
+  // reaching 0.
   std::size_t collect() noexcept;
   // As in Domain, but first runs all of this processor's due heap frees, which spares waking a housekeeper.
   void open_gate(std::uint64_t gate) noexcept;

@@ -88,7 +88,10 @@ Status Processor::try_busy(std::chrono::nanoseconds limit) noexcept {
   return Status::ok;
 }
 
-void Processor::idle() noexcept { member_->sections.go_idle(); }
+void Processor::idle() noexcept {
+  member_->sections.go_idle();
+  member_->writer.offer_frees();
+}
 
 void Processor::offline() noexcept {
   member_->sections.set_mode(Mode::offline);

@@ -67,7 +67,7 @@ struct Holdings {
   // By head; written by the holder of the head's draft. The first tail's is 1 if the extent is backed later.
   std::span<std::atomic<std::uint32_t>> extent_spans;
   std::span<Word> spare_spans;   // a bit for each span that may be empty
-  std::span<Word> roomy_queues;  // a bit for each queue that may have entries, room and no owner
+  std::span<Word> roomy_queues;  // a bit for each queue that may have entries and room; see Queues::offer()
   std::span<Word> builders;      // by processor: 0, or the structure that it builds; see Structures::pin()
   std::span<Word> writers;       // a bit for each actor that has ever built a structure or owned a queue
   std::span<CoreRecord> cores;   // in topology order

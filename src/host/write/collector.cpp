@@ -47,7 +47,19 @@ void Collector::drain(Ticket completed, std::uint64_t enough) noexcept {
   cache_.warm();
 }
 
+// The blocks go back to the heap. In this writer's cache they would be lost to the writers that need them.
+void Collector::help(Ticket completed) noexcept {
+  if (!tracker_.options.runs_frees || std::exchange(helped_, completed) == completed) return;
+  std::size_t steps = 0;
+  tracker_.queues.for_each_offered([&](Queue& queue) {
+    if (steps >= Freer::kBatch) return;
+    steps += 1 + freer_.drain(queue, completed);
+    tracker_.queues.end_offer_if_empty(queue);
+  });
+}
+
 void Collector::forget() noexcept {
+  unoffered_ = nullptr;
   runs_.clear();
   waiting_ = 0;
 }

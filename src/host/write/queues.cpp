@@ -100,10 +100,26 @@ bool Queues::suits(const Queue& queue, Kind kind, std::uint64_t gate) const noex
 void Queues::release(Queue& queue, std::uint64_t owner) noexcept {
   if (queue.owner.load() != owner) return;
   mark_if_pending(queue);
-  if (const std::size_t index = index_of_queue(queue); !empty(queue) && room(queue) >= kLeastRoom)
-    set_bit(segment_.holdings.roomy_queues[index / 64], index);
+  offer(queue);
   step("queue.releasing");
   swap_if(queue.owner, owner, 0);
+}
+
+void Queues::offer(const Queue& queue) noexcept {
+  if (const std::size_t index = index_of_queue(queue); !empty(queue) && room(queue) >= kLeastRoom)
+    set_bit(segment_.holdings.roomy_queues[index / 64], index);
+}
+
+void Queues::end_offer(const Queue& queue) noexcept {
+  const std::size_t index = index_of_queue(queue);
+  Word& offers = segment_.holdings.roomy_queues[index / 64];
+  if ((offers.load() & bit(index)) != 0) offers.fetch_and(~bit(index));
+}
+
+void Queues::end_offer_if_empty(const Queue& queue) noexcept {
+  if (!empty(queue)) return;
+  end_offer(queue);  // then `tail` is read: pairs with the fence in announce()
+  offer(queue);
 }
 
 // The swap pairs with announce() and JobLease::resign(): they see the gate open, or the caller sees their

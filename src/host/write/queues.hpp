@@ -74,17 +74,31 @@ class Queues {
   }
   template <class Visit>
   void for_each_pending(Visit visit) const {
-    const std::size_t words = (in_use().size() + 63) / 64;
-    for_each_in_bitmap(segment_.pending_queues.first(words),
-                       [&](std::size_t index) { visit(segment_.queues[index]); });
+    for_each_in(segment_.pending_queues, visit);
   }
   // Sets the queue's pending bit if it has entries.
   void mark_if_pending(const Queue& queue) noexcept;
   void unmark_if_empty(const Queue& queue) noexcept;
 
+  // A queue is offered to other writers when its owner lets go of it, or goes idle, with entries left. They
+  // run its due frees, and may take it if it has no owner. An offer is only advice.
+  void offer(const Queue& queue) noexcept;
+  // Only for the queue's owner.
+  void end_offer(const Queue& queue) noexcept;
+  void end_offer_if_empty(const Queue& queue) noexcept;
+  template <class Visit>
+  void for_each_offered(Visit visit) const {
+    for_each_in(segment_.holdings.roomy_queues, visit);
+  }
+
   static std::uint64_t pending_bytes(const Queue& queue) noexcept;
 
  private:
+  template <class Visit>
+  void for_each_in(std::span<const Word> bitmap, Visit visit) const {
+    for_each_in_bitmap(bitmap.first((in_use().size() + 63) / 64),
+                       [&](std::size_t index) { visit(segment_.queues[index]); });
+  }
   void mark(const Queue& queue) noexcept {
     const std::size_t index = index_of_queue(queue);
     set_bit(segment_.pending_queues[index / 64], index);

@@ -39,6 +39,7 @@ class Writer {
   Status defer(std::span<const std::byte> payload, const Disposal& disposal) noexcept;
 
   std::size_t collect() noexcept;
+  void offer_frees() noexcept { collector_.offer(); }
   // Waits for this writer's ungated heap frees and runs them. Returns what is left of the limit.
   Duration finish_frees(Duration limit) noexcept;
   void open_gate(std::uint64_t gate) noexcept;

@@ -67,6 +67,7 @@ void Writer::collect_at(Instant time, std::uint64_t enough) noexcept {
   if (!ticket) return;
   const Ticket completed = tracker_.grace.advance(waiter_, time);
   if (completed >= *ticket) collector_.drain(completed, enough);
+  collector_.help(completed);
 }
 
 void Writer::open_gate(std::uint64_t gate) noexcept {

@@ -1,4 +1,5 @@
 // The write side under batches, long backlogs, large blocks and the cap.
+#include <algorithm>
 #include <deque>
 #include <numeric>
 
@@ -226,6 +227,53 @@ TEST(Queues, ThousandsOfRareWritersShareAFew) {
   EXPECT_EQ(domain.census().bytes, 0);
 }
 #endif
+
+class IdleWriter : public Writing {
+ protected:
+  void SetUp() override {
+    sleeper.busy();
+    ASSERT_EQ(sleeper.retire(self.keep(numbered())), Status::ok);
+    sleeper.idle();
+  }
+  void retire_and_collect() {
+    ASSERT_EQ(self.retire(self.keep(numbered())), Status::ok);
+    collect_all();
+    std::ranges::sort(freed);
+  }
+
+  Processor sleeper{domain, "sleeper"};
+};
+
+TEST_F(IdleWriter, LeavesItsFreesToAWriterThatIsAtWork) {
+  ASSERT_TRUE(freed.empty());
+  retire_and_collect();
+  EXPECT_EQ(freed, first(2));
+}
+
+TEST_F(IdleWriter, ItsFreesStillWaitForTheirOwnReaders) {
+  ASSERT_EQ(self.retire(self.keep(numbered())), Status::ok);
+  ASSERT_EQ(domain.synchronize(), Status::ok);
+  {
+    const HeldSection reader(domain);
+    ASSERT_EQ(sleeper.retire(self.keep(numbered())), Status::ok);
+    sleeper.idle();
+    collect_all();
+    std::ranges::sort(freed);
+    EXPECT_EQ(freed, first(2));
+  }
+  retire_and_collect();
+  EXPECT_EQ(freed, first(4));
+}
+
+TEST_F(IdleWriter, ItsFreesStillWaitForTheirGates) {
+  ASSERT_EQ(sleeper.retire(self.keep(numbered()), {.gate = 1}), Status::ok);
+  sleeper.idle();
+  retire_and_collect();
+  EXPECT_EQ(freed, (std::vector{0, 2}));
+  domain.open_gate(1);
+  retire_and_collect();
+  EXPECT_EQ(freed, first(4));
+}
 
 TEST_F(Writing, AnyReferenceCanBePrefetched) {
   const Ref block = self.keep(numbered());
