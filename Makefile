@@ -12,6 +12,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); pri
 RELEASES ?= 792eef5 20f0a64 77715f5
 
 BUILD := build/$(PRESET)
+LAST := build/source-$(lastword $(RELEASES))
 # Not every shell expands the ~ in PREFIX=~/x.
 prefix := $(patsubst ~/%,$(HOME)/%,$(PREFIX))
 
@@ -57,10 +58,14 @@ audit: everything ## Run the promise audit on this machine, and the long forms o
 
 bench: build ## Compare gracetree with its peers, and with the last release
 	@tools/install-packages bench
-	bench/scripts/wide $(BUILD)
-	bench/scripts/run $(BUILD)
-	tools/install-release $(lastword $(RELEASES)) build/last-release
-	bench/scripts/sweep build/last-release/bin/gracetree $(BUILD)/gracetree
+	mkdir -p $(LAST) && git archive $(lastword $(RELEASES)) | tar -x -C $(LAST)
+	$(MAKE) -C $(LAST) build PRESET=release CMAKE_FLAGS=
+	$(LAST)/build/release/gracetree-wide
+	$(BUILD)/gracetree-wide
+	$(BUILD)/gracetree-scale-counts
+	$(BUILD)/gracetree-bench-compat --benchmark_min_time=0.1
+	bench/scripts/sweep $(LAST)/build/release/gracetree $(BUILD)/gracetree
+	bench/scripts/run $(BUILD) --baseline $(LAST)/build/release
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
 	$(call copy_to_prefix,$(BUILD))

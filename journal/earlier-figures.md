@@ -70,7 +70,7 @@ Unless a row says otherwise, 24 threads carry 4,096 processors, sections last 2 
 | Only guards | 11 | 31 | | 57 (151) | 98 (132) | |
 
 In three other runs of 0.2 s, 0.3.0's p50 was 1,064 (1,462) at 4,096, where it twice kept under a quarter of the rate, 448 (580) at night, and 3.0 at 24.
-Its housekeepers took 2 cores at 4,096, and its guard 40 ns. `bench/scripts/wide` builds that release too.
+Its housekeepers took 2 cores at 4,096, and its guard 40 ns.
 
 | Target | Result | Verdict |
 |---|---|---|

@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 
 OURS = "gracetree"
-BASELINE = "792eef5"  # gracetree at that commit: release 0.3.0
+BASELINE = "last-release"
 
 MACHINE = {"processors": 4096, "processes": 16, "writers": 2}
 # A phase inherits what it leaves out, so each sets all of these.

@@ -1,4 +1,4 @@
-// What the rows of gracetree-wide share. It uses only calls that every release has had.
+// What the rows of gracetree-wide share.
 #pragma once
 
 #include <sched.h>
@@ -45,9 +45,6 @@ class CorePlan {
     options.log_reports = false;
     options.housekeeping_cores.assign(cores_.end() - std::min<std::ptrdiff_t>(2, std::ssize(cores_)),
                                       cores_.end());
-#if !__has_include("gracetree/membership.hpp")
-    options.sharing = Sharing::never_yield;  // earlier releases' pauses assume one processor a thread
-#endif
     return options;
   }
 
