@@ -11,10 +11,23 @@ namespace gracetree::sim {
 namespace {
 
 /// Each record stands for ten, to keep the simulation quick.
-Setup coarse_fleet() {
-  Setup setup = loaded_fleet(24);
+Setup coarse_fleet(std::uint32_t hosts = 24) {
+  Setup setup = loaded_fleet(hosts);
   setup.update_bytes *= 10;
   setup.record_cost *= 10;
+  return setup;
+}
+
+/// The top two levels of the widest tree that a fleet of any size gets by default.
+Setup widest_fleet(std::uint32_t sites) {
+  TreeShape widest;
+  for (std::size_t hosts = 1; hosts <= kMaxMembers; ++hosts) {
+    const TreeShape shape = shape_for(hosts, sites == 0 ? "" : "far");
+    widest = {std::max(widest.top, shape.top), std::max(widest.fanout, shape.fanout)};
+  }
+  Setup setup = coarse_fleet(std::max(sites, 1U) * widest.top * (1 + widest.fanout));
+  setup.sites = sites;
+  setup.config = {.fanout = widest.fanout, .root_fanout = sites == 0 ? widest.top : 0};
   return setup;
 }
 
@@ -57,6 +70,22 @@ class ProtocolOverload : public testing::Test {
   }
 };
 
+struct Tree {
+  const char* name;
+  Setup (*make)();
+
+  friend std::ostream& operator<<(std::ostream& out, const Tree& tree) { return out << tree.name; }
+};
+
+/// What depends on how many children the root and the relays have.
+class ProtocolOverloadedTree : public ProtocolOverload, public testing::WithParamInterface<Tree> {};
+
+INSTANTIATE_TEST_SUITE_P(Shapes, ProtocolOverloadedTree,
+                         testing::Values(Tree{"Small", [] { return coarse_fleet(); }},
+                                         Tree{"Widest", [] { return widest_fleet(0); }},
+                                         Tree{"WidestInThreeSites", [] { return widest_fleet(3); }}),
+                         testing::PrintToStringParamName());
+
 TEST_F(ProtocolOverload, AFloodIsServedAtTheBestRateAndEndsWithTheLoad) {
   World world(coarse_fleet());
   world.start();
@@ -66,8 +95,8 @@ TEST_F(ProtocolOverload, AFloodIsServedAtTheBestRateAndEndsWithTheLoad) {
   EXPECT_GT(flood(world).accepted_per_second, 0.8 * best);
 }
 
-TEST_F(ProtocolOverload, StarvedCoordinatorsSetTheRate) {
-  sim::Setup setup = coarse_fleet();
+TEST_P(ProtocolOverloadedTree, StarvedCoordinatorsSetTheRate) {
+  sim::Setup setup = GetParam().make();
   setup.store_shares_core = true;
   setup.store_kilobyte_cost = 300us;
   World world(setup);
@@ -75,8 +104,8 @@ TEST_F(ProtocolOverload, StarvedCoordinatorsSetTheRate) {
   EXPECT_GT(flood(world, 1000).accepted_per_second, 4000);
 }
 
-TEST_F(ProtocolOverload, OneSlowHostSetsTheRate) {
-  World world(coarse_fleet());
+TEST_P(ProtocolOverloadedTree, OneSlowHostSetsTheRate) {
+  World world(GetParam().make());
   world.start();
   Machine& slow = world.host(20);
   slow.slowness = 1;
@@ -117,8 +146,8 @@ TEST_F(ProtocolOverload, CheckpointersThatReplayAfterARestartHoldNoWriterBack) {
   EXPECT_EQ(run_step(world, 3000, 3s).refused, 0U);
 }
 
-TEST_F(ProtocolOverload, LargeRecordsAreBoundByBytes) {
-  sim::Setup setup = coarse_fleet();
+TEST_P(ProtocolOverloadedTree, LargeRecordsAreBoundByBytes) {
+  sim::Setup setup = GetParam().make();
   setup.update_bytes = 4096;
   World world(setup);
   world.start();
@@ -175,8 +204,8 @@ TEST_F(ProtocolOverload, AStoreThatTakesLongOverEveryCommitGetsLargeBatches) {
   EXPECT_LT(flooded.slowest_answer, 1s) << flooded;
 }
 
-TEST_F(ProtocolOverload, WritersThatGoThroughTheTreeAreServedToo) {
-  sim::Setup setup = coarse_fleet();
+TEST_P(ProtocolOverloadedTree, WritersThatGoThroughTheTreeAreServedToo) {
+  sim::Setup setup = GetParam().make();
   setup.writers = setup.hosts;
   setup.config.direct_writers = 0;
   World world(setup);
@@ -189,8 +218,8 @@ TEST_F(ProtocolOverload, WritersThatGoThroughTheTreeAreServedToo) {
   EXPECT_LT(flooded.root_bytes_per_byte, 1.3) << flooded;
 }
 
-TEST_F(ProtocolOverload, ANewRootTakesOverAFlood) {
-  World world(coarse_fleet());
+TEST_P(ProtocolOverloadedTree, ANewRootTakesOverAFlood) {
+  World world(GetParam().make());
   world.start();
   run_step(world, kFloodRate, 2s);
   const Step before = run_step(world, kFloodRate, 2s);

@@ -109,11 +109,11 @@ TEST_F(ProtocolRoster, EachSiteIsEnteredAtMostTwiceAndADepartureMovesFewHosts) {
   EXPECT_THAT(entries, testing::AllOf(testing::SizeIs(9), testing::Each(testing::Pair(testing::_, 2))));
 }
 
-TEST(ProtocolShape, RelaysAreAsNarrowAsTheDepthAllows) {
+TEST(ProtocolShape, ATreeGrowsInDepthOnceItIsSixWide) {
   EXPECT_EQ(shape_for(84), (TreeShape{4, 4}));
-  EXPECT_EQ(shape_for(107), (TreeShape{12, 3}));
-  EXPECT_EQ(shape_for(997), (TreeShape{24, 6}));
-  EXPECT_EQ(shape_for(kMaxMembers), (TreeShape{32, 8}));
+  EXPECT_EQ(shape_for(107), (TreeShape{5, 5}));
+  EXPECT_EQ(shape_for(997), (TreeShape{6, 6}));
+  EXPECT_EQ(shape_for(kMaxMembers), (TreeShape{5, 5}));
   EXPECT_EQ(shape_for(332, "far"), (TreeShape{2, 6}));
 }
 
@@ -127,8 +127,8 @@ TEST_F(ProtocolRoster, EachSitesShapeFollowsItsOwnListedHosts) {
   // Two gateways and a fanout of 4 hold 42 hosts in three levels.
   for (std::uint64_t number = 1; number <= 150; ++number)
     commit({join(host(number, number <= 43 ? "far" : ""))});
-  EXPECT_EQ(children_of(""), 12 + 2);
-  EXPECT_EQ(children_of("host44"), 3);
+  EXPECT_EQ(children_of(""), 5 + 2);
+  EXPECT_EQ(children_of("host44"), 5);
   EXPECT_EQ(children_of("host1"), 5);
   commit({Remove{{43}}});
   EXPECT_EQ(children_of("host1"), 5) << "a host that has only left must not reshape the tree";

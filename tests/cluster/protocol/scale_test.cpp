@@ -89,7 +89,7 @@ TEST(ProtocolScale, ATreeThatWidensAsHostsJoinNamesNobody) {
   world.start();
   world.run_for(5s);
   EXPECT_TRUE(world.alerts.empty());
-  EXPECT_EQ(world.root()->cluster_status().children, 16U + 3U) << "with the three checkpointers";
+  EXPECT_EQ(world.root()->cluster_status().children, 6U + 3U) << "with the three checkpointers";
 }
 
 TEST(ProtocolAge, ACrowdOfClientsAndManyRestartsLeaveNoMark) {

@@ -6,13 +6,9 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr std::size_t kSitesUnderSite = 4;
-/// While this tree is deep enough, a wider root would cost more than its relays gain.
-constexpr TreeShape kSmallTree{.top = 4, .fanout = 4};
-constexpr std::uint32_t kLeastFanout = 3;
-constexpr std::uint32_t kMostFanout = 8;
+constexpr std::uint32_t kLeastFanout = 4;
+constexpr std::uint32_t kMostFanout = 6;
 constexpr unsigned kUsualLevels = 3;
-/// The root has no readers, so it can feed this many times the children of a relay.
-constexpr std::uint32_t kRootsShare = 4;
 
 std::size_t seats_in(TreeShape shape, unsigned levels) {
   std::size_t seats = 0;
@@ -36,10 +32,9 @@ std::vector<std::size_t> seats_above(std::size_t seat, std::size_t width, std::s
 }  // namespace
 
 TreeShape shape_for(std::size_t hosts, std::string_view site) {
-  if (site.empty() && hosts <= seats_in(kSmallTree, kUsualLevels)) return kSmallTree;
   for (unsigned levels = kUsualLevels;; ++levels) {
     for (std::uint32_t fanout = kLeastFanout; fanout <= kMostFanout; ++fanout) {
-      const TreeShape shape{site.empty() ? kRootsShare * fanout : Seating::kGateways, fanout};
+      const TreeShape shape{site.empty() ? fanout : Seating::kGateways, fanout};
       if (hosts <= seats_in(shape, levels)) return shape;
     }
   }

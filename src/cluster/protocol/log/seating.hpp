@@ -38,8 +38,8 @@ struct TreeShape {
   friend bool operator==(TreeShape, TreeShape) = default;
 };
 
-/// The default for so many hosts. The slowest host sets the rate, and any host may be a relay, so relays get
-/// as few children as the depth allows. See journal/tree-shape-and-pacing.md.
+/// The default for so many hosts. Each child costs its parent a copy of the log, and the busiest parent sets
+/// the rate. So a fleet grows in depth once it is six wide. See journal/tree-shape-and-pacing.md.
 TreeShape shape_for(std::size_t hosts, std::string_view site = {});
 
 class Seating {
