@@ -106,7 +106,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   };
 
   void send(const Address& to, Frame frame) override;
-  void reset(const Address& /*peer*/) override {}
+  void reset(const Address& peer) override { world_.reset_link(address_, peer); }
   void apply(Delivery batch) override;
   void complete(Position through) override;
   void reclaim(Position through) override;

@@ -7,6 +7,11 @@
 #include "harness/sim/store.hpp"
 
 namespace gracetree::sim {
+namespace {
+
+constexpr Duration kIdleLinkLife = 10s;
+
+}  // namespace
 
 World::World(const Setup& chosen)
     : setup(chosen), events(chosen.seed), oracle(chosen.config), store_(std::make_unique<Store>(*this)) {
@@ -91,6 +96,15 @@ bool World::passes(Address from, Address to, bool for_store) const {
   return cut_ == (cut_off_[from] ? Cut::kInbound : Cut::kOutbound);
 }
 
+Time World::connect(Address from, Address to, Time departure, Duration one_way) {
+  const auto [link, is_new] = connected_at_.try_emplace(std::minmax(from, to));
+  const auto back = last_arrival_[to].find(from);
+  const Time used_at =
+      std::max(last_arrival_[from][to], back == last_arrival_[to].end() ? Time{} : back->second);
+  if (is_new || departure - used_at > kIdleLinkLife) link->second = departure + 4 * one_way;
+  return std::max(departure, link->second);
+}
+
 void World::transmit(Address from, Address to, Frame frame, Time departure) {
   constexpr std::size_t kPacketOverhead = 80;
   const Weather& weather = setup.weather;
@@ -99,7 +113,9 @@ void World::transmit(Address from, Address to, Frame frame, Time departure) {
     events.after(2 * weather.latency, [this, from, to] { machine(from).unreachable(to); });
     return;
   }
-  if (site_of(from) != site_of(to)) departure += weather.between_sites;
+  const Duration distance = site_of(from) != site_of(to) ? weather.between_sites : 0us;
+  if (weather.handshakes && from != to) departure = connect(from, to, departure, distance + weather.latency);
+  departure += distance;
   Time& last = last_arrival_[from][to];
   Time arrival = std::max(last, departure + weather.latency + events.between(0us, weather.jitter));
   if (const std::uint64_t rate = machine(to).link_bytes_per_second)
@@ -128,7 +144,7 @@ Duration World::queue_to(Address address) const {
 
 void World::close_connections(Address peer) {
   for (const auto& [other, last] : last_arrival_[peer]) {
-    if (other == peer || !passes(peer, other) || last + 10s < now()) continue;
+    if (other == peer || !passes(peer, other) || last + kIdleLinkLife < now()) continue;
     events.at(std::max(last, now()) + setup.weather.latency,
               [this, to = other, peer] { machine(to).unreachable(peer); });
   }

@@ -19,6 +19,8 @@ struct Weather {
   double reordering = 0;  ///< Such a frame is held for up to `hold`, and others pass it.
   Duration hold = 30ms;
   Duration between_sites = 10ms;  ///< One way, on top of `latency`.
+  /// A link that is new, reset or long unused first takes two round trips, for TCP and TLS.
+  bool handshakes = false;
 };
 
 struct Setup {
@@ -95,6 +97,7 @@ class World {
   void drain(Duration limit);
 
   void transmit(Address from, Address to, Frame frame, Time departure);
+  void reset_link(Address a, Address b) { connected_at_.erase(std::minmax(a, b)); }
   /// How long until all that is on its way to this machine has arrived.
   [[nodiscard]] Duration queue_to(Address address) const;
   /// Tells `peer`'s connections that its process has gone.
@@ -126,12 +129,16 @@ class World {
   std::vector<Duration> expedited_times;
 
  private:
+  /// When a frame that is sent at `departure` has a connection to go by.
+  Time connect(Address from, Address to, Time departure, Duration one_way);
+
   std::unique_ptr<Store> store_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<bool> cut_off_;
   Cut cut_ = Cut::kBothWays;
   std::map<std::pair<Address, Address>, bool> cut_links_;  ///< Whether for the store too.
   std::vector<std::map<Address, Time>> last_arrival_;      ///< By sender; keeps each link in order.
+  std::map<std::pair<Address, Address>, Time> connected_at_;
 };
 
 }  // namespace gracetree::sim

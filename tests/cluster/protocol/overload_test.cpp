@@ -253,6 +253,36 @@ TEST_F(ProtocolOverload, FreesFlowWithinASecondOfTheRootsDeath) {
   }
 }
 
+// The root's silence takes 550 ms of it.
+TEST_F(ProtocolOverload, DistantHostsAreReadyForTheNextRoot) {
+  constexpr int kRuns = 5;
+  Duration slowest_waits{};
+  for (std::uint64_t seed = 1; seed <= kRuns; ++seed) {
+    sim::Setup setup = loaded_fleet(42);
+    setup.seed = seed;
+    setup.sites = 3;
+    setup.weather.handshakes = true;
+    setup.kilobyte_cost = 15us;
+    setup.record_cost = 1200ns;
+    World world(setup);
+    world.start();
+    run_step(world, 50'000, 1s);
+    Machine& root = *world.root();
+    if (world.store().leader() == root.address()) world.store().move_leader();
+    // The links from when the hosts joined would be long gone.
+    for (std::uint32_t index = 0; index < setup.hosts; ++index) {
+      for (const Address step : {1, 2})
+        world.reset_link(world.host(index).address(), (root.address() + step) % 3);
+    }
+    root.crash();
+    const Step step = run_step(world, 50'000, 1500ms);
+    EXPECT_EQ(step.refused + step.alerts, 0U) << step;
+    EXPECT_GT(step.accepted_per_second, 45'000) << step;
+    slowest_waits += std::ranges::max(world.retire_to_free);
+  }
+  EXPECT_LT(slowest_waits / kRuns, 800ms);
+}
+
 TEST_F(ProtocolOverload, AHostThatReturnsFarBehindDoesNotStopTheWriters) {
   World world(coarse_fleet());
   world.start();

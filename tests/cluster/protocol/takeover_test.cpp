@@ -23,6 +23,30 @@ TEST(ProtocolScenario, AStandbyThatCannotHearTheRootLeavesItAlone) {
   EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
 }
 
+TEST(ProtocolScenario, HostsThatDoubtAPausedRootStayWithIt) {
+  World world(small());
+  world.start();
+  world.run_for(1s);
+  Machine& root = *world.root();
+  if (world.store().leader() == root.address()) world.store().move_leader();
+  const auto parents = [&] {
+    std::vector<std::optional<Address>> all(world.size());
+    for (Address each = 0; each < world.size(); ++each) all[each] = world.machine(each).host_status().parent;
+    return all;
+  };
+  const auto before = parents();
+  const Epoch epoch = root.cluster_status().epoch;
+  for (int pause = 0; pause < 5; ++pause) {
+    root.pause();
+    world.run_for(330ms);
+    EXPECT_EQ(parents(), before);
+    root.resume();
+    world.run_for(1s);
+  }
+  EXPECT_EQ(world.root()->cluster_status().epoch, epoch);
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+}
+
 TEST(ProtocolScenario, ARootThatOnlyTheStoreCanHearIsReplaced) {
   World world(small());
   world.start();

@@ -21,6 +21,7 @@ class CoordinatorMachine final : public Coordinator {
         store_(config_, driver),
         replay_(config_, store_),
         waiting_(config_),
+        probing_(config_),
         seekers_(config_),
         sightings_(nonce),
         recalled_at_(config.coordinators, kLongAgo),
@@ -62,6 +63,8 @@ class CoordinatorMachine final : public Coordinator {
       seekers_.note(from, *attach, now);
     } else if (const auto* report = std::get_if<ProgressAck>(&message)) {
       driver_.send(from, to_frame(Dismiss{report->link}));
+    } else if (const auto* requests = std::get_if<Requests>(&message)) {
+      if (requests->direct && !requests->probes.empty()) probing_.add(from, requests->probes.back(), now);
     }
     return true;
   }
@@ -262,6 +265,9 @@ class CoordinatorMachine final : public Coordinator {
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
                  std::to_string(head.point.position.value));
     waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
+    probing_.call(now, [&](Address from, const Probe& probe) {
+      root_->receive(from, Requests{.probes = {probe}, .direct = true}, now);
+    });
   }
 
   void lead(PollClock& clock) {
@@ -295,7 +301,8 @@ class CoordinatorMachine final : public Coordinator {
   Replay replay_;
   bool loading_ = false;  ///< It has claimed the head, and is replaying the log.
   std::unique_ptr<Root> root_;
-  WaitingRoom waiting_;
+  WaitingRoom<Attach> waiting_;
+  WaitingRoom<Probe> probing_;
   Seekers seekers_;
   Crowd crowd_;
   Sightings sightings_;

@@ -32,7 +32,7 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       trimmer_(*this),
       load_(*this),
       intake_(config, ledger),
-      pacer_(config),
+      pacer_(config, succeeds),
       writers_(*this),
       waves_(ledger, now),
       history_{(store.head().nonce + store.head().epoch.value * 0x9e3779b97f4a7c15) | 1},
@@ -69,13 +69,14 @@ void Root::receive(Address from, Message message, Time now) {
 
 void Root::take_requests(Requests requests, Time now) {
   for (Run& run : requests.runs) {
-    writers_.note_run(run, requests.direct, now);
+    writers_.note_request(run.origin, requests.direct, now);
     intake_.add(std::move(run), now);
   }
   for (const Probe& probe : requests.probes) {
     const Member* member = ledger.find(probe.origin);
-    if (member != nullptr && member->identity.session == probe.session)
-      writers_.answer(probe, intake_.received(*member));
+    if (member == nullptr || member->identity.session != probe.session) continue;
+    if (requests.direct) writers_.note_request(probe.origin, true, now);
+    writers_.answer(probe, intake_.received(*member));
   }
   for (Control& control : requests.controls) take_control(std::move(control), now);
 }

@@ -1,7 +1,7 @@
-// The Attach messages that a machine has refused only because it was not ready.
+// The requests that a machine has refused only because it was not ready.
 //
 // It answers them again once it is, so that their senders need not wait for their next try. To a sender that
-// is no different from an Attach that the network delayed.
+// is no different from a request that the network delayed.
 #pragma once
 
 #include <map>
@@ -11,23 +11,24 @@
 
 namespace gracetree::protocol {
 
+template <class Request>
 class WaitingRoom {
  public:
   explicit WaitingRoom(const Config& config) : kept_for_(config.link_timeout) {}
 
-  void add(Address from, Attach attach, Time now) { waiting_[from] = {std::move(attach), now}; }
+  void add(Address from, Request request, Time now) { waiting_[from] = {std::move(request), now}; }
   void clear() { waiting_.clear(); }
 
   /// Empties the room, and visits each sender that has asked so lately that it is probably still looking.
   void call(Time now, auto visit) {
     for (const auto& [from, entry] : std::exchange(waiting_, {})) {
-      if (now - entry.at < kept_for_) visit(from, entry.attach);
+      if (now - entry.at < kept_for_) visit(from, entry.request);
     }
   }
 
  private:
   struct Entry {
-    Attach attach;
+    Request request;
     Time at;
   };
 

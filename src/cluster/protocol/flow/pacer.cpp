@@ -17,7 +17,7 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
 // a store that is slow whatever it writes. If their size is what makes it slow, they shrink.
 void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
-  const std::uint64_t small = config_.batch_bytes / 16 + 1;
+  const std::uint64_t small = small_batch_bytes();
   if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
   const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
   slow_commits_ = slow ? slow_commits_ + 1 : 0;

@@ -14,7 +14,10 @@ namespace gracetree::protocol {
 
 class Pacer {
  public:
-  explicit Pacer(const Config& config) : config_(config), batch_bytes_(config.batch_bytes) {}
+  /// A root that `succeeds` another meets a backlog. It starts with small batches, so that the oldest records
+  /// do not wait at every relay for the newest.
+  Pacer(const Config& config, bool succeeds)
+      : config_(config), batch_bytes_(succeeds ? small_batch_bytes() : config.batch_bytes) {}
 
   /// `applied` is the offset that every responsive member has reached, if there is one.
   void note_applied(std::optional<std::uint64_t> applied, Time now);
@@ -27,6 +30,7 @@ class Pacer {
   [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 
  private:
+  [[nodiscard]] std::uint64_t small_batch_bytes() const { return config_.batch_bytes / 16 + 1; }
   void fit_batch_size(const Batch& batch, Duration commit_time);
   /// The window holds the batch in the tree and the next, so it grows only if it spans more than two commits.
   [[nodiscard]] Duration lag() const {

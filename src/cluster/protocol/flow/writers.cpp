@@ -30,17 +30,17 @@ void Writers::forget_idle(Time now) {
   ensure(std::cmp_equal(direct, direct_), "the count of direct writers is exact");
 }
 
-void Writers::note_run(const Run& run, bool directly, Time now) {
-  if (root_.ledger.find(run.origin) == nullptr) return;
+void Writers::note_request(Incarnation origin, bool directly, Time now) {
+  if (root_.ledger.find(origin) == nullptr) return;
   forget_idle(now);
-  Writer& writer = writers_[run.origin];
+  Writer& writer = writers_[origin];
   writer.active_at = now;
   writer.sent_directly = directly;
   if (!writer.direct && direct_ < root_.config.direct_writers) {
     writer.direct = true;
     ++direct_;
   }
-  if (directly && !writer.direct) grant(run.origin, &writer);
+  if (directly && !writer.direct) grant(origin, &writer);
 }
 
 void Writers::answer(const Probe& probe, Sequence received) {

@@ -15,8 +15,8 @@ class Writers {
  public:
   explicit Writers(RootState& root) : root_(root) {}
 
-  /// A run has arrived, and `directly` says whether its origin sent it as a direct writer.
-  void note_run(const Run& run, bool directly, Time now);
+  /// A run or a probe has arrived, and `directly` says whether its origin sent it as a direct writer.
+  void note_request(Incarnation origin, bool directly, Time now);
   /// `received` is the last of that session's records that the root has, without a gap.
   void answer(const Probe& probe, Sequence received);
   /// For the next batch. `backlog` says that it leaves runs waiting.

@@ -149,6 +149,8 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
   if (has(complete) && complete.position <= feed_.passed()) note_complete(complete.position);
   if (grant.epoch < epoch_) return;
   outbox_.receive(grant, now);
+  // A new root has nothing that was sent before, however old the probe that it answers.
+  if (grant.probed && !sender_.has_grant_of(grant.epoch)) outbox_.rewind();
   sender_.receive(from, grant, now);
 }
 

@@ -169,7 +169,7 @@ class HostMachine final : public Host {
   ParentFinder finder_;
   ParentSender sender_;
   Children children_;
-  WaitingRoom waiting_;
+  WaitingRoom<Attach> waiting_;
   Outbox outbox_;
   ApplyMeter meter_{config_};
   LagMeter lag_meter_{config_};

@@ -68,7 +68,9 @@ void ParentFinder::send(const std::optional<Address>& to, const Message& message
 bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
-  const bool better = !parent_ || !rooted() || from == successor_ || rank(from) < rank(*parent_);
+  const bool succeeds =
+      from == successor_ || (is_under_root() && from < config_.coordinators && now > doubted_at());
+  const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better) {
     network_.send(from, to_frame(Detach{welcome.link}));
     return false;
@@ -142,7 +144,7 @@ void ParentFinder::receive(Address from, const Dismiss& dismiss, Time now) {
 
 void ParentFinder::invited(Address from, bool newer, Time now) {
   if (from >= config_.coordinators || !parent_) return;
-  const bool parent_in_doubt = *parent_ < config_.coordinators || now - heard_at_ > 2 * config_.heartbeat;
+  const bool parent_in_doubt = is_under_root() || now > doubted_at();
   if (newer && parent_in_doubt && *parent_ != from) successor_ = from;
   invited_ = !rooted() || successor_ == from;
 }
@@ -161,6 +163,14 @@ void ParentFinder::unreachable(Address peer, Time now) {
   refused_at_.erase(peer);
 }
 
+std::vector<Address> ParentFinder::standbys() const {
+  std::vector<Address> others;
+  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator) {
+    if (coordinator != parent_) others.push_back(coordinator);
+  }
+  return others;
+}
+
 std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   const std::size_t top = ancestors_.size();
   std::size_t end = top + 1;
@@ -171,6 +181,9 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
     end = reach_ + 1;
   } else if (rooted()) {
     if (successor_ && std::exchange(invited_, false)) return {*successor_};
+    if (is_under_root() && config_.coordinators > 1 && clock.due(doubted_at()) &&
+        clock.every(asked_standbys_at_, config_.heartbeat))
+      return standbys();
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
     if (rank(*parent_) == 0) return {};
     if (reach_ < top && clock.due(widened_at_ + 4 * config_.link_timeout))

@@ -2,6 +2,9 @@
 //
 // A member asks only its ancestors by seat, nearest first, and then the coordinators. A guest, which is any
 // host that is not a member, asks the coordinators and follows the root's redirection.
+//
+// A child of the root asks the standbys as soon as it doubts the root, and stays with it meanwhile. The
+// handshakes are then over, and the request is waiting, by the time one of them takes over.
 #pragma once
 
 #include "cluster/protocol/config.hpp"
@@ -54,6 +57,10 @@ class ParentFinder {
  private:
   /// 0 for the proper parent, ancestors_.size() for a coordinator, and more for a stranger.
   [[nodiscard]] std::size_t rank(Address address) const;
+  /// When a parent that stays silent has missed two heartbeats.
+  [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat; }
+  [[nodiscard]] bool is_under_root() const { return parent_ && *parent_ < config_.coordinators; }
+  [[nodiscard]] std::vector<Address> standbys() const;
   void lose_parent(Time now);
   void restart_search(Time now, std::size_t reach);
   [[nodiscard]] std::vector<Address> member_candidates(PollClock& clock);
@@ -79,6 +86,7 @@ class ParentFinder {
   std::size_t reach_ = 0;  ///< The highest rank being asked.
   Time widened_at_;
   Time asked_at_ = kLongAgo;
+  Time asked_standbys_at_ = kLongAgo;
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::map<Address, Time> unanswered_since_;

@@ -83,6 +83,7 @@ void ParentSender::relay(Requests requests) {
 void ParentSender::receive(Address from, const Grant& grant, Time now) {
   if (grant.epoch < epoch_) return;
   if (std::exchange(epoch_, grant.epoch) != grant.epoch) direct_failed_at_ = kLongAgo;
+  granter_ = from;
   // A link that works in only one direction must not be tried again and again.
   const bool usable = grant.direct && now - direct_failed_at_ > 4 * config_.unavailable_after;
   direct_ = usable ? std::optional(from) : std::nullopt;
@@ -91,6 +92,7 @@ void ParentSender::receive(Address from, const Grant& grant, Time now) {
 void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& ledger) {
   const std::optional<Probe> probe = outbox.poll(clock, ledger);
   if (!probe) return;
+  probe_standbys(*probe, clock.now());
   if (outbox.unanswered()) {
     if (std::exchange(direct_, std::nullopt)) direct_failed_at_ = clock.now();
     outbox.rewind();
@@ -98,6 +100,14 @@ void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& le
     send({.probes = {*probe}, .direct = true});
   } else {
     requests_.probes.push_back(*probe);
+  }
+}
+
+// If the root has died, its successor answers this as it takes over, long before the tree could carry word.
+void ParentSender::probe_standbys(const Probe& probe, Time now) {
+  if (!direct_ && now - direct_failed_at_ > config_.store_timeout) return;
+  for (Address standby = 0; standby < config_.coordinators; ++standby) {
+    if (standby != granter_) finder_.send(standby, Requests{.probes = {probe}, .direct = true});
   }
 }
 

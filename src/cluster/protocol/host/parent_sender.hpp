@@ -29,6 +29,7 @@ class ParentSender {
   /// The way to the root may have changed: send the host's own records through the tree, until told
   /// otherwise.
   void leave_direct_route() { direct_.reset(); }
+  [[nodiscard]] bool has_grant_of(Epoch epoch) const { return epoch_ >= epoch; }
   /// Whether it sends to a root older than `epoch`.
   [[nodiscard]] bool routed_before(Epoch epoch) const { return direct_ && epoch_ < epoch; }
   [[nodiscard]] std::optional<Address> direct_route() const { return direct_; }
@@ -40,6 +41,7 @@ class ParentSender {
 
  private:
   void poll_probe(PollClock& clock, Outbox& outbox, const Ledger& ledger);
+  void probe_standbys(const Probe& probe, Time now);
   /// Whether it is time to send, `gap` after `last`, or sooner for a request that is urgent and rare.
   bool due(PollClock& clock, Time& last, Duration gap, bool urgent);
   void send(Requests all);
@@ -65,7 +67,8 @@ class ParentSender {
   Time hurried_at_ = kLongAgo;
 
   std::optional<Address> direct_;
-  Epoch epoch_;  ///< Of the latest Grant.
+  Epoch epoch_;          ///< Of the latest Grant,
+  Address granter_ = 0;  ///< and its sender.
   Time direct_at_ = kLongAgo;
   Time direct_failed_at_ = kLongAgo;
 };
