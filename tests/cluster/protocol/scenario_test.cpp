@@ -48,6 +48,10 @@ TEST(ProtocolScenario, HostsThatOvershootTheCapOnHandlersWithdrawAndGoOn) {
   setup.config.handler_limit = 100;
   World world(setup);
   world.start();
+  // Each host must find the whole cap free, or together they may stay within it.
+  world.writing = false;
+  world.run_for(1s);
+  world.writing = true;
   world.host(7).stall_reader(true);  // No handler becomes due.
   world.root()->pause();
   world.run_for(300ms);
