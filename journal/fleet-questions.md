@@ -45,3 +45,16 @@ The narrow tree has won on rate in whole runs, which differ by 15% anyway. Local
 | Does the wider root also pay at 1,000, where it has 24 children? | 1,000 | The old shape, taking turns in one run |
 
 No more than 500 machines could be had, so the last three were put to 500.
+
+## The fourth round
+
+The wide root is withdrawn, a takeover is quicker in the simulator, and a slowing host no longer holds writers back there. Local processes have no distance, and share their cores.
+
+| Question | Smallest cluster | Beside |
+|---|---|---|
+| Offered 500,000 a second, which hosts run out of core: relays, writers or the slowest machines? Do narrow relays pay under a narrow root? | 110, the size of the target | Shapes that take turns in one run |
+| How much of a leaf's core do fewer batches save, and what do they add to the wait? | The same | Periods that take turns |
+| Is the takeover quicker with real handshakes, 20 ms away? | The same | a752c022 |
+| How does the final code compare with 0.5.0 and the floor? | 110 | Both, in turn, three times each |
+| With hosts away, and then the root and a relay killed, is none refused, and what do the healthy hosts wait? | 110, and once that has passed 1,000 | The same run's calm phase |
+| How far is it from the floor at that size? | 1,000 | The floor, in turn |
