@@ -15,4 +15,4 @@
 
 **Test.** `NodeStatus.ARootThatHasAcceptedARecordGivesASummary` failed 8 of 10 runs without the fix.
 
-**A second cause, which stays.** The root tells a fenced host at once, so that its readers stop, and the host then stops announcing itself. With etcd paused and the root killed before its next commit, the breach was in the old root's own log, but the next root knew nothing of it and the alert did not fire. The cure is for the refusal to say whether the breach is committed, and for the host to go on announcing until it is. That would delay a fenced agent's exit by up to 0.55 s, and has not been tried.
+**A second cause** was that [the report could die with its root](breach-report-dies-with-its-root.md).

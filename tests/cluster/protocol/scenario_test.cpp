@@ -186,6 +186,27 @@ TEST(ProtocolScenario, AFencedHostThatReturnsIsStoppedAndReported) {
   EXPECT_THAT(world.root()->cluster_status().silent_coordinators, ElementsAre(root.address()));
 }
 
+TEST(ProtocolScenario, ABreachOutlastsARootThatDiesBeforeItsNextCommit) {
+  sim::Setup setup = small();
+  setup.commit_time = 100ms;
+  World world(setup);
+  world.start();
+  Machine& host = world.host(4);
+  host.pause();
+  world.run_for(3s);
+  world.oracle.write_off(host.incarnation());
+  world.fence(host.incarnation());
+  ASSERT_TRUE(world.frees_within(2s));
+  host.resume();
+  ASSERT_TRUE(world.run_until([&] { return host.state() == HostState::kFenced; }, 2s));
+  world.root()->crash();
+  ASSERT_THAT(alerts_of(world), ElementsAre("silent-host host4", "breach host4"));
+  world.alerts.clear();
+  world.run_for(3s);
+  EXPECT_THAT(alerts_of(world), ElementsAre("breach host4"));
+  EXPECT_FALSE(host.host_status().announcing);
+}
+
 TEST(ProtocolScenario, ANewMachineUnderAnOldNameProvesNothing) {
   World world(small());
   world.start();

@@ -34,8 +34,9 @@ std::optional<Refuse> Reception::objection(Address from, const Attach& attach, T
     return Refuse{.reason = Reason::kOtherApplication, .application = ledger.application().value_or("")};
   if (const std::optional<Departure> why = ledger.departure(attach.incarnation)) {
     if (why == Departure::kLeft) return Refuse{.reason = Reason::kLeft};
-    watch_.note_breach({attach.incarnation, attach.name});
-    return Refuse{.reason = Reason::kFenced};
+    const Breach breach{attach.incarnation, attach.name};
+    watch_.note_breach(breach);
+    return Refuse{.reason = Reason::kFenced, .uncommitted = ledger.accepts(breach)};
   }
   if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
   if (from < root_.config.coordinators || ledger.find(attach.incarnation) != nullptr) return std::nullopt;

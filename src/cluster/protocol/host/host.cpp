@@ -5,8 +5,8 @@ namespace gracetree::protocol {
 
 namespace {
 
-/// How many times a fenced host tells the coordinators that it is alive.
-constexpr unsigned kBreachAnnouncements = 10;
+/// How many times a fenced host tells the coordinators that it is alive, unless one has logged that.
+constexpr unsigned kBreachAnnouncements = 55;
 
 }  // namespace
 
@@ -34,8 +34,8 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
         follow(std::make_shared<Batch>(std::move(*body), frame), now);
     } else if (!finished()) {
       std::visit([&](auto& each) { this->handle(from, std::move(each), now); }, message);
-    } else {
-      note_breach_heard(message);
+    } else if (const auto* refuse = std::get_if<Refuse>(&message)) {
+      note_breach_logged(*refuse);
     }
     return true;
   } catch (const Unsupported& error) {
@@ -63,7 +63,7 @@ Time HostMachine::poll(Time now) {
   PollClock clock(now);
   if (!finished()) poll_replica(clock);
   if (finished()) {
-    if (breach_announcements_ > 0 && clock.every(retried_at_, config_.link_timeout)) {
+    if (breach_announcements_ > 0 && clock.every(retried_at_, config_.heartbeat)) {
       --breach_announcements_;
       finder_.ask_coordinators(log_.head());
     }
@@ -190,9 +190,8 @@ void HostMachine::finish(Departure why, Time now) {
   driver_.state_changed(state_);
 }
 
-void HostMachine::note_breach_heard(const Message& message) {
-  const auto* refuse = std::get_if<Refuse>(&message);
-  if (refuse != nullptr && refuse->reason == Reason::kFenced) breach_announcements_ = 0;
+void HostMachine::note_breach_logged(const Refuse& refuse) {
+  if (refuse.reason == Reason::kFenced && !refuse.uncommitted) breach_announcements_ = 0;
 }
 
 void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {

@@ -118,7 +118,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
       break;
     case Reason::kFenced:
       finish(Departure::kFenced, now);
-      breach_announcements_ = 0;  // The root has heard it already.
+      note_breach_logged(refuse);
       break;
     default:
       break;

@@ -77,7 +77,7 @@ class HostMachine final : public Host {
   /// Stops for good, since the log is for `application`.
   void reject_application(const std::string& application, Time now);
   void finish(Departure why, Time now);
-  void note_breach_heard(const Message& message);
+  void note_breach_logged(const Refuse& refuse);
 
   // From children (links.cpp).
 

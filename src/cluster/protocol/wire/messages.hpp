@@ -242,10 +242,12 @@ struct Refuse {
   bool overtaken = false;
   /// From a coordinator: the least time between a guest's requests to any of them.
   std::uint64_t rest_us = 0;
+  /// With kFenced: the log does not hold the breach yet, so the next root might not know of it.
+  bool uncommitted = false;
 
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes, self.checkpoint,
-          self.application, self.overtaken, self.rest_us);
+          self.application, self.overtaken, self.rest_us, self.uncommitted);
   }
 };
 
