@@ -156,6 +156,24 @@ TEST_F(HostCaches, AreNotRenewedWhileTheHostLags) {
   EXPECT_TRUE(eventually([&] { return has_later(folder()); }));
 }
 
+TEST_F(HostCaches, KeepTheCheckpointThatALaggingHostRestoredAndDoNotRenewItAtOnce) {
+  fs::remove_all(folder());
+  start_the_others();
+  rig_.make_replica = [] {
+    auto slow = std::make_unique<LoadingReplica>();
+    slow->blocks = true;
+    return slow;
+  };
+  const auto started_at = std::chrono::steady_clock::now();
+  rig_.start(host_);
+  EXPECT_TRUE(eventually([&] { return !checkpoints_in(folder()).empty(); }));
+  const auto restored = checkpoints_in(folder());
+  replica().blocks = false;
+  write("second", 50);
+  const bool renewed = eventually([&] { return checkpoints_in(folder()) != restored; }, 2s);
+  EXPECT_FALSE(renewed && std::chrono::steady_clock::now() - started_at < 10s);
+}
+
 TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
   for (const std::string& name : stretches()) {
     const fs::path path = folder() / "cached-log" / name;

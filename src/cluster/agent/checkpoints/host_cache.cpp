@@ -147,7 +147,10 @@ void HostCache::step(const News& news, const View& view) {
     log_->drop_through(UINT64_MAX);
     must_discard_ = false;
   }
-  if (news.restored) wanted_ = {*news.restored, news.restored_file};
+  if (news.restored) {
+    wanted_ = {.checkpoint = *news.restored, .file = news.restored_file, .restored = true};
+    renewed_at_ = Clock::now();
+  }
   for (const CachedLog::Stretch& stretch : news.stretches) log_->add(stretch);
   // Until it has applied a batch, the replica may yet be restored from what is here.
   if (!view.newest || (view.open_after == 0 && !wanted_)) return;
@@ -169,7 +172,8 @@ void HostCache::step(const News& news, const View& view) {
   }
   // On a link that cannot carry the log, a fetch would hold up the heartbeats until the host seemed silent.
   const bool lags = lags_;
-  if (lags && wanted_ && !files_.store.is_whole(wanted_->checkpoint.file)) wanted_.reset();
+  if (lags && wanted_ && !wanted_->restored && !files_.store.is_whole(wanted_->checkpoint.file))
+    wanted_.reset();
   if (!lags && !wanted_) choose_checkpoint(view, is_usable);
   if (wanted_) needed_after = std::min(needed_after, wanted_->checkpoint.point.batches);
   log_->drop_through(needed_after);

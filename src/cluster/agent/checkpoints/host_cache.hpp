@@ -63,6 +63,7 @@ class HostCache {
   struct Wanted {
     CheckpointFile checkpoint;
     Pin file;
+    bool restored = false;  // All of it has arrived, though it may not be flushed yet.
     std::uint64_t arrivals = 0;
     Clock::time_point advanced_at = Clock::now();
   };
