@@ -17,6 +17,7 @@ struct Options {
   std::uint64_t seeds = 1;
   unsigned seconds = 20;
   std::uint64_t clients = 1'000'000;
+  std::uint32_t newcomers = 99;
   std::vector<double> rates{50'000};
   Tenants tenants{.usual_share = 0.04, .usual_slice = 40ms, .victim_every = 5s};
   std::vector<std::string> drills;  ///< Empty for all.
@@ -68,6 +69,11 @@ int run(const Options& options) {
           std::cout << run_step(world, rate, std::chrono::seconds(options.seconds)) << std::endl;
       } else if (options.mode == "slowdowns") {
         compare_slowdowns(world, options.tenants, std::chrono::seconds(options.seconds));
+      } else if (options.mode == "growth") {
+        world.start();
+        const Growth growth = run_growth(world, options.newcomers, std::chrono::seconds(options.seconds));
+        std::cout << "before: " << growth.before << "\nduring: " << growth.during
+                  << "\nafter: " << growth.after << '\n';
       } else if (options.mode == "blackout") {
         world.start();
         std::cout << black_out(world) << '\n';
@@ -107,7 +113,8 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "age"}));
+      ->check(
+          CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "growth", "age"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
@@ -123,6 +130,7 @@ int main(int argc, char** argv) {
   add_duration(app, "--victim-for-us", options.tenants.victim_for, "How long a victim loses 40 to 70%");
   add_duration(app, "--victim-every-us", options.tenants.victim_every, "");
   app.add_option("--victim-threads", options.tenants.threads, "How many share the time that it has left");
+  app.add_option("--newcomers", options.newcomers, "For growth: how many of the hosts");
   app.add_option("--rates", options.rates, "For steps: the records a second of each")->delimiter(',');
   std::vector<std::string> drills(static_cast<std::size_t>(Drill::kCount));
   for (std::size_t index = 0; index < drills.size(); ++index)

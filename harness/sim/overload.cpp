@@ -1,5 +1,6 @@
 #include "harness/sim/overload.hpp"
 
+#include <numeric>
 #include <ostream>
 
 #include "harness/sim/machine.hpp"
@@ -67,6 +68,27 @@ Step run_step(World& world, double records_per_second, Duration span) {
   step.p50 = samples.empty() ? span : samples[samples.size() / 2];
   step.p99 = samples.empty() ? span : samples[samples.size() * 99 / 100];
   return step;
+}
+
+Growth run_growth(World& world, std::uint32_t newcomers, Duration span) {
+  const Setup& setup = world.setup;
+  expect(newcomers + setup.writers <= setup.hosts, "a writer cannot be a newcomer");
+  std::vector<std::uint32_t> indexes(newcomers);
+  std::iota(indexes.begin(), indexes.end(), setup.hosts - newcomers);
+  const auto has_left = [&](std::uint32_t index) { return world.host(index).state() == HostState::kLeft; };
+  for (const std::uint32_t index : indexes) world.host(index).leave();
+  expect(world.run_until([&] { return std::ranges::all_of(indexes, has_left); }, 30s),
+         "a host could not leave");
+  for (const std::uint32_t index : indexes) world.host(index).crash();
+  world.run_for(3s);
+
+  Growth growth{.before = run_step(world, setup.records_per_second, span)};
+  for (const std::uint32_t index : indexes)
+    world.events.after(world.events.between(0s, 2s), [&world, index] { world.host(index).boot_stranger(); });
+  growth.during = run_step(world, setup.records_per_second, span);
+  expect(world.all_joined(), "late: a newcomer had not joined by the end of its step");
+  growth.after = run_step(world, setup.records_per_second, span);
+  return growth;
 }
 
 std::ostream& operator<<(std::ostream& out, const Step& step) {

@@ -29,6 +29,12 @@ struct Step {
 /// The cluster must have been started.
 Step run_step(World& world, double records_per_second, Duration span);
 
+struct Growth {
+  Step before, during, after;
+};
+
+/// The last hosts of a started world leave, and then come as new machines within 2 s. Each step lasts `span`.
+Growth run_growth(World& world, std::uint32_t newcomers, Duration span);
 std::ostream& operator<<(std::ostream& out, const Step& step);
 
 }  // namespace gracetree::sim

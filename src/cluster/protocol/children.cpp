@@ -117,11 +117,20 @@ void Children::send_held(Child& child, Time now) {
   }
 }
 
+bool Children::can_stream(const Child& child) const {
+  return child.sent_batches >= log_.base().batches && child.sent_batches < log_.head().batches &&
+         child.has_room();
+}
+
+// No wave waits for a guest, so its backlog goes in slices, between which this machine passes the waves on.
 void Children::stream(Time now) {
+  constexpr std::uint64_t kSliceBatches = 8;
   for (Child& child : children_) {
     send_held(child, now);
-    if (child.sent_batches < log_.base().batches || now < next_send(child)) continue;
-    while (child.sent_batches < log_.head().batches && child.has_room()) {
+    if (now < next_send(child)) continue;
+    const bool is_sliced = !child.has_claim() && child.address >= config_.coordinators;
+    const std::uint64_t end = is_sliced ? child.sent_batches + kSliceBatches : UINT64_MAX;
+    while (child.sent_batches < end && can_stream(child)) {
       const LogCache::Entry entry = log_.after(child.sent_batches);
       send_batch(child, entry.point, entry.frame, now);
     }
@@ -184,7 +193,8 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
     if (config_.reclaims_by_host && child.has_claim())
       child.throttle.stop_growth(child.sent_offset, child.report.offset, clock.now());
     keep_alive(child, clock, depth, head);
-    if (const Time next = next_send(child); next > clock.now()) clock.wake_by(next);
+    if (const Time next = next_send(child); next > clock.now() || can_stream(child))
+      clock.wake_by(std::max(next, clock.now() + Duration(1)));
     if (child.findings != Findings{} && clock.due(child.findings_at + 2 * config_.link_timeout)) {
       child.findings = {};
       findings_changed_ = true;

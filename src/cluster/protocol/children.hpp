@@ -84,6 +84,8 @@ class Children {
 
  private:
   Child* find(Address address);
+  /// Whether the cache has the next batch for the child, and that has room.
+  [[nodiscard]] bool can_stream(const Child& child) const;
   [[nodiscard]] Time next_send(const Child& child) const;
   void send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now);
   void send_held(Child& child, Time now);

@@ -4,11 +4,23 @@
 #include "cluster/protocol/root_rig.hpp"
 #include "cluster/protocol/scenarios.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "harness/sim/overload.hpp"
 
 namespace gracetree::sim {
 namespace {
 
 using testing::HasSubstr;
+
+TEST(ProtocolScenario, ACrowdOfNewcomersDoesNotDoubleTheWaitForFrees) {
+  sim::Setup setup = loaded_fleet(32);
+  setup.writers = 2;
+  setup.records_per_second = 50'000;
+  World world(setup);
+  world.start();
+  const Growth growth = run_growth(world, 30, 5s);
+  EXPECT_EQ(growth.during.refused, 0U);
+  EXPECT_LT(growth.during.p99, 2 * growth.after.p99) << growth.after << '\n' << growth.during;
+}
 
 TEST(ProtocolScenario, NothingAcceptedIsLostWhenEveryMachineLosesPower) {
   World world(with_small_log());

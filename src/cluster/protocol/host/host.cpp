@@ -248,8 +248,7 @@ void HostMachine::restart_log(const LogPoint& start, Time now) {
   log_ = LogCache(start, cache_bytes());
   outbox_.lose_track();
   if (state_ != HostState::kMember) ledger_.reset();
-  chase_.reset();
-  caught_up_ = false;
+  chase_ = {};
 }
 
 void HostMachine::poll_replica(PollClock& clock) {
@@ -275,7 +274,10 @@ void HostMachine::poll_requests(PollClock& clock, const Ledger& ledger, ParentSe
   if (is_checkpointer()) return;
   if (lacks_ledger()) return;
   outbox_.find_track(ledger, driver_);
-  if (!caught_up_ && finder_.parent() && caught_up(clock.now())) retried_at_ = kLongAgo;
+  if (!chase_.is_over() && finder_.parent() && !feed_.restoring()) {
+    chase_.poll(clock, feed_.applied().position, known_head(), config_);
+    if (chase_.is_over()) retried_at_ = kLongAgo;
+  }
   // Its last records may be waiting for room that only its own handlers can make.
   if (exit_ == Exit::kLeaving && outbox_.drained()) exit_ = Exit::kDoneWithHandlers;
   const bool starts_handlers =

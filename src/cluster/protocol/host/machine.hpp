@@ -11,6 +11,7 @@
 #include "cluster/protocol/coordinator/waiting_room.hpp"
 #include "cluster/protocol/flow/apply_meter.hpp"
 #include "cluster/protocol/flow/lag_meter.hpp"
+#include "cluster/protocol/host/chase.hpp"
 #include "cluster/protocol/host/freshness.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
@@ -117,9 +118,6 @@ class HostMachine final : public Host {
   void take_seat(const Ledger& ledger, Time now);
   std::vector<Control> prove_gone(const std::vector<Identity>& namesakes);
 
-  /// A member that is far behind would hold up every free. So a guest chases the head of the log in rounds,
-  /// and joins after a round that was short, or no shorter than the one before.
-  bool caught_up(Time now);
   void retry_now();
 
   /// Asks for whatever change to the ledger this host wants and does not see yet.
@@ -144,12 +142,6 @@ class HostMachine final : public Host {
     kDoneWithHandlers,  ///< Leaving and drained. A handler that reads would now wait at a closed door.
   };
   [[nodiscard]] bool is_leaving() const { return exit_ >= Exit::kLeaving; }
-
-  struct Chase {
-    Position target;
-    Time since;
-    Duration previous{};
-  };
 
   Config config_;           ///< With the settings of the ledger,
   std::uint64_t sets_ = 0;  ///< as of this Ledger::sets().
@@ -184,8 +176,7 @@ class HostMachine final : public Host {
   Readiness readiness_;
   StoredFiles stored_files_;
 
-  std::optional<Chase> chase_;
-  bool caught_up_ = false;
+  Chase chase_;
   Exit exit_ = Exit::kStaying;
   bool has_namesake_ = false;
   Position namesakes_clear_at_;

@@ -31,15 +31,6 @@ std::vector<Control> HostMachine::prove_gone(const std::vector<Identity>& namesa
   return removals;
 }
 
-bool HostMachine::caught_up(Time now) {
-  while (!caught_up_ && !feed_.restoring() && (!chase_ || feed_.applied().position >= chase_->target)) {
-    const Duration took = chase_ ? now - chase_->since : Duration::max();
-    caught_up_ = chase_ && (took < config_.link_timeout || took >= chase_->previous);
-    chase_ = {known_head(), now, took};
-  }
-  return caught_up_;
-}
-
 void HostMachine::retry_now() {
   sender_.leave_direct_route();
   outbox_.rewind();
@@ -56,7 +47,7 @@ void HostMachine::request_controls(const Ledger& ledger) {
   }
   const Member* self = member();
   // With its predecessor removed first, a newcomer can give exact answers to clients that resend.
-  const bool may_join = caught_up_ && !driver_.proof_pending();
+  const bool may_join = chase_.is_over() && !driver_.proof_pending();
   if (is_leaving()) {
     // Only a running host can release its earlier incarnations.
     const bool alone = namesakes_clear_at_ == ledger.members_changed_at();
