@@ -211,6 +211,16 @@ TEST(ProtocolAway, HostsThatSlowDownOneAfterAnotherHoldBackNoWriter) {
   EXPECT_GT(seen.alerts, 0U);
 }
 
+TEST(ProtocolAway, TwoHostsThatSlowDownAtOnceHoldTheHealthyWaitForLittleOverASecond) {
+  sim::Setup setup = at_full_rate(true);
+  setup.record_cost = 500ns;
+  World world(setup);
+  world.start();
+  for (const std::uint32_t index : {6, 7}) world.host(index).apply_slowness = 400;
+  EXPECT_LT(longest_healthy_wait(world, 3s), 1100ms);
+  EXPECT_THAT(named(world, &MemberStatus::behind), UnorderedElementsAre("host6", "host7"));
+}
+
 TEST(ProtocolAway, MoreSlowHostsThanCanBeNamedStillSetThePace) {
   sim::Setup setup = at_full_rate(true);
   setup.record_cost = 500ns;

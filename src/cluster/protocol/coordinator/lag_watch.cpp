@@ -145,7 +145,11 @@ void LagWatch::name_silent(Time now) {
   });
 }
 
-// A slow member's delays can add up to over a second, though no step of them takes that long.
+bool LagWatch::lags_alone(const Member& member) const {
+  return standing(member).slow || (follows_lead_ && report_.lag.trailing.contains(member.slot));
+}
+
+// A member's delays can add up to over a second, though no step of them takes that long.
 MemberSet LagWatch::late_members(Time now) const {
   const Ledger& ledger = root_.ledger;
   const Position overdue = meter_.head_before(now - LagMeter::kLate).position;
@@ -153,14 +157,13 @@ MemberSet LagWatch::late_members(Time now) const {
   for (const Child& child : root_.children.all()) {
     const Claim& claim = child.report.healthy_claim();
     if (child.has_claim() && claim.cover.contains(claim.slowest) && claim.passed < overdue &&
-        ledger.slots().contains(claim.slowest) && standing(ledger.in_slot(claim.slowest)).slow)
+        ledger.slots().contains(claim.slowest) && lags_alone(ledger.in_slot(claim.slowest)))
       late.insert(claim.slowest);
   }
   return late;
 }
 
 // The wait lets the reports of a flood's other late hosts come in, and a host that has just moved catch up.
-// A slow member has had that time.
 void LagWatch::name_late(Time now) {
   const Ledger& ledger = root_.ledger;
   std::map<Incarnation, Time> late;
@@ -177,7 +180,7 @@ void LagWatch::name_late(Time now) {
   if (left_out >= answering_) return;
   for (const auto& [incarnation, since] : late_since_) {
     const Member& member = *ledger.find(incarnation);
-    const Duration wait = standing(member).slow ? 0s : 2 * root_.config.heartbeat;
+    const Duration wait = lags_alone(member) ? 0s : 2 * root_.config.heartbeat;
     if (are_few ? now - since >= wait : now - std::max(since, moved_at_) >= kStillFor)
       propose(member, &Standing::behind, true);
   }

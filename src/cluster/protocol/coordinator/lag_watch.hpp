@@ -56,6 +56,8 @@ class LagWatch {
   void remember_claims();
   void name_silent(Time now);
   void name_late(Time now);
+  /// Whether the member is known to lag through its own fault, and not in a flood.
+  [[nodiscard]] bool lags_alone(const Member& member) const;
   [[nodiscard]] MemberSet late_members(Time now) const;
   void blame_pacesetter(std::uint64_t window, Duration elapsed, Time now);
   void name_losing();
