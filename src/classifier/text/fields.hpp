@@ -1,10 +1,13 @@
 // The words, numbers and addresses that lines of text are made of.
 #pragma once
 
+#include <endian.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
+#include <cstring>
 
 #include "gracetree/classifier/rule.hpp"
 
@@ -24,11 +27,30 @@ std::string quoted(std::string_view text);
 // For a line. Fields::text() gives the text back.
 std::string in_quotes(std::string_view text);
 
+// Reads a decimal number of up to seven digits from the eight bytes at `next`. Returns its end, or null for
+// anything else. A loop over the digits would mispredict the end of most octets and ports.
+inline const char* scan_short_decimal(const char* next, std::uint32_t& value) {
+  constexpr std::uint64_t kEachByte = 0x0101'0101'0101'0101;
+  std::uint64_t bytes = 0;
+  std::memcpy(&bytes, next, sizeof bytes);
+  bytes = le64toh(bytes) ^ '0' * kEachByte;
+  const std::uint64_t above_nine = (bytes | (bytes + (0x7F - 9) * kEachByte)) & 0x80 * kEachByte;
+  const int digits = std::countr_zero(above_nine) / 8;
+  if (digits % 8 == 0) return nullptr;
+  // With zeros in front, neighbours are joined into numbers of two digits, then four, and then eight.
+  bytes <<= 64 - 8 * digits;
+  bytes = (bytes * 10 + (bytes >> 8)) & 0x00FF'00FF'00FF'00FF;
+  bytes = (bytes * 100 + (bytes >> 16)) & 0x0000'FFFF'0000'FFFF;
+  value = static_cast<std::uint32_t>(bytes * 10'000 + (bytes >> 32));
+  return next + digits;
+}
+
 // Reads the number that begins at `next`, which is decimal, or hexadecimal after "0x". Returns its end, or
 // null if there is none of 32 bits.
 [[gnu::always_inline, gnu::flatten]] inline const char* scan_number(const char* next, const char* end,
                                                                     std::uint32_t& value) {
   const bool hex = end - next > 2 && next[0] == '0' && (next[1] | ' ') == 'x';
+  if (const char* after = !hex && end - next >= 8 ? scan_short_decimal(next, value) : nullptr) return after;
   const auto parsed = hex ? std::from_chars(next + 2, end, value, 16) : std::from_chars(next, end, value);
   return parsed.ec == std::errc{} ? parsed.ptr : nullptr;
 }
