@@ -31,7 +31,15 @@ unsigned code_of(const List& usual, const Value& value) {
   return static_cast<unsigned>(std::find(usual.begin(), usual.end(), value) - usual.begin());
 }
 
-unsigned put_prefix(Encoder& out, std::uint32_t address, std::uint8_t length) {
+// Gathers a match that is not wide, since a string would check its room and end itself again for each byte.
+struct MatchBytes {
+  std::array<char, 32> bytes{};
+  std::size_t size = 0;
+
+  void byte(unsigned value) { bytes[size++] = static_cast<char>(value); }
+};
+
+unsigned put_prefix(MatchBytes& out, std::uint32_t address, std::uint8_t length) {
   const unsigned code = code_of(kUsualLengths, length);
   if (code == kUsualLengths.size()) out.byte(length);
   for (unsigned bits = 0; bits < length; bits += 8) out.byte(address >> (24 - bits));
@@ -44,7 +52,7 @@ void get_prefix(Decoder& in, unsigned code, std::uint32_t& address, std::uint8_t
   for (unsigned bits = 0; bits < length; bits += 8) address |= std::uint32_t{in.byte()} << (24 - bits);
 }
 
-unsigned put_ports(Encoder& out, PortRange ports) {
+unsigned put_ports(MatchBytes& out, PortRange ports) {
   if (const unsigned code = code_of(kUsualPorts, ports); code < kUsualPorts.size()) return code;
   const auto put = [&](std::uint16_t port) {
     out.byte(port >> 8);
@@ -68,7 +76,7 @@ PortRange get_ports(Decoder& in, unsigned code) {
 
 }  // namespace
 
-void Encoder::wide_match(const PackedDetails& wide) {
+[[gnu::noinline]] void Encoder::wide_match(const PackedDetails& wide) {
   byte(static_cast<unsigned>(wide.family) | static_cast<unsigned>(wide.fragment) << 2 |
        (wide.tcp_flags_mask != 0 ? kWideHasFlags : 0));
   byte(kWide);
@@ -150,30 +158,31 @@ void Decoder::notes(const Match& match, Details& details) try {
   throw FormatError(error.what());
 }
 
-void Encoder::match(const Match& match, const PackedDetails* details) {
+[[gnu::flatten]] void Encoder::match(const Match& match, const PackedDetails* details) {
   if (match.is_wide()) return wide_match(*details);
-  const std::size_t start = bytes_.size();
+  MatchBytes out;
   const unsigned protocol = code_of(kUsualProtocols, std::pair(match.protocol, match.protocol_mask));
-  byte(0);
-  byte(protocol | (match.tcp_flags_mask != 0 ? kHasFlags : 0) |
-       (match.icmp_code_mask != 0 ? kHasIcmpCode : 0));
-  unsigned shape = put_prefix(*this, match.source, match.source_length);
-  shape |= put_prefix(*this, match.destination, match.destination_length) << 2;
-  shape |= put_ports(*this, match.source_ports) << 4;
-  shape |= put_ports(*this, match.destination_ports) << 6;
-  bytes_[start] = static_cast<char>(shape);
+  out.byte(0);
+  out.byte(protocol | (match.tcp_flags_mask != 0 ? kHasFlags : 0) |
+           (match.icmp_code_mask != 0 ? kHasIcmpCode : 0));
+  unsigned shape = put_prefix(out, match.source, match.source_length);
+  shape |= put_prefix(out, match.destination, match.destination_length) << 2;
+  shape |= put_ports(out, match.source_ports) << 4;
+  shape |= put_ports(out, match.destination_ports) << 6;
+  out.bytes[0] = static_cast<char>(shape);
   if (protocol == kUsualProtocols.size()) {
-    byte(match.protocol);
-    byte(match.protocol_mask);
+    out.byte(match.protocol);
+    out.byte(match.protocol_mask);
   }
   if (match.tcp_flags_mask != 0) {
-    byte(match.tcp_flags);
-    byte(match.tcp_flags_mask);
+    out.byte(match.tcp_flags);
+    out.byte(match.tcp_flags_mask);
   }
   if (match.icmp_code_mask != 0) {
-    byte(match.icmp_code);
-    byte(match.icmp_code_mask);
+    out.byte(match.icmp_code);
+    out.byte(match.icmp_code_mask);
   }
+  bytes_.append(out.bytes.data(), out.size);
 }
 
 [[gnu::flatten]] void Decoder::match(Match& into, Details& details) {
