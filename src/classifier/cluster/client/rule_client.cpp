@@ -125,27 +125,10 @@ RuleScope checked(RuleScope scope) {
   return scope;
 }
 
-bool is_sound(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
-  const auto valid = [](const RuleLine& line) {
-    return Edit{.key = line.key, .details = line.details}.valid() && line.key == line.key.canonical();
-  };
-  return rule_bytes >= kMinRuleBytes && rule_bytes <= kMaxRuleBytes && lines.size() <= Table::kMaxCapacity &&
-         std::ranges::all_of(lines, valid) &&
-         std::ranges::adjacent_find(lines, std::ranges::greater_equal(), &RuleLine::key) == lines.end();
-}
-
-// What a table of these lines would hold.
+// What a table would hold.
 struct Contents {
   Totals totals;
   BlockSizes sizes;
-
-  Contents(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
-    for (const RuleLine& line : lines) {
-      if (line.details) add(block_bytes(rule_bytes, line.details.get()), 1);
-    }
-    if (totals.rules < lines.size()) add(rule_bytes, static_cast<std::uint32_t>(lines.size() - totals.rules));
-    sizes.end_change();
-  }
 
   void add(std::uint32_t bytes, std::uint32_t rules) {
     const std::size_t block = Domain::rounded_bytes(bytes);
@@ -154,6 +137,24 @@ struct Contents {
     sizes.add(static_cast<std::uint32_t>(block), rules);
   }
 };
+
+// Nothing unless the lines are sound. They may take gigabytes, so they are read only once.
+std::optional<Contents> contents_of(std::span<const RuleLine> lines, std::uint32_t rule_bytes) {
+  if (rule_bytes < kMinRuleBytes || rule_bytes > kMaxRuleBytes || lines.size() > Table::kMaxCapacity)
+    return std::nullopt;
+  Contents contents;
+  for (const RuleKey* previous = nullptr; const RuleLine& line : lines) {
+    if (!Edit{.key = line.key, .details = line.details}.valid() || line.key != line.key.canonical() ||
+        (previous != nullptr && *previous >= line.key))
+      return std::nullopt;
+    previous = &line.key;
+    if (line.details) contents.add(block_bytes(rule_bytes, line.details.get()), 1);
+  }
+  if (contents.totals.rules < lines.size())
+    contents.add(rule_bytes, static_cast<std::uint32_t>(lines.size() - contents.totals.rules));
+  contents.sizes.end_change();
+  return contents;
+}
 
 // The most that an edit's new block can be, if a replacement finds one of `assumed_block`.
 std::uint32_t new_block(const RuleEdit& edit, std::uint32_t assumed_block = kMinRuleBytes) {
@@ -267,16 +268,17 @@ class RuleClient::Impl {
   Impl& operator=(const Impl&) = delete;
 
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
-  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines, const LoadOptions& options) {
+  ChangeReceipt check_load(RuleClient& self, const std::optional<Contents>& contents,
+                           const LoadOptions& options) {
     ChangeReceipt now = self.catch_up();
     if (!now) return not_begun(now);
     const Table current = current_table();
     const Totals live = current.totals();
-    if (!is_sound(lines, options.rule_bytes)) return refusal(Rejection::kMalformed, live.revision);
+    if (!contents) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
     const std::uint64_t used = SharedState::of(current).footprint(live);
-    const std::uint64_t next = Contents(lines, options.rule_bytes).sizes.footprint();
+    const std::uint64_t next = contents->sizes.footprint();
     Conditions room = limits.now();
     for (const TableInfo& other : list_tables(current.domain()))
       room.room -= other.id != current.id() ? std::min(room.room, other.used_bytes) : 0;
@@ -285,7 +287,7 @@ class RuleClient::Impl {
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
                       "room for {} MB; raise heap_bytes in the cluster file",
-                      lines.size(), live.rules, needed_for_load(used, next) / 1'000'000 + 1,
+                      contents->totals.rules, live.rules, needed_for_load(used, next) / 1'000'000 + 1,
                       room.room / 1'000'000));
     }
     return now;
@@ -539,13 +541,13 @@ ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& opti
 ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()); }
 
 ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
-  if (ChangeReceipt checked = impl_->check_load(*this, lines, options); !checked) return checked;
+  const std::optional<Contents> contents = contents_of(lines, options.rule_bytes);
+  if (ChangeReceipt checked = impl_->check_load(*this, contents, options); !checked) return checked;
   const auto write = [&](std::ostream& out) {
     const auto rule_at = [&](std::uint64_t index) {
       return ImageRule{lines[index], block_bytes(options.rule_bytes, lines[index].details.get())};
     };
-    const Contents contents(lines, options.rule_bytes);
-    write_image(out, contents.totals, rule_at, 0, 0, contents.sizes);
+    write_image(out, contents->totals, rule_at, 0, 0, contents->sizes);
   };
   const std::string header = impl_->header(options.if_revision);
   return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id()}));
@@ -553,7 +555,7 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
 
 ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
                                   const LoadOptions& options) {
-  ChangeReceipt checked = impl_->check_load(*this, lines, options);
+  ChangeReceipt checked = impl_->check_load(*this, contents_of(lines, options.rule_bytes), options);
   if (checked) preview = compare(list(), lines);
   return checked;
 }
