@@ -41,6 +41,7 @@ class Replacer {
  private:
   // The rest of the processor's drafts are for the index and the forest.
   static constexpr std::size_t kDraftsTogether = kMaxDrafts / 2;
+  static constexpr std::size_t kFetchedAgain = 4;  // edits ahead
 
   // Sets the entry of the only rule with the number, and gives a draft of its size, if there is one.
   Draft* find_prepared(std::uint32_t number, IndexEntry& entry);
@@ -73,6 +74,11 @@ inline Draft* Replacer::find_prepared(std::uint32_t number, IndexEntry& entry) {
   const std::size_t own = next_++;
   if (own >= allocated_) allocate_from(own);
   const Index& index = editor_->index();
+  // The first cache has lost some of what prepare() fetched.
+  if (own + kFetchedAgain < prepared_) {
+    prefetch_to_write(&index.slot(positions_[own + kFetchedAgain]));
+    prefetch_to_write(index.heap + index.slot(positions_[own + kFetchedAgain - 1]).load().offset());
+  }
   entry = {positions_[own], index.held_at(positions_[own])};
   Draft& draft = drafts_[own - first_drafted_];
   return draft && is_block(entry.held) && index.rule(entry.held)->key.number == number ? &draft : nullptr;
