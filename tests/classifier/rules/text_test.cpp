@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "../support.hpp"
+#include "classifier/text/fields.hpp"
 #include "filled_pipe.hpp"
 
 namespace gracetree::classifier {
@@ -20,6 +21,27 @@ TEST(Rules, EveryUsualSpellingGivesTheSameMatch) {
   for (const std::string& text :
        {kRule, kRule + " 17", kRule + "\t0x1000/0x0000\t", "10.9.9.9/8\t1.2.3.4/32 0:65535 80:81 6/255"s}) {
     EXPECT_EQ(parse_match(text), kMatch) << text;
+  }
+}
+
+TEST(Numbers, AreReadAsTheLibraryReadsThemWhateverFollows) {
+  for (const std::string digits :
+       {"00000000000", "99999999999", "42949672950", "10203040506", "08765432109"}) {
+    for (std::size_t length = 0; length <= digits.size(); ++length) {
+      for (int next = 0; next <= 0xFF; ++next) {
+        for (const char* rest : {"", " 123456", " 1234567", "\xFF\xFF\xFF\xFF\xFF\xFF\xFF"}) {
+          const std::string text = digits.substr(0, length) + static_cast<char>(next) + rest;
+          if (spells(text.substr(0, 2), "0x")) continue;
+          const char* const end = text.data() + text.size();
+          std::uint32_t expected = 0;
+          std::uint32_t value = 0;
+          const auto parsed = std::from_chars(text.data(), end, expected);
+          ASSERT_EQ(scan_number(text.data(), end, value), parsed.ec == std::errc{} ? parsed.ptr : nullptr)
+              << text;
+          ASSERT_EQ(value, expected) << text;
+        }
+      }
+    }
   }
 }
 
