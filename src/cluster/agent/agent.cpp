@@ -134,10 +134,11 @@ class Agent::Impl {
   }
 
  private:
-  void receive(MemberIndex from, Channel channel, std::string_view message) {
-    if (channel != Channel::kProtocol) return requests_.receive(from, channel, message);
-    const auto frame = std::make_shared<const std::string>(message);
-    const bool sound = coordinator_ && protocol::is_for_coordinator(message)
+  void receive(MemberIndex from, const Frame& message) {
+    const auto channel = static_cast<Channel>(message.type);
+    if (channel != Channel::kProtocol) return requests_.receive(from, channel, message.body);
+    const protocol::Frame frame = message.share();
+    const bool sound = coordinator_ && protocol::is_for_coordinator(*frame)
                            ? coordinator_->machine().receive(from, frame, now())
                            : host_.receive(from, frame);
     poll_soon();

@@ -97,21 +97,35 @@ void Connection::read() {
 
 void Connection::consume(std::string_view bytes) {
   if (tls_) {
-    const bool shaking_hands = !tls_->established();
-    try {
-      tls_->decrypt(bytes, received_);
-    } catch (const Error& error) {
-      plain_.clear();
-      flush();  // The alert tells the peer why.
-      throw Malformed(error.what());
-    }
-    if (shaking_hands && tls_->established() && handlers_.established) handlers_.established();
-    if (shaking_hands) flush_soon();
+    decrypt(*tls_, bytes);
     bytes = received_;
-  } else if (!received_.empty()) {
+  } else if (long_ || !received_.empty()) {
     bytes = received_.append(bytes);
   }
-  const std::size_t readable = bytes.size();
+  // Nothing is readable of a TLS record until its end has come.
+  const bool inside_record = bytes.empty();
+  if (long_ && received_.size() >= long_->body_bytes) {
+    end_long_frame(*long_);
+    bytes = received_;
+  }
+  if (!long_) take_frames(bytes);
+  if (is_open() && handlers_.arriving && (inside_record || long_ || !received_.empty())) handlers_.arriving();
+}
+
+void Connection::decrypt(TlsSession& tls, std::string_view bytes) {
+  const bool shaking_hands = !tls.established();
+  try {
+    tls.decrypt(bytes, received_);
+  } catch (const Error& error) {
+    plain_.clear();
+    flush();  // The alert tells the peer why.
+    throw Malformed(error.what());
+  }
+  if (shaking_hands && tls.established() && handlers_.established) handlers_.established();
+  if (shaking_hands) flush_soon();
+}
+
+void Connection::take_frames(std::string_view bytes) {
   while (is_open()) {
     const auto frame = take_frame(bytes, frame_limit_);
     if (!frame) break;
@@ -119,15 +133,29 @@ void Connection::consume(std::string_view bytes) {
   }
   if (received_.empty()) {
     received_.assign(bytes);
-  } else if (bytes.size() < readable) {
-    received_.erase(0, readable - bytes.size());
-    shrink_if_oversized(received_);
+  } else {
+    received_.erase(0, received_.size() - bytes.size());
   }
-  // A long frame is not to be moved each time that it outgrows the buffer. Its length has been checked.
-  if (std::string_view start = received_; is_open() && start.size() >= kReadBytes)
-    received_.reserve(take<std::uint32_t>(start) + 2 * kReadBytes);
-  // Nothing is readable of a TLS record until its end has come.
-  if (is_open() && handlers_.arriving && (readable == 0 || !received_.empty())) handlers_.arriving();
+  if (is_open() && received_.size() >= kFrameHeaderBytes) begin_long_frame();
+}
+
+// take_frame() has checked the length.
+void Connection::begin_long_frame() {
+  std::string_view start = received_;
+  const std::size_t body_bytes = take<std::uint32_t>(start) - 1;
+  if (body_bytes <= kCopiedBytes) return;
+  long_ = Header{take<std::uint8_t>(start), body_bytes};
+  std::string body;
+  body.reserve(body_bytes + 2 * kReadBytes);  // The last read may bring later frames.
+  received_ = std::move(body.append(start));
+}
+
+void Connection::end_long_frame(Header header) {
+  std::string body = std::exchange(received_, received_.substr(header.body_bytes));
+  body.resize(header.body_bytes);
+  long_.reset();
+  const auto shared = std::make_shared<const std::string>(std::move(body));
+  handlers_.frame(*this, {header.type, *shared, &shared});
 }
 
 void Connection::flush_soon() {

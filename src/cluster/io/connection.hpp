@@ -59,9 +59,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   static constexpr std::size_t kReadBytes = 256 << 10;
   static constexpr std::size_t kSliceBytes = 512 << 10;
+  /// A longer frame is read into a buffer that its handler may keep.
+  static constexpr std::size_t kCopiedBytes = 1 << 20;
+
+  struct Header {
+    std::uint8_t type = 0;
+    std::size_t body_bytes = 0;
+  };
 
   void read();
   void consume(std::string_view bytes);
+  void decrypt(TlsSession& tls, std::string_view bytes);
+  /// Handles the whole frames in `bytes`, which are received_ unless that is empty, and keeps the rest.
+  void take_frames(std::string_view bytes);
+  void begin_long_frame();
+  void end_long_frame(Header header);
   void flush_soon();
   void queue_sliced(SharedBytes bytes);
   void encrypt_slice(TlsSession& tls);
@@ -75,6 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Handlers handlers_;
   std::unique_ptr<char[]> read_buffer_ = std::make_unique_for_overwrite<char[]>(kReadBytes);
   std::string received_;            // The start of a frame whose end has not come.
+  std::optional<Header> long_;      // If set, received_ starts with the body.
   std::deque<SharedBytes> sliced_;  // Waiting to be encrypted.
   std::size_t encrypted_ = 0;       // Of its first.
   std::size_t sliced_bytes_ = 0;    // What is left of it.

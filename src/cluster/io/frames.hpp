@@ -13,13 +13,21 @@ inline constexpr std::size_t kMaxFrameBytes = (16 << 20) + 64;
 /// Only a large record makes a longer frame. That is rare, so its memory is not kept for the next.
 inline constexpr std::size_t kLongFrameBytes = 4 << 20;
 
-struct Frame {
-  std::uint8_t type = 0;
-  std::string_view body;
-};
+inline constexpr std::size_t kFrameHeaderBytes = sizeof(std::uint32_t) + 1;
 
 /// A body that several connections may send.
 using SharedBytes = std::shared_ptr<const std::string>;
+
+struct Frame {
+  std::uint8_t type = 0;
+  std::string_view body;
+  const SharedBytes* owner = nullptr;  ///< Set if the body has a buffer of its own.
+
+  /// The body, to be kept.
+  [[nodiscard]] SharedBytes share() const {
+    return owner != nullptr ? *owner : std::make_shared<const std::string>(body);
+  }
+};
 
 inline void put_frame_header(std::string& out, std::uint8_t type, std::size_t body_bytes) {
   put(out, static_cast<std::uint32_t>(1 + body_bytes), type);

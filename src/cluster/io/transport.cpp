@@ -116,7 +116,9 @@ void Transport::send(MemberId to, Channel channel, std::string_view head, std::s
 
 void Transport::send_shared(MemberId to, Channel channel, const SharedBytes& message) {
   if (to == self_.id)
-    return asio::post(io_, [this, channel, message] { handlers_.receive(self_.id, channel, *message); });
+    return asio::post(io_, [this, channel, message] {
+      handlers_.receive(self_.id, {static_cast<std::uint8_t>(channel), *message, &message});
+    });
   if (Connection* connection = route(to, channel, *message, {}))
     connection->send_shared(static_cast<std::uint8_t>(channel), message);
 }
@@ -323,7 +325,7 @@ void Transport::receive(Peer& peer, Frame frame) {
   links_[*peer.member].used = true;
   ++traffic_.messages_received;
   traffic_.bytes_received += frame.body.size();
-  handlers_.receive(*peer.member, channel, frame.body);
+  handlers_.receive(*peer.member, frame);
 }
 
 void Transport::check_greeting(Peer& peer, Frame frame) {

@@ -37,8 +37,8 @@ struct CertificateHealth {
 class Transport {
  public:
   struct Handlers {
-    /// Throwing Malformed drops the connection that the message came on.
-    std::function<void(MemberId from, Channel channel, std::string_view message)> receive;
+    /// The frame's type is its Channel. Throwing Malformed drops the connection that it came on.
+    std::function<void(MemberId from, const Frame& message)> receive;
     /// The member refused a connection, or closed its last one.
     std::function<void(MemberId)> unreachable;
     /// While it returns false, messages to and from that member are lost. May be empty.

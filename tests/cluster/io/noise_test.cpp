@@ -35,7 +35,7 @@ TEST(ClusterNoise, FromAMemberHarmsNothing) {
     asio::io_context io;
     std::set<MemberIndex> linked;
     Transport transport(io, rig.config, rig.host(1), log,
-                        {.receive = [&](MemberIndex from, Channel, std::string_view) { linked.insert(from); },
+                        {.receive = [&](MemberIndex from, const Frame&) { linked.insert(from); },
                          .unreachable = [](MemberIndex) {}});
     // The noise must come after the handshakes. A request for no service is answered at once.
     ASSERT_TRUE(eventually([&] {

@@ -23,10 +23,10 @@ class Links : public testing::Test {
   struct End {
     End(Links& test, Config own, MemberIndex self)
         : config(std::move(own)),
-          transport(test.io_, config, self, test.log_,
-                    {.receive = [this](MemberIndex, Channel,
-                                       std::string_view message) { received.emplace_back(message); },
-                     .unreachable = [this](MemberIndex) { ++losses; }}) {}
+          transport(
+              test.io_, config, self, test.log_,
+              {.receive = [this](MemberIndex, const Frame& message) { received.emplace_back(message.body); },
+               .unreachable = [this](MemberIndex) { ++losses; }}) {}
 
     Config config;
     std::vector<std::string> received;

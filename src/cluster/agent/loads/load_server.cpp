@@ -151,7 +151,7 @@ Frame LoadServer::receive(LoaderLink& link) {
 
 std::shared_ptr<LoadRequest> LoadServer::read_request(LoaderLink& link) {
   auto request = std::make_shared<LoadRequest>();
-  auto [type, body] = receive(link);
+  auto [type, body, owner] = receive(link);
   request->kind = static_cast<LoaderFrame>(type);
   if (request->kind > LoaderFrame::kResume || take<std::uint32_t>(body) != kLoaderWireVersion)
     throw Malformed("the agent speaks another version of the protocol");

@@ -30,7 +30,7 @@ class CoordinatorMachine final : public Coordinator {
   bool receive(const Address& from, const Frame& frame, Time now) override {
     Message message;
     try {
-      message = from_frame(*frame);
+      message = from_frame(frame);
     } catch (const Malformed& error) {
       if (is_of_unknown_kind(*frame)) return true;
       driver_.note("ignored a frame from member " + std::to_string(from) + ": " + error.what());

@@ -278,6 +278,7 @@ void Outbox::take_unsent(std::vector<Run>& runs, Time now) {
   if (has_unsent() && sent_ == committed_) progress_at_ = now;
   for (; has_unsent(); ++sent_) {
     if (!timed_) timed_.emplace(runs_[sent_].last(), now);
+    runs_[sent_].share();
     runs.push_back(runs_[sent_]);
     sent_work_ += runs_[sent_].work();
   }

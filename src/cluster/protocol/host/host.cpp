@@ -28,7 +28,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
 
 bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
   try {
-    Message message = from_frame(*frame);
+    Message message = from_frame(frame);
     if (auto* body = std::get_if<BatchBody>(&message)) {
       if (!finished() && finder_.heard(from, now))
         follow(std::make_shared<Batch>(std::move(*body), frame), now);

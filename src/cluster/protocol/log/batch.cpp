@@ -84,12 +84,12 @@ void Run::tally(const Record& record) {
   }
   if (record.retired_bytes != last_retired_) flags |= kNamesRetired;
   const bool flagged = flags != implied_flags(last_client_);
+  std::string& bytes = records_.edit();
   // The few bytes that follow a large update must not move it.
-  if (record.update.size() > kLargeRunBytes)
-    records_.bytes.reserve(records_.bytes.size() + Load::of(record).log + kRunBytes);
-  Encoder encoder(records_.bytes);
+  if (record.update.size() > kLargeRunBytes) bytes.reserve(bytes.size() + Load::of(record).log + kRunBytes);
+  Encoder encoder(bytes);
   encoder(2 * record.update.size() + (flagged ? 1 : 0));
-  records_.bytes.append(record.update);
+  bytes.append(record.update);
   if (flagged) encoder(flags);
   if ((flags & kNamesRetired) != 0) encoder(record.retired_bytes);
   if ((flags & kHasHandler) != 0) encoder(record.handler_kind, record.handler_payload);
@@ -100,20 +100,20 @@ void Run::tally(const Record& record) {
 
 void Run::for_each(Position position, const std::function<void(const LoggedRecord&)>& visit) const {
   LoggedRecord record{{}, position, origin, member};
-  read_records(records_.bytes, kFormatVersion, record, [&] {
+  read_records(records_.view(), kFormatVersion, record, [&] {
     visit(record);
     record.position = record.position.next();
   });
 }
 
 void Run::tally_decoded(std::uint8_t version) {
-  require(records_.bytes.size() <= kRunBytes + kMaxRecordBytes + 128, "a run is too large");
+  require(records_.view().size() <= kRunBytes + kMaxRecordBytes + 128, "a run is too large");
   Record record;
   if (version == 1) {
-    const std::string old = std::exchange(records_.bytes, {});
-    read_records(old, 1, record, [&] { append(record); });
+    const SharedBlob old = std::exchange(records_, {});
+    read_records(old.view(), 1, record, [&] { append(record); });
   } else {
-    read_records(records_.bytes, kFormatVersion, record, [&] { tally(record); });
+    read_records(records_.view(), kFormatVersion, record, [&] { tally(record); });
   }
   require(count_ > 0, "a run is empty");
 }
@@ -136,6 +136,10 @@ Batch::Batch(BatchBody body, Frame bytes) : BatchBody(std::move(body)), frame(st
 
 bool Batch::expedited() const {
   return std::any_of(runs.begin(), runs.end(), [](const Run& run) { return run.expedited; });
+}
+
+bool Batch::has_large_run() const {
+  return std::ranges::any_of(runs, [](const Run& run) { return run.size() > kLargeRunBytes; });
 }
 
 const LogPoint& Delivery::point() const { return batch_->point; }

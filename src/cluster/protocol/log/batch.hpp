@@ -61,13 +61,15 @@ class Run {
   bool emergency = false;  ///< As each of its records.
 
   void append(const Record& record);
+  /// Lets later copies of this run share its records.
+  void share() { records_.share(); }
   /// `position` is the first record's.
   void for_each(Position position, const std::function<void(const LoggedRecord&)>& visit) const;
   [[nodiscard]] std::uint32_t count() const { return count_; }
   [[nodiscard]] Sequence last() const { return {first.value + count_ - 1}; }
   [[nodiscard]] const Load& load() const { return load_; }
   /// About its encoded size.
-  [[nodiscard]] std::size_t size() const { return records_.bytes.size() + 32; }
+  [[nodiscard]] std::size_t size() const { return records_.view().size() + 32; }
   [[nodiscard]] std::uint64_t work() const {
     return size() + (std::uint64_t{count_} + steps_) * kWorkPerRecord;
   }
@@ -88,7 +90,7 @@ class Run {
   void tally_decoded(std::uint8_t version);
   void tally(const Record& record);
 
-  Blob records_;
+  SharedBlob records_;
   std::uint32_t steps_ = 0;
   // Derived from the records.
   std::uint32_t count_ = 0;
@@ -260,6 +262,7 @@ struct Batch : BatchBody {
 
   [[nodiscard]] std::uint8_t format() const { return static_cast<std::uint8_t>(frame->front()); }
   [[nodiscard]] bool expedited() const;
+  [[nodiscard]] bool has_large_run() const;
   /// Visits each run with the position of its first record.
   void for_each_run(auto visit) const {
     Position position{previous.position.value + skipped + 1};

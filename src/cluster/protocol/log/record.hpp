@@ -61,6 +61,7 @@ class Delivery {
   [[nodiscard]] const std::optional<Stage>& switches_to() const;
   /// The batch's bytes, as open_batch() takes them.
   [[nodiscard]] const Frame& frame() const;
+  [[nodiscard]] const std::shared_ptr<const Batch>& batch() const { return batch_; }
   /// The root's wall clock when it made the batch. Zero before format 4.
   [[nodiscard]] std::chrono::sys_time<std::chrono::milliseconds> time() const;
   /// Whether release 0.3.0 or an earlier one wrote the batch.

@@ -12,8 +12,9 @@
 namespace gracetree::protocol {
 
 template <class T>
-std::string encode(const T& value) {
+std::string encode(const T& value, std::size_t expected_bytes = 0) {
   std::string bytes(1, static_cast<char>(kFormatVersion));
+  bytes.reserve(expected_bytes);
   protozero::pbf_writer out(bytes);
   TaggedEncoder(out).put_sole(value);
   return bytes;
@@ -28,11 +29,11 @@ inline std::uint8_t format_of(std::string_view bytes) {
   return version;
 }
 
-/// `body` follows the format's number.
+/// `body` follows the format's number. `frame` is as for TaggedDecoder.
 template <class T>
-T decode_tagged(std::string_view body) try {
+T decode_tagged(std::string_view body, const Frame* frame = nullptr) try {
   T value{};
-  TaggedDecoder(body).get_sole(value);
+  TaggedDecoder(body, frame).get_sole(value);
   return value;
 } catch (const protozero::exception&) {
   throw Malformed("a field is cut short or misshapen");

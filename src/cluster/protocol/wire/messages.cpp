@@ -21,6 +21,27 @@ std::optional<std::size_t> kind_of(std::string_view frame) try {
   return std::nullopt;
 }
 
+/// Room for a message's runs and what usually goes with them, so that encoding moves no record twice.
+std::size_t expected_bytes(const auto& message) {
+  std::size_t bytes = 0;
+  if constexpr (requires { message.runs; }) {
+    constexpr std::size_t kAroundRuns = 256;
+    constexpr std::size_t kAroundRecords = 32;
+    bytes = kAroundRuns;
+    for (const Run& run : message.runs) bytes += run.size() + kAroundRecords;
+    for (const Control& control : message.controls) bytes += encode(control).size();
+  }
+  return bytes;
+}
+
+Message decode_message(std::string_view bytes, const Frame* frame) {
+  const std::uint8_t version = format_of(bytes);
+  if (version == kFormatVersion) return decode_tagged<Message>(bytes.substr(1), frame);
+  // A batch travels in the bytes that were stored.
+  require(bytes.size() >= 2 && bytes[1] == kBatch, "its format version is that of an earlier release");
+  return decode_packed<BatchBody>(bytes.substr(2), version);
+}
+
 }  // namespace
 
 void Claim::merge(const Claim& other) {
@@ -45,15 +66,12 @@ void Progress::merge(const Progress& other) {
   grace_us = std::max(grace_us, other.grace_us);
 }
 
-Frame to_frame(const Message& message) { return share(encode(message)); }
-
-Message from_frame(std::string_view frame) {
-  const std::uint8_t version = format_of(frame);
-  if (version == kFormatVersion) return decode_tagged<Message>(frame.substr(1));
-  // A batch travels in the bytes that were stored.
-  require(frame.size() >= 2 && frame[1] == kBatch, "its format version is that of an earlier release");
-  return decode_packed<BatchBody>(frame.substr(2), version);
+Frame to_frame(const Message& message) {
+  return share(encode(message, std::visit([](const auto& each) { return expected_bytes(each); }, message)));
 }
+
+Message from_frame(std::string_view frame) { return decode_message(frame, nullptr); }
+Message from_frame(const Frame& frame) { return decode_message(*frame, &frame); }
 
 bool is_of_unknown_kind(std::string_view frame) { return kind_of(frame) >= std::variant_size_v<Message>; }
 
@@ -69,7 +87,7 @@ std::shared_ptr<const Batch> encode_batch(BatchBody body) {
 }
 
 std::shared_ptr<const Batch> open_batch(const Frame& frame) {
-  Message message = from_frame(*frame);
+  Message message = from_frame(frame);
   require(std::holds_alternative<BatchBody>(message), "it is not a batch");
   return std::make_shared<const Batch>(std::get<BatchBody>(std::move(message)), frame);
 }

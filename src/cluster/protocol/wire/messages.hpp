@@ -312,6 +312,8 @@ using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Le
 Frame to_frame(const Message& message);
 /// Throws Malformed.
 Message from_frame(std::string_view frame);
+/// The same, but its runs keep the frame in place of a copy of their records.
+Message from_frame(const Frame& frame);
 /// Whether a later release has added this kind of message. A member ignores those.
 bool is_of_unknown_kind(std::string_view frame);
 

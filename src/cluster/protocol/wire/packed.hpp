@@ -14,6 +14,7 @@
 
 #include "cluster/protocol/wire/format.hpp"
 #include "cluster/protocol/wire/leb128.hpp"
+#include "cluster/protocol/wire/shared_blob.hpp"
 
 namespace gracetree::protocol {
 
@@ -35,6 +36,7 @@ class Encoder {
   }
   void put(const std::string& text) { put(std::string_view(text)); }
   void put(const Blob& blob) { put(blob.bytes); }
+  void put(const SharedBlob& blob) { put(blob.view()); }
   template <std::size_t kSize>
   void put(const std::array<std::uint8_t, kSize>& bytes) {
     out_.append(bytes.begin(), bytes.end());
@@ -104,6 +106,7 @@ class Decoder {
   void get(std::string_view& bytes) { bytes = get_bytes(kMaxFrameBytes); }
   void get(std::string& text) { text = get_bytes(kMaxTextBytes); }
   void get(Blob& blob) { blob.bytes = get_bytes(kMaxFrameBytes); }
+  void get(SharedBlob& blob) { blob = SharedBlob(get_bytes(kMaxFrameBytes)); }
   template <class T>
   void get(std::optional<T>& value) {
     if (get_number(1) != 0) get(value.emplace());

@@ -88,6 +88,8 @@ class TaggedEncoder {
       return put_bytes(tag, value);
     } else if constexpr (std::is_same_v<T, Blob>) {
       return put_bytes(tag, value.bytes);
+    } else if constexpr (std::is_same_v<T, SharedBlob>) {
+      return put_bytes(tag, value.view());
     } else if constexpr (ByteArray<T>) {
       return put_bytes(tag, {reinterpret_cast<const char*>(value.data()), value.size()});
     } else if constexpr (kIsA<T, std::variant>) {
@@ -107,8 +109,6 @@ class TaggedEncoder {
   }
 
   bool put_bytes(Tag tag, std::string_view bytes) {
-    // The fields that follow a long one must not move it.
-    if (constexpr std::size_t kLong = 1 << 20; bytes.size() > kLong) out_.reserve(bytes.size() + kLong);
     if (!bytes.empty()) out_.add_bytes(tag, bytes.data(), bytes.size());
     return !bytes.empty();
   }
@@ -128,7 +128,11 @@ class TaggedEncoder {
 /// Throws Malformed or protozero::exception. It allocates only as it consumes input.
 class TaggedDecoder {
  public:
-  explicit TaggedDecoder(std::string_view message) : in_(message.data(), message.size()) { advance(); }
+  /// If `message` lies in a `frame`, each SharedBlob shares that.
+  explicit TaggedDecoder(std::string_view message, const Frame* frame = nullptr)
+      : in_(message.data(), message.size()), frame_(frame) {
+    advance();
+  }
 
   template <class... T>
   void operator()(T&... values) {
@@ -230,14 +234,16 @@ class TaggedDecoder {
   }
 
   template <class T>
-  static void parse(std::string_view bytes, T& value) {
+  void parse(std::string_view bytes, T& value) {
     if constexpr (std::is_same_v<T, std::string>) {
       require(bytes.size() <= kMaxTextBytes, "a text is over its limit");
       value = bytes;
     } else if constexpr (std::is_same_v<T, Blob>) {
       value.bytes = bytes;
+    } else if constexpr (std::is_same_v<T, SharedBlob>) {
+      value = frame_ != nullptr ? SharedBlob(*frame_, bytes) : SharedBlob(bytes);
     } else if constexpr (kIsA<T, std::variant>) {
-      TaggedDecoder(bytes).get_sole(value);
+      TaggedDecoder(bytes, frame_).get_sole(value);
     } else if constexpr (kIsA<T, std::pair>) {
       parse_message(bytes, [&](TaggedDecoder& inner) { inner(value.first, value.second); });
     } else if constexpr (Repeated<T>) {
@@ -252,13 +258,14 @@ class TaggedDecoder {
     }
   }
 
-  static void parse_message(std::string_view bytes, auto read) {
-    TaggedDecoder inner(bytes);
+  void parse_message(std::string_view bytes, auto read) {
+    TaggedDecoder inner(bytes, frame_);
     read(inner);
     inner.skip_unknown_fields();
   }
 
   protozero::pbf_reader in_;
+  const Frame* frame_;
   Tag tag_ = 0;      ///< Of the last field that was asked for.
   Tag next_ = kEnd;  ///< Of the field that `in_` is at.
 };
