@@ -14,6 +14,7 @@
 #include "gracetree/cluster.hpp"
 
 namespace gracetree::protocol {
+struct Batch;
 class Host;
 class Ledger;
 }  // namespace gracetree::protocol
@@ -69,6 +70,8 @@ struct Context {
   std::function<protocol::Host*()> host;
   /// Null unless the ledger is known to have reached the head of the log: on a member, or on a coordinator.
   std::function<const protocol::Ledger*()> current_ledger;
+  /// If set, it is told of each batch that the replica is given.
+  std::function<void(const std::shared_ptr<const protocol::Batch>&)> note_delivery;
   Logged logged{config};
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }

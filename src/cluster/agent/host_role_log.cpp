@@ -60,6 +60,7 @@ void HostRole::apply(protocol::Delivery batch) {
     std::ranges::sort(dropped);
     withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(dropped, ticket); });
   }
+  emit(context_.note_delivery, batch.batch());
   applier_.apply(std::move(batch));
 }
 

@@ -17,7 +17,12 @@ constexpr auto kPeriod = 200ms;
 /// While the log stands still. It is well within kKeepingUp.
 constexpr auto kQuietPeriod = 1s;
 constexpr auto kStartPoll = 5ms;
+/// How long the replica's feed may trail etcd's head, before etcd is read in its place.
+constexpr auto kFeedWait = 400ms;
+constexpr auto kFeedPoll = 20ms;
 constexpr auto kEvictionPeriod = 300ms;
+/// Copying this much ends that period, since etcd's file keeps the room of the most that it has held.
+constexpr std::uint64_t kEvictionBytes = 1 << 20;
 /// An archive that has taken nothing from etcd for this long is not waited for.
 constexpr auto kKeepingUp = 2s;
 constexpr auto kAskTimeout = 400ms;
@@ -40,7 +45,8 @@ bool starts_at(const std::string& key, const std::vector<protocol::Frame>& value
 }  // namespace
 
 Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
-    : self_(context.self),
+    : context_(context),
+      self_(context.self),
       folder_(context.config.directory_of(self_) / "archive"),
       requests_(context.requests),
       log_(context.log),
@@ -54,9 +60,11 @@ Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
     respond(end ? Requests::Reply(pack(*end)) : std::nullopt);
   });
   thread_ = start_thread("gt-archive", [this] { run(); });
+  context.note_delivery = std::bind_front(&RecentBatches::add, &recent_);
 }
 
 Archiver::~Archiver() {
+  context_.note_delivery = nullptr;
   stop_.raise();
   thread_.join();
 }
@@ -139,8 +147,11 @@ void Archiver::run() {
         continue;
       }
       const auto before = through_;
-      if (copy()) pause = 0ms;
-      if (Clock::now() - evicted_at_ >= kEvictionPeriod) evict();
+      const auto next_at = Clock::now() + kPeriod;
+      const bool has_more = copy();
+      if (Clock::now() - evicted_at_ >= kEvictionPeriod || copied_bytes_ >= kEvictionBytes) evict();
+      pause = has_more ? 0ms
+                       : std::max(0ms, std::chrono::ceil<std::chrono::milliseconds>(next_at - Clock::now()));
       found_nothing = through_ == before;
     } catch (const etcd::Unavailable&) {
       pause = kPeriod / 4;  // The supervisor reports it.
@@ -172,12 +183,7 @@ void Archiver::set_aside(std::string_view why) {
 // Returns whether there is more to do at once.
 bool Archiver::copy() {
   const auto span = archive_->span();
-  // A read past the head would fetch the pieces of an unfinished batch again and again.
-  auto reply = client_.transact({});
-  const auto through = std::min(head_of(reply).point.batches, span.through + page_batches_);
-  const auto range = protocol::batches_between(span.through, through);
-  if (through > span.through) reply = client_.transact({.read = range});
-  const auto head = head_of(reply);
+  const auto head = head_of(client_.transact({}));
   if (span.through > head.point.batches ||
       (span.through == head.point.batches && span.hash != 0 && span.hash != head.point.hash)) {
     throw Malformed("it holds batches that etcd has lost");
@@ -186,24 +192,49 @@ bool Archiver::copy() {
     archive_->update(head.erased, {});
     return true;
   }
-  if (span.through < head.point.batches && !starts_at(range.begin, reply.values)) {
-    copy_from_peers(head);
-    return true;
+  // Only etcd can show that an archive has no gap to fill.
+  Batches batches = health().filled ? await_recent(head) : Batches();
+  if (batches.empty() && span.through < head.point.batches) {
+    batches = read_etcd(head);
+    if (batches.empty()) {
+      // A trim may have come between the two reads.
+      if (const auto later = head_of(client_.transact({})); later.erased <= span.through)
+        copy_from_peers(later);
+      return true;
+    }
   }
   set_filled(true);
   explain("");
-
-  Batches batches;
-  std::uint64_t largest = 1;
-  for (const auto& value : reply.values) {
-    batches.push_back(protocol::open_batch(value));
-    largest = std::max<std::uint64_t>(largest, value->size());
-  }
   append(head.erased, batches);
-  if (!batches.empty()) page_batches_ = std::clamp(kPageBytes / largest, kMinPageBatches, kMaxPageBatches);
   const std::lock_guard lock(mutex_);
   kept_up_at_ = Clock::now();
   return through_ < head.point.batches;
+}
+
+Batches Archiver::await_recent(const Head& head) {
+  const auto after = archive_->span().through;
+  const auto deadline = Clock::now() + kFeedWait;
+  while (recent_.are_coming(after, head.point) && Clock::now() < deadline) {
+    if (!stop_.sleep(kFeedPoll)) break;
+  }
+  return recent_.between(after, head.point);
+}
+
+// Empty if etcd lacks the archive's next batch.
+Batches Archiver::read_etcd(const Head& head) {
+  const auto after = archive_->span().through;
+  // A read past the head would fetch the pieces of an unfinished batch again and again.
+  const auto range = protocol::batches_between(after, std::min(head.point.batches, after + page_batches_));
+  const Frames values = client_.transact({.read = range}).values;
+  if (!starts_at(range.begin, values)) return {};
+  Batches batches;
+  std::uint64_t largest = 1;
+  for (const auto& value : values) {
+    batches.push_back(protocol::open_batch(value));
+    largest = std::max<std::uint64_t>(largest, value->size());
+  }
+  page_batches_ = std::clamp(kPageBytes / largest, kMinPageBatches, kMaxPageBatches);
+  return batches;
 }
 
 void Archiver::copy_from_peers(const Head& head) {
@@ -229,6 +260,7 @@ void Archiver::copy_from_peers(const Head& head) {
 
 void Archiver::append(std::uint64_t erased, const Batches& batches) {
   archive_->update(erased, batches);
+  for (const auto& batch : batches) copied_bytes_ += batch->frame->size();
   const auto bytes = archive_->bytes();
   const std::lock_guard lock(mutex_);
   health_.bytes = bytes;
@@ -251,6 +283,7 @@ void Archiver::evict() {
     first = self_ < peer;
   }
   evicted_at_ = Clock::now();
+  copied_bytes_ = 0;
   if (!first || copies < 2 || through <= evicted_) return;
   client_.erase(protocol::batches_between(0, through));
   evicted_ = through;

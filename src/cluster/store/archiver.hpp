@@ -1,7 +1,8 @@
 // Moves committed batches out of etcd, so that starting or copying a member never costs more than the last
 // few seconds of the log.
 //
-// - Each coordinator copies every batch into its archive: from etcd, or else from another archive.
+// - Each coordinator copies every batch into its archive: from its replica's feed, or else from etcd, or else
+//   from another archive.
 // - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
 //   it is always on two disks.
 // - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
@@ -15,6 +16,7 @@
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/archive_links.hpp"
 #include "cluster/store/etcd/supervisor.hpp"
+#include "cluster/store/recent_batches.hpp"
 
 namespace gracetree::cluster {
 
@@ -42,6 +44,8 @@ class Archiver {
 
   void run();
   bool copy();
+  Batches await_recent(const protocol::Head& head);
+  Batches read_etcd(const protocol::Head& head);
   void copy_from_peers(const protocol::Head& head);
   void append(std::uint64_t erased, const Batches& batches);
   void evict();
@@ -52,6 +56,7 @@ class Archiver {
   void set_filled(bool filled);
   void explain(const std::string& detail);
 
+  Context& context_;
   MemberIndex self_;
   std::filesystem::path folder_;
   Requests& requests_;
@@ -65,6 +70,7 @@ class Archiver {
   bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
+  std::uint64_t copied_bytes_ = 0;  // Since then.
 
   mutable std::mutex mutex_;  // Guards the fields down to kept_up_at_. Only thread_ writes all but damage_.
   std::shared_ptr<Archive> archive_;
@@ -76,6 +82,7 @@ class Archiver {
   std::mutex reads_mutex_;
   std::map<std::string, std::shared_future<Frames>> reads_;  // Those under way, by their ranges.
 
+  RecentBatches recent_;
   StopFlag stop_;
   ArchiveLinks links_;
   std::thread thread_;
