@@ -1,4 +1,5 @@
-// The keys are the log's own. A value is the batch and then its hash, and the head is the span.
+// The keys are the log's own. A value is the batch, or a reference to its file, and then the hash of that.
+// The head is the span.
 #include "cluster/store/archive.hpp"
 
 #include <xxhash.h>
@@ -20,17 +21,17 @@ std::string_view checked_frame(std::string_view value) {
   return frame;
 }
 
-protocol::Frame stored_value(const protocol::Batch& batch) {
+protocol::Frame with_hash(std::string_view bytes, std::uint64_t hash) {
   std::string value;
-  value.reserve(batch.frame->size() + sizeof batch.point.hash);
-  put(value.append(*batch.frame), batch.point.hash);
+  value.reserve(bytes.size() + sizeof hash);
+  put(value.append(bytes), hash);
   return protocol::share(std::move(value));
 }
 
 }  // namespace
 
-Archive::Archive(const fs::path& folder) {
-  make_directory(folder);
+Archive::Archive(const fs::path& folder) : files_(folder) {
+  files_.prepare();
   store_ = open_local_store(folder / "log.sqlite");
   sync_directory(folder);
   adopt(store_->execute({}).head);
@@ -44,8 +45,27 @@ void Archive::adopt(std::string head) {
 
 Archive::Page Archive::read(const protocol::KeyRange& range) const {
   Page page{.values = store_->execute({.read = range}).values};
-  for (const auto& value : page.values) page.frames.push_back(checked_frame(*value));
+  for (auto& value : page.values) {
+    const auto reference = BatchReference::parse(page.frames.emplace_back(checked_frame(*value)));
+    if (!reference) continue;
+    value = files_.read(reference->point);
+    if (!value) {
+      const auto its_key = protocol::batches_between(reference->previous.batches, reference->point.batches);
+      const bool was_erased = store_->execute({.read = its_key}).values.empty();
+      if (was_erased) return {};
+      throw Malformed("the file of a batch in it is missing or damaged");
+    }
+    page.frames.back() = *value;
+  }
   return page;
+}
+
+// Returns the batch's value, once any file that it refers to is on disk.
+protocol::Frame Archive::store_value(const protocol::Batch& batch) const {
+  if (!batch.has_large_run()) return with_hash(*batch.frame, batch.point.hash);
+  files_.write_if_absent(batch);
+  const std::string reference = BatchReference{batch.previous, batch.point}.value();
+  return with_hash(reference, XXH3_64bits(reference.data(), reference.size()));
 }
 
 void Archive::update(std::uint64_t erased, const Batches& batches) {
@@ -63,13 +83,15 @@ void Archive::update(std::uint64_t erased, const Batches& batches) {
       throw Malformed("it holds another history than the log");
     span.through = batch->point.batches;
     span.hash = batch->point.hash;
-    request.puts.emplace_back(protocol::batch_key(span.through), stored_value(*batch));
+    request.puts.emplace_back(protocol::batch_key(span.through), store_value(*batch));
   }
   const auto head = protocol::share(pack(span.erased, span.through, span.hash));
   request.puts.emplace_back(protocol::kHeadKey, head);
+  const bool erases = span.erased > span_.erased;
   // A write that was reported as failed may have taken effect.
   adopt(store_->execute(request).head);
   if (head_ != *head) throw Error("an earlier write took effect after all");
+  if (erases) files_.remove_through(span.erased);
 }
 
 }  // namespace gracetree::cluster

@@ -1,7 +1,7 @@
 // One coordinator's own copy of the log: an unbroken run of batches, each of them committed by etcd.
 #pragma once
 
-#include "cluster/protocol/log/batch.hpp"
+#include "cluster/store/batch_files.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster {
@@ -30,11 +30,13 @@ class Archive {
   /// Drops some of the batches through `erased`, and adds `batches`, which follow both those and span().
   /// They are on disk when it returns.
   void update(std::uint64_t erased, const Batches& batches);
-  [[nodiscard]] std::uint64_t bytes() const { return store_->health().database_bytes; }
+  [[nodiscard]] std::uint64_t bytes() const { return store_->health().database_bytes + files_.bytes(); }
 
  private:
   void adopt(std::string head);
+  [[nodiscard]] protocol::Frame store_value(const protocol::Batch& batch) const;
 
+  BatchFiles files_;
   std::unique_ptr<Store> store_;
   std::string head_;
   Span span_;

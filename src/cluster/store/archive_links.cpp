@@ -1,4 +1,10 @@
-// The asker sends one frame: `after` and `through`. The source sends a frame for each batch, and then closes.
+// The asker's first frame has an Ask as its type. The peer closes the stream after its answer, or to refuse.
+//
+// - kRange has `after` and `through`. The answer is a frame for each batch.
+// - kFile has a batch's number and hash. The answer is that batch.
+// - kDeposit has the same. The batch follows in parts, and then an empty frame. The answer repeats the first
+// frame,
+//   once the batch is on disk.
 #include "cluster/store/archive_links.hpp"
 
 #include "cluster/protocol/log/log_store.hpp"
@@ -12,18 +18,50 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using etcd::kCoordinators;
 
-constexpr std::uint8_t kOnlyFrameType = 0;
+constexpr std::uint8_t kData = 0;
 /// For each step of a transfer, not for the whole.
 constexpr auto kSourceTimeout = 2s;
 /// The asker flushes its disk between batches.
 constexpr auto kAskerTimeout = 10s;
 /// The archive takes no write while it is read.
 constexpr std::uint64_t kBatchesPerRead = 16;
+/// For the whole of a deposit, since the log waits for it. On a slower link the batch goes through etcd.
+constexpr auto kDepositTimeout = 2s;
+constexpr std::size_t kPartBytes = 60 << 10;
+
+std::string name_of(const protocol::LogPoint& point) { return pack(point.batches, point.hash); }
+
+protocol::LogPoint point_named(std::string_view name) {
+  return {.batches = take<std::uint64_t>(name), .hash = take<std::uint64_t>(name)};
+}
+
+std::shared_ptr<const protocol::Batch> receive_batch(Stream& stream) {
+  return protocol::open_batch(
+      stream.receive([](std::size_t) { return Clock::now() + kSourceTimeout; }).share());
+}
+
+/// Shared by several tries. The result is false if the last lets go of it before any has succeeded.
+class FirstSuccess {
+ public:
+  FirstSuccess() = default;
+  FirstSuccess(const FirstSuccess&) = delete;
+  FirstSuccess& operator=(const FirstSuccess&) = delete;
+  ~FirstSuccess() { settle(false); }
+
+  std::future<bool> result() { return promise_.get_future(); }
+  void settle(bool success) {
+    if (!settled_.exchange(true)) promise_.set_value(success);
+  }
+
+ private:
+  std::promise<bool> promise_;
+  std::atomic<bool> settled_{false};
+};
 
 }  // namespace
 
-ArchiveLinks::ArchiveLinks(Context& context, const StopFlag& stop, Read read)
-    : context_(context), stop_(stop), read_(std::move(read)), source_((context.self + 1) % kCoordinators) {
+ArchiveLinks::ArchiveLinks(Context& context, const StopFlag& stop, Own own)
+    : context_(context), stop_(stop), own_(std::move(own)), source_((context.self + 1) % kCoordinators) {
   context.transport.serve_streams(
       StreamKind::kArchive, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
         if (from >= kCoordinators) return;
@@ -39,6 +77,15 @@ ArchiveLinks::ArchiveLinks(Context& context, const StopFlag& stop, Read read)
 }
 
 ArchiveLinks::~ArchiveLinks() { context_.transport.serve_streams(StreamKind::kArchive, {}); }
+
+std::unique_ptr<Stream> ArchiveLinks::ask(MemberIndex peer, Ask what, std::string_view details) {
+  if (is_cut_off(peer)) throw Error("the link is down");
+  TlsSource tls(context_.config.credentials_of(context_.self));
+  auto stream = context_.transport.open_stream(peer, StreamKind::kArchive, tls, Clock::now() + kSourceTimeout,
+                                               [this, peer] { return is_cut_off(peer); });
+  stream->send(static_cast<std::uint8_t>(what), details, {}, Clock::now() + kSourceTimeout);
+  return stream;
+}
 
 bool ArchiveLinks::fetch(std::uint64_t after, std::uint64_t through, const Take& take) {
   const MemberIndex first = source_;
@@ -57,15 +104,8 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
   for (std::unique_ptr<Stream> stream; after < through && !is_cut_off(peer); ++after) {
     std::shared_ptr<const protocol::Batch> batch;
     try {
-      if (!stream) {
-        TlsSource tls(context_.config.credentials_of(context_.self));
-        stream =
-            context_.transport.open_stream(peer, StreamKind::kArchive, tls, Clock::now() + kSourceTimeout,
-                                           [this, peer] { return is_cut_off(peer); });
-        stream->send(kOnlyFrameType, pack(after, through), {}, Clock::now() + kSourceTimeout);
-      }
-      const auto frame = stream->receive(Clock::now() + kSourceTimeout).body;
-      batch = protocol::open_batch(protocol::share(std::string(frame)));
+      if (!stream) stream = ask(peer, Ask::kRange, pack(after, through));
+      batch = receive_batch(*stream);
     } catch (const std::runtime_error&) {
       break;
     }
@@ -75,13 +115,72 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
   return after;
 }
 
+protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
+  const MemberIndex first = source_;
+  for (MemberIndex tried = 0; tried < kCoordinators; ++tried) {
+    const MemberIndex peer = (first + tried) % kCoordinators;
+    if (peer == context_.self) continue;
+    try {
+      const auto stream = ask(peer, Ask::kFile, name_of(point));
+      const auto batch = receive_batch(*stream);
+      if (batch->point != point) continue;
+      source_ = peer;
+      return batch->frame;
+    } catch (const std::runtime_error& error) {
+      context_.log.debug("a coordinator did not give a batch: {}", error.what());
+    }
+  }
+  return nullptr;
+}
+
+std::future<bool> ArchiveLinks::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
+  const auto outcome = std::make_shared<FirstSuccess>();
+  auto result = outcome->result();
+  MemberIndex peer = context_.self;
+  for (Workers& workers : depositors_) {
+    peer = (peer + 1) % kCoordinators;
+    workers.start("gt-archive-give", [this, peer, batch, outcome] {
+      try {
+        deposit_with(peer, *batch);
+        outcome->settle(true);
+      } catch (const std::exception& error) {
+        context_.log.debug("a coordinator did not take a batch: {}", error.what());
+      }
+    });
+  }
+  return result;
+}
+
+void ArchiveLinks::deposit_with(MemberIndex peer, const protocol::Batch& batch) {
+  const auto deadline = Clock::now() + kDepositTimeout;
+  const auto stream = ask(peer, Ask::kDeposit, name_of(batch.point));
+  stream->keep_queue_short();
+  for (std::string_view rest = *batch.frame; !rest.empty();)
+    stream->send(kData, take_bytes(rest, std::min(rest.size(), kPartBytes)), {}, deadline);
+  stream->send(kData, {}, {}, deadline);
+  if (stream->receive(deadline).body != name_of(batch.point)) throw Error("its answer is for another batch");
+}
+
 void ArchiveLinks::serve(Stream& stream) {
-  auto request = stream.receive(Clock::now() + kAskerTimeout).body;
+  const auto deadline = [] { return Clock::now() + kAskerTimeout; };
+  const Frame request = stream.receive(deadline());
+  const auto what = static_cast<Ask>(request.type);
+  if (what == Ask::kRange) return serve_range(stream, request.body);
+  const protocol::LogPoint point = point_named(request.body);
+  if (what == Ask::kFile) {
+    if (const auto frame = own_.read_file(point)) stream.send(kData, *frame, {}, deadline());
+  } else if (what == Ask::kDeposit) {
+    own_.write_file(point, [&] { return stream.receive(deadline()).body; });
+    stream.send(kData, name_of(point), {}, deadline());
+  }
+}
+
+void ArchiveLinks::serve_range(Stream& stream, std::string_view request) {
   auto after = take<std::uint64_t>(request);
   const auto through = take<std::uint64_t>(request);
   while (after < through && !stop_.raised()) {
-    const auto page = read_(protocol::batches_between(after, std::min(through, after + kBatchesPerRead)));
-    for (const auto frame : page.frames) stream.send(kOnlyFrameType, frame, {}, Clock::now() + kAskerTimeout);
+    const auto page = own_.read(protocol::batches_between(after, std::min(through, after + kBatchesPerRead)));
+    for (const auto frame : page.frames) stream.send(kData, frame, {}, Clock::now() + kAskerTimeout);
     if (page.frames.size() < kBatchesPerRead) return;
     after += kBatchesPerRead;
   }

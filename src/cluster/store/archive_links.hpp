@@ -2,6 +2,9 @@
 // long one delays no heartbeat, and it fails only if it stops moving.
 #pragma once
 
+#include <array>
+#include <future>
+
 #include "cluster/agent/context.hpp"
 #include "cluster/files/workers.hpp"
 #include "cluster/io/stop_flag.hpp"
@@ -11,28 +14,44 @@ namespace gracetree::cluster {
 
 class ArchiveLinks {
  public:
-  /// Gives what this coordinator's archive has of a range. Any thread may call it.
-  using Read = std::function<Archive::Page(const protocol::KeyRange&)>;
+  /// What peers may ask of this coordinator's archive. Any thread may call these.
+  struct Own {
+    std::function<Archive::Page(const protocol::KeyRange&)> read;
+    std::function<protocol::Frame(const protocol::LogPoint&)> read_file;
+    std::function<void(const protocol::LogPoint&, const BatchFiles::Source&)> write_file;
+  };
   using Take = std::function<void(std::shared_ptr<const protocol::Batch>)>;
 
   /// To be made and destroyed on the event loop's thread. Raise `stop` before the latter.
-  ArchiveLinks(Context& context, const StopFlag& stop, Read read);
+  ArchiveLinks(Context& context, const StopFlag& stop, Own own);
   ~ArchiveLinks();
 
   /// Gives `take` the batches after `after` in order, through `through` or as far as one peer has them.
   /// False if no peer gives the first. Thread-safe.
   bool fetch(std::uint64_t after, std::uint64_t through, const Take& take);
+  /// The file of the batch that ends at `point`. Null if no peer gives it. Thread-safe.
+  protocol::Frame fetch_file(const protocol::LogPoint& point);
+  /// Starts to send the batch to both peers. The result is true once either has flushed it, and false once
+  /// neither will. Thread-safe.
+  std::future<bool> deposit(const std::shared_ptr<const protocol::Batch>& batch);
 
  private:
+  enum class Ask : std::uint8_t { kRange, kFile, kDeposit };
+
+  std::unique_ptr<Stream> ask(MemberIndex peer, Ask what, std::string_view details);
+  void deposit_with(MemberIndex peer, const protocol::Batch& batch);
   std::uint64_t fetch_from(MemberIndex peer, std::uint64_t after, std::uint64_t through, const Take& take);
   void serve(Stream& stream);
+  void serve_range(Stream& stream, std::string_view request);
   [[nodiscard]] bool is_cut_off(MemberIndex peer) const;
 
   Context& context_;
   const StopFlag& stop_;
-  Read read_;
+  Own own_;
   std::atomic<MemberIndex> source_;  // The peer that answered last.
   Workers senders_{16};
+  std::array<Workers, 2> depositors_{Workers(3),
+                                     Workers(3)};  // Apart, so a hung peer takes none of the other's.
 };
 
 }  // namespace gracetree::cluster

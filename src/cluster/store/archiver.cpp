@@ -39,7 +39,12 @@ std::uint64_t number_of(const std::string& key) { return std::stoull(key.substr(
 }
 
 bool starts_at(const std::string& key, const std::vector<protocol::Frame>& values) {
-  return !values.empty() && batch_key(protocol::open_batch(values.front())->point.batches) == key;
+  return !values.empty() && batch_key(BatchReference::to(values.front()).point.batches) == key;
+}
+
+std::optional<BatchReference> reference_at(const std::string& key,
+                                           const std::vector<protocol::Frame>& values) {
+  return starts_at(key, values) ? BatchReference::parse(*values.front()) : std::nullopt;
 }
 
 }  // namespace
@@ -54,7 +59,12 @@ Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
       supervisor_(supervisor),
       client_(context.config, self_, self_, [this] { return stop_.raised(); }),
       page_batches_(kMinPageBatches),
-      links_(context, stop_, std::bind_front(&Archiver::read_own, this)) {
+      links_(context, stop_,
+             {.read = std::bind_front(&Archiver::read_own, this),
+              .read_file = std::bind_front(&BatchFiles::read, &files_),
+              .write_file = [this](const auto& point, const auto& source) {
+                keep_deposit([&] { files_.write(point, source); });
+              }}) {
   requests_.serve(Service::kArchiveEnd, [this](std::string_view, const Requests::Respond& respond) {
     const auto end = current_end();
     respond(end ? Requests::Reply(pack(*end)) : std::nullopt);
@@ -77,9 +87,10 @@ Archiver::Health Archiver::health() const {
 void Archiver::complete(const protocol::KeyRange& range, protocol::StoreReply& reply) {
   const auto head = head_of(reply);
   const bool in_log = range.begin > batch_key(head.erased) && range.begin <= batch_key(head.point.batches);
+  const Frames in_etcd = std::exchange(reply.values, resolve(reply.values));
   if (!in_log || starts_at(range.begin, reply.values)) return;
   // A root repeats a read that is slow, and doing each repeat afresh would make all of them slower.
-  std::packaged_task<Frames()> read([&] { return read_anywhere(range); });
+  std::packaged_task<Frames()> read([&] { return read_anywhere(range, in_etcd); });
   std::unique_lock lock(reads_mutex_);
   const auto [entry, is_first] = reads_.try_emplace(range.begin + range.end, read.get_future());
   const auto result = entry->second;
@@ -94,12 +105,49 @@ void Archiver::complete(const protocol::KeyRange& range, protocol::StoreReply& r
   if (reply.values.empty()) throw_missing(range.begin);
 }
 
-Archiver::Frames Archiver::read_anywhere(const protocol::KeyRange& range) {
+Archiver::Frames Archiver::resolve(const Frames& values) const {
+  Frames frames;
+  std::uint64_t from_files = 0;
+  for (protocol::Frame value : values) {
+    if (const auto reference = BatchReference::parse(*value)) {
+      value = from_files < kPageBytes ? files_.read(reference->point) : nullptr;
+      if (!value) break;
+      from_files += value->size();
+    }
+    frames.push_back(std::move(value));
+  }
+  return frames;
+}
+
+protocol::Frame Archiver::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
+  keep_deposit([&] {
+    auto flushed_by_peer = links_.deposit(batch);
+    files_.write(batch->point, *batch->frame);
+    if (!flushed_by_peer.get()) throw Error("no other coordinator took the batch");
+  });
+  return protocol::share(BatchReference{batch->previous, batch->point}.value());
+}
+
+void Archiver::keep_deposit(const std::function<void()>& write) {
+  std::unique_lock lock(mutex_);
+  if (!health_.filled || !damage_.empty()) throw Error("the archive is not whole");
+  const auto before = times_set_aside_;
+  lock.unlock();
+  write();
+  lock.lock();
+  if (times_set_aside_ != before) throw Error("the archive was set aside");
+}
+
+Archiver::Frames Archiver::read_anywhere(const protocol::KeyRange& range, const Frames& in_etcd) {
   Frames frames;
   const auto own = read_own(range);
   for (const auto frame : own.frames) frames.push_back(protocol::share(std::string(frame)));
   if (starts_at(range.begin, frames)) return frames;
   frames.clear();
+  if (const auto reference = reference_at(range.begin, in_etcd)) {
+    if (auto frame = links_.fetch_file(reference->point)) frames.push_back(std::move(frame));
+    return frames;
+  }
   links_.fetch(number_of(range.begin) - 1, number_of(range.end) - 1,
                [&](const auto& batch) { frames.push_back(batch->frame); });
   return frames;
@@ -168,6 +216,7 @@ void Archiver::run() {
 void Archiver::set_aside(std::string_view why) {
   log_.warn("setting aside {} and copying the log again: {}", folder_.string(), why);
   archive_.reset();
+  ++times_set_aside_;
   through_ = 0;
   health_.filled = false;
   // An earlier archive may hold the last copy of a batch, so none is ever replaced.
@@ -225,7 +274,14 @@ Batches Archiver::read_etcd(const Head& head) {
   const auto after = archive_->span().through;
   // A read past the head would fetch the pieces of an unfinished batch again and again.
   const auto range = protocol::batches_between(after, std::min(head.point.batches, after + page_batches_));
-  const Frames values = client_.transact({.read = range}).values;
+  const Frames in_etcd = client_.transact({.read = range}).values;
+  Frames values = resolve(in_etcd);
+  if (const auto absent = values.empty() ? reference_at(range.begin, in_etcd) : std::nullopt) {
+    set_filled(false);
+    values = {links_.fetch_file(absent->point)};
+    if (!values.front()) throw_missing(range.begin);
+    files_.write(absent->point, *values.front());
+  }
   if (!starts_at(range.begin, values)) return {};
   Batches batches;
   std::uint64_t largest = 1;

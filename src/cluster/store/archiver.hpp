@@ -5,6 +5,9 @@
 //   from another archive.
 // - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
 //   it is always on two disks.
+// - A batch with a large record can stay out of etcd. Two archives that lack nothing flush it as a file, and
+// only
+//   then does etcd commit a reference. From there on it is as a batch that etcd has deleted.
 // - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
 //   batch to it.
 #pragma once
@@ -27,8 +30,12 @@ class Archiver {
   ~Archiver();
 
   /// `reply` is etcd's answer to a read of `range`. If the first batch that it asks for has moved, puts that
-  /// and some after it in place of the values. Throws if no archive gives them.
+  /// and some after it in place of the values. Each reference becomes its batch, or else the values end
+  /// before it. Throws if no archive gives the first.
   void complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
+  /// Puts a batch that is yet to be committed on this disk and another, and returns a reference to it. Throws
+  /// if it cannot.
+  protocol::Frame deposit(const std::shared_ptr<const protocol::Batch>& batch);
 
   struct Health {
     bool filled = false;  ///< The archive holds all of the log that etcd lacks.
@@ -51,7 +58,13 @@ class Archiver {
   void evict();
   void set_aside(std::string_view why);
   Archive::Page read_own(const protocol::KeyRange& range);
-  Frames read_anywhere(const protocol::KeyRange& range);
+  /// `in_etcd` is what etcd has of the range.
+  Frames read_anywhere(const protocol::KeyRange& range, const Frames& in_etcd);
+  /// The values with each reference resolved, for as long as this disk has the files and they are not too
+  /// many.
+  [[nodiscard]] Frames resolve(const Frames& values) const;
+  /// Runs `write`, and throws unless the archive lacked nothing before and has not been set aside since.
+  void keep_deposit(const std::function<void()>& write);
   [[nodiscard]] std::optional<std::uint64_t> current_end() const;
   void set_filled(bool filled);
   void explain(const std::string& detail);
@@ -59,6 +72,7 @@ class Archiver {
   Context& context_;
   MemberIndex self_;
   std::filesystem::path folder_;
+  BatchFiles files_{folder_};
   Requests& requests_;
   spdlog::logger& log_;
   const std::atomic<bool>& is_quiet_;
@@ -74,6 +88,7 @@ class Archiver {
 
   mutable std::mutex mutex_;  // Guards the fields down to kept_up_at_. Only thread_ writes all but damage_.
   std::shared_ptr<Archive> archive_;
+  std::uint64_t times_set_aside_ = 0;
   std::string damage_;
   Health health_;
   std::uint64_t through_ = 0;

@@ -70,6 +70,7 @@ class EtcdStore : public Store {
   }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
+    if (request.deposit) return {.reference = archiver_.deposit(request.deposit)};
     await_service();
     auto reply = transact(request);
     if (request.read) archiver_.complete(*request.read, reply);

@@ -1,7 +1,7 @@
 #include "cluster/store/log_check.hpp"
 
 #include "cluster/protocol/log/log_store.hpp"
-#include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/batch_files.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -33,9 +33,9 @@ void check_batches(etcd::Client& client, protocol::LogPoint point) {
     if (page.empty()) return require(read(0, point.batches).empty(), "a batch is missing");
     std::ranges::reverse(page);
     for (const auto& value : page) {
-      const auto batch = protocol::open_batch(value);
-      require(batch->point == point, "a batch is missing or damaged");
-      point = batch->previous;
+      const auto batch = BatchReference::to(value);
+      require(batch.point == point, "a batch is missing or damaged");
+      point = batch.previous;
     }
   }
 }

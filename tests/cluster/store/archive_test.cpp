@@ -94,6 +94,7 @@ TEST_F(Archives, ADamagedArchiveIsSetAsideAndCopiedAgain) {
   // One has a changed record, which only a reader can notice, and one is no database at all.
   int changed = 0;
   for (const auto& file : fs::directory_iterator(archive(0))) {
+    if (file.is_directory()) continue;
     const auto bytes = read_file(file.path());
     for (auto at = bytes.find("3:10."); at != bytes.npos; at = bytes.find("3:10.", at + 1), ++changed)
       File(file.path(), O_WRONLY).write_at(at, "3:66.");

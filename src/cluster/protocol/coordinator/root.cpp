@@ -327,7 +327,7 @@ void Root::poll_commit(PollClock& clock) {
   const Time now = clock.now();
   const auto write = [&] {
     write_at_ = now;
-    store.commit(committing_.get(), pacer_.batch_bytes(), ledger, losses_.losses(), connected(now), now);
+    store.commit(committing_, pacer_.batch_bytes(), ledger, losses_.losses(), connected(now), now);
   };
   if (committing_) {
     // Its next piece. A standby's claim needs the head to stay still for a moment.

@@ -93,11 +93,15 @@ void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
 }
 
 // A lone coordinator's store has no heartbeats that a long write could hold up.
+std::uint64_t LogStore::most_bytes(std::uint64_t usual_bytes) const {
+  return config_.coordinators == 1 ? UINT64_MAX : 2 * std::max(usual_bytes, config_.batch_bytes);
+}
+
 std::pair<std::string, Frame> LogStore::next_value(const Batch& batch, std::uint64_t usual_bytes, Time now) {
-  const std::uint64_t most = 2 * std::max(usual_bytes, config_.batch_bytes);
+  if (deposit_ && deposit_->reference) return {batch_key(batch.point.batches), deposit_->reference};
+  const std::uint64_t most = most_bytes(usual_bytes);
   if (!unfinished_) {
-    if (config_.coordinators == 1 || batch.frame->size() <= most)
-      return {batch_key(batch.point.batches), batch.frame};
+    if (batch.frame->size() <= most) return {batch_key(batch.point.batches), batch.frame};
     unfinished_ = Unfinished{most, write_time_};
   }
   Unfinished& rest = *unfinished_;
@@ -111,12 +115,19 @@ std::pair<std::string, Frame> LogStore::next_value(const Batch& batch, std::uint
   return piece;
 }
 
-void LogStore::commit(const Batch* batch, std::uint64_t usual_bytes, const Ledger& ledger,
-                      const Losses& losses, bool sure, Time now) {
-  ensure(!write_, "one write is pending at a time");
+void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t usual_bytes,
+                      const Ledger& ledger, const Losses& losses, bool sure, Time now) {
+  ensure(!writing(), "one write is pending at a time");
   ensure(ledger.point() == head_.point && (batch == nullptr || batch->previous == head_.point),
          "a commit extends the head");
   ensure(batch != nullptr || !unfinished_, "nothing comes between the pieces of a batch");
+  ensure(!deposit_ || (batch != nullptr && batch->point == deposit_->point),
+         "a deposit serves its own batch");
+  if (batch != nullptr && !deposit_ && batch->has_large_run() &&
+      batch->frame->size() > most_bytes(usual_bytes)) {
+    deposit_ = Deposit{batch->point, next_id_++, now + 2 * config_.store_timeout};
+    return driver_.store({.id = deposit_->request, .deposit = batch});
+  }
   Head head = head_;
   ++head.writes;
   head.sure = sure;
@@ -136,6 +147,7 @@ void LogStore::commit(const Batch* batch, std::uint64_t usual_bytes, const Ledge
   }
   if (batch != nullptr) request.puts.push_back(next_value(*batch, usual_bytes, now));
   if (batch != nullptr && !unfinished_) {
+    deposit_.reset();
     head.point = batch->point;
     unsaved_cost_ += batch->frame->size() + kReplayCostPerBatch;
   }
@@ -153,6 +165,7 @@ void LogStore::read_batches(std::uint64_t after, Time now, bool can_wait) {
 void LogStore::abandon() {
   write_.reset();
   read_.reset();
+  deposit_.reset();
   unfinished_.reset();
 }
 
@@ -170,6 +183,10 @@ void LogStore::note_failure(const StoreReply& reply, Time now) {
 
 LogStore::News LogStore::receive(StoreReply reply, Time now) {
   News news;
+  if (deposit_ && deposit_->awaited_until && reply.id == deposit_->request) {
+    deposit_->awaited_until.reset();
+    deposit_->reference = reply.reference;
+  }
   const auto issued = issued_.extract(reply.id);
   if (issued.empty()) return news;
   if (reply.error) {
@@ -203,6 +220,8 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
 }
 
 void LogStore::poll(PollClock& clock, Duration probe_interval) {
+  if (deposit_ && deposit_->awaited_until && clock.due(*deposit_->awaited_until))
+    deposit_->awaited_until.reset();
   for (std::optional<Pending>* each : {&write_, &read_}) {
     std::optional<Pending>& pending = *each;
     if (!pending) continue;

@@ -77,10 +77,11 @@ class LogStore {
   /// One write and one read may be pending at a time. poll() retries them.
   void claim(Address self, std::uint64_t nonce, Time now);
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
-  /// Of a batch that is over twice `usual_bytes` it writes only the next piece, so that no write is long. It
-  /// is then to be given the same batch until the head has it.
-  void commit(const Batch* batch, std::uint64_t usual_bytes, const Ledger& ledger, const Losses& losses,
-              bool sure, Time now);
+  /// Of a batch that is over twice `usual_bytes` it writes only the next piece, so that no write is long. If
+  /// a large record is the reason, it first tries a deposit, and then writes only the reference. It is to be
+  /// given the same batch until the head has it.
+  void commit(const std::shared_ptr<const Batch>& batch, std::uint64_t usual_bytes, const Ledger& ledger,
+              const Losses& losses, bool sure, Time now);
   void read_ledger(Time now);
   /// Reads about a window of them, or half of one for a reader that `can_wait`.
   void read_batches(std::uint64_t after, Time now, bool can_wait = false);
@@ -94,7 +95,7 @@ class LogStore {
   [[nodiscard]] const Head& head() const { return head_; }
   /// The head was current at some moment after this.
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }
-  [[nodiscard]] bool writing() const { return write_.has_value(); }
+  [[nodiscard]] bool writing() const { return write_ || (deposit_ && deposit_->awaited_until); }
   [[nodiscard]] Duration writing_for(Time now) const { return write_ ? now - write_->since : Duration(0); }
   [[nodiscard]] bool reading() const { return read_.has_value(); }
   [[nodiscard]] bool can_erase(const Ledger& ledger) const { return ledger.trimmed().batches > head_.erased; }
@@ -118,6 +119,16 @@ class LogStore {
     Time piece_at = kLongAgo;
   };
 
+  /// The one try to deposit the batch that is being committed.
+  struct Deposit {
+    LogPoint point;
+    std::uint64_t request = 0;
+    std::optional<Time> awaited_until;  ///< Empty once it is answered or given up.
+    Frame reference;                    ///< Null unless it was made.
+  };
+
+  /// The most that one write takes of a batch.
+  [[nodiscard]] std::uint64_t most_bytes(std::uint64_t usual_bytes) const;
   std::pair<std::string, Frame> next_value(const Batch& batch, std::uint64_t usual_bytes, Time now);
   void write(const Head& head, StoreRequest request, Time now);
   void read(KeyRange range, Time now);
@@ -139,6 +150,7 @@ class LogStore {
   Time probe_at_ = Time::max();  ///< Soon after a failure, unless something else is asked first.
   std::optional<Pending> write_;
   std::optional<Pending> read_;
+  std::optional<Deposit> deposit_;
   std::optional<Unfinished> unfinished_;
   Duration write_time_{};  ///< Smoothed. A write is not repeated merely for being as slow as the others.
   std::uint64_t page_batches_ = 8;

@@ -8,6 +8,8 @@
 
 namespace gracetree::protocol {
 
+struct Batch;
+
 /// The key that every write is conditional on. All keys are short ASCII; the driver may prefix them.
 inline constexpr const char* kHeadKey = "head";
 
@@ -25,6 +27,8 @@ struct StoreRequest {
   std::vector<std::pair<std::string, Frame>> puts;
   std::optional<KeyRange> erase;
   std::optional<KeyRange> read;  ///< Never more than 64 batches.
+  /// If set, this is no transaction. The store may put this batch on two disks by a quicker way than a write.
+  std::shared_ptr<const Batch> deposit;
 };
 
 struct StoreReply {
@@ -33,6 +37,8 @@ struct StoreReply {
   std::optional<std::string> error;
   std::string head;           ///< kHeadKey's value afterwards; empty if absent.
   std::vector<Frame> values;  ///< The values in `read`, in key order, after join_pieces().
+  /// All of the answer to a deposit, if it was made: a short value to put, which reads back as the batch.
+  Frame reference;
 };
 
 }  // namespace gracetree::protocol
