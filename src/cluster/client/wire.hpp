@@ -6,6 +6,7 @@
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/protocol/long_bytes.hpp"
 #include "gracetree/cluster_types.hpp"
 #include "gracetree/membership.hpp"
 
@@ -77,6 +78,7 @@ struct Request {
                       submission.handler,
                       static_cast<std::uint32_t>(submission.update.size()),
                       static_cast<std::uint32_t>(submission.payload.size())};
+    protocol::reserve_long(out, out.size() + sizeof fixed + fixed.update_bytes + fixed.payload_bytes);
     out.append(reinterpret_cast<const char*>(&fixed), sizeof fixed).append(submission.update);
     if (!submission.payload.empty()) out.append(submission.payload);
   }

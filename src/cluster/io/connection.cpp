@@ -146,7 +146,7 @@ void Connection::begin_long_frame() {
   if (body_bytes <= kCopiedBytes) return;
   long_ = Header{take<std::uint8_t>(start), body_bytes};
   std::string body;
-  body.reserve(body_bytes + 2 * kReadBytes);  // The last read may bring later frames.
+  protocol::reserve_long(body, body_bytes + 2 * kReadBytes);  // The last read may bring later frames.
   received_ = std::move(body.append(start));
 }
 

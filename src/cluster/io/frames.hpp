@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/io/bytes.hpp"
+#include "cluster/protocol/long_bytes.hpp"
 
 namespace gracetree::cluster {
 
@@ -35,6 +36,7 @@ inline void put_frame_header(std::string& out, std::uint8_t type, std::size_t bo
 
 inline void put_frame(std::string& out, std::uint8_t type, std::string_view head,
                       std::string_view tail = {}) {
+  protocol::reserve_long(out, out.size() + kFrameHeaderBytes + head.size() + tail.size());
   put_frame_header(out, type, head.size() + tail.size());
   out.append(head).append(tail);
 }

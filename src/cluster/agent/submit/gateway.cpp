@@ -58,7 +58,7 @@ void Gateway::receive(Client& client, Frame frame) {
     return;
   }
   if (type == Local::kRequests)
-    return submissions_.receive(client.source, frame.body, state_.value_or(AgentState{}).incarnation);
+    return submissions_.receive(client.source, frame, state_.value_or(AgentState{}).incarnation);
   if (type == Local::kShed) return submissions_.note_shed(*client.source, take<std::uint64_t>(frame.body));
   if (type == Local::kWatch) {
     client.watches_until = now() + kWatchTime;

@@ -66,10 +66,12 @@ std::size_t count_record_bytes(std::string_view requests) {
 
 }  // namespace
 
-void Submissions::receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self) {
-  const auto header = RequestsHeader::take_from(frame);
-  if (frame.empty()) throw Malformed("a frame with no request");
-  const std::size_t records = count_record_bytes(frame);
+void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& frame, Incarnation self) {
+  SharedBytes kept = frame.share();
+  std::string_view requests = *kept;
+  const auto header = RequestsHeader::take_from(requests);
+  if (requests.empty()) throw Malformed("a frame with no request");
+  const std::size_t records = count_record_bytes(requests);
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
@@ -80,8 +82,8 @@ void Submissions::receive(const std::shared_ptr<Source>& source, std::string_vie
   }
   // A wait for room has to end before the client's timeout, which began with the call.
   const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
-  source->waiting_.push_back({header, std::string(frame), 0, now() - waited});
-  source->waiting_bytes_ += frame.size();
+  source->waiting_.push_back({header, std::move(kept), requests, 0, now() - waited});
+  source->waiting_bytes_ += requests.size();
   source->record_bytes_ += records;
 }
 

@@ -37,7 +37,8 @@ class Submissions {
 
     struct Bundle {
       RequestsHeader header;  ///< `first` moves up as requests are taken.
-      std::string bytes;
+      SharedBytes frame;
+      std::string_view bytes;  ///< The requests in it.
       std::size_t taken = 0;
       protocol::Time since;
     };
@@ -71,8 +72,8 @@ class Submissions {
 
   explicit Submissions(Context& context) : context_(context) {}
 
-  /// Takes the body of a kRequests frame. Throws Malformed.
-  void receive(const std::shared_ptr<Source>& source, std::string_view frame, Incarnation self);
+  /// Takes a kRequests frame. Throws Malformed.
+  void receive(const std::shared_ptr<Source>& source, const Frame& frame, Incarnation self);
   /// The client has itself refused this many records, and so is still flooding.
   void note_shed(Source& source, std::uint64_t count);
   /// Gives the host as much as it has room for, and refuses what has waited too long.

@@ -86,7 +86,8 @@ void Run::tally(const Record& record) {
   const bool flagged = flags != implied_flags(last_client_);
   std::string& bytes = records_.edit();
   // The few bytes that follow a large update must not move it.
-  if (record.update.size() > kLargeRunBytes) bytes.reserve(bytes.size() + Load::of(record).log + kRunBytes);
+  if (record.update.size() > kLargeRunBytes)
+    reserve_long(bytes, bytes.size() + Load::of(record).log + kRunBytes);
   Encoder encoder(bytes);
   encoder(2 * record.update.size() + (flagged ? 1 : 0));
   bytes.append(record.update);

@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/protocol/long_bytes.hpp"
+
 namespace gracetree::protocol {
 
 class ByteQueue {
@@ -38,7 +40,7 @@ class ByteQueue {
   /// None of these bytes may have been dropped.
   [[nodiscard]] std::string copy(std::uint64_t begin, std::uint64_t size) const {
     std::string bytes;
-    bytes.reserve(size);
+    reserve_long(bytes, size);
     for (std::uint64_t place = begin; bytes.size() < size; place = begin + bytes.size())
       bytes.append(blocks_[place / kBlockBytes - first_block_], place % kBlockBytes, size - bytes.size());
     return bytes;

@@ -7,6 +7,7 @@
 //   wrong, add an alternative or an enumerator, or a field from kFirstVitalTag on. It refuses each of those.
 #pragma once
 
+#include "cluster/protocol/long_bytes.hpp"
 #include "cluster/protocol/wire/tagged.hpp"
 
 namespace gracetree::protocol {
@@ -14,7 +15,7 @@ namespace gracetree::protocol {
 template <class T>
 std::string encode(const T& value, std::size_t expected_bytes = 0) {
   std::string bytes(1, static_cast<char>(kFormatVersion));
-  bytes.reserve(expected_bytes);
+  reserve_long(bytes, expected_bytes);
   protozero::pbf_writer out(bytes);
   TaggedEncoder(out).put_sole(value);
   return bytes;

@@ -23,6 +23,8 @@ struct BatchStore::Entry {
 
   [[nodiscard]] std::string encode() const {
     auto out = pack(erased, batches, ledger_commit);
+    protocol::reserve_long(
+        out, out.size() + 3 * sizeof(std::uint32_t) + head.size() + ledger.size() + batch.size());
     for (const auto part : {head, ledger, batch}) {
       put(out, static_cast<std::uint32_t>(part.size()));
       out += part;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "cluster/io/bytes.hpp"
+#include "cluster/protocol/long_bytes.hpp"
 
 namespace gracetree::cluster::lone {
 namespace {
@@ -29,6 +30,7 @@ std::uint64_t checksum_of(std::string_view record, const SegmentName& segment) {
 
 std::string encode_record(Commit commit, std::string_view body, const SegmentName& segment) {
   auto record = pack(std::uint64_t{0}, commit, static_cast<std::uint32_t>(body.size()));
+  protocol::reserve_long(record, record.size() + body.size());
   record += body;
   record.replace(0, kChecksumBytes, pack(checksum_of(record, segment)));
   return record;

@@ -11,6 +11,7 @@
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/invariant.hpp"
+#include "cluster/protocol/long_bytes.hpp"
 
 namespace gracetree::cluster::lone {
 namespace {
@@ -32,7 +33,7 @@ std::uint64_t checksum_of(const char* sector, std::uint64_t salt, std::uint64_t 
 std::string encode_sectors(std::uint64_t salt, std::uint64_t first, std::uint64_t count,
                            std::string_view payload, Commit commit) {
   std::string out;
-  out.reserve(count * kSectorBytes);
+  protocol::reserve_long(out, count * kSectorBytes);
   for (std::uint64_t i = 0; i < count; ++i) {
     const auto part = take_bytes(payload, std::min(payload.size(), kSectorPayload));
     out.append(part).append(kSectorPayload - part.size(), '\0');
@@ -185,6 +186,7 @@ void Segment::continue_after(std::string_view kept) {
 void Segment::append(std::string_view bytes, Commit commit) {
   protocol::ensure(end_ + bytes.size() <= capacity(), "a record fits its segment");
   const std::uint64_t first = end_ / kBlockPayload * kBlockSectors;
+  protocol::reserve_long(last_block_, last_block_.size() + bytes.size());
   last_block_ += bytes;
   const std::uint64_t count = blocks_for(last_block_.size()) * kBlockSectors;
   const std::string encoded = encode_sectors(name_.salt, first, count, last_block_, commit);
