@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/flow/outbox.hpp"
+#include "cluster/protocol/flow/pacer.hpp"
 #include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/log/pieces.hpp"
@@ -67,6 +68,24 @@ TEST(ProtocolLargeBatch, AHostTakesSmallRecordsBehindItsLargeOnes) {
   EXPECT_FALSE(outbox.has_room(ledger));
   outbox.receive(Grant{.committed = first.sequence}, {});
   EXPECT_EQ(refusal("small"), Refusal::kNone);
+}
+
+TEST(ProtocolLargeBatch, TheRootCommitsBehindOneThatIsNotAppliedButNotBehindTwo) {
+  const Config config;
+  Pacer pacer(config, false);
+  LogPoint head;
+  const auto commit_largest = [&] {
+    BatchBody body{head};
+    body.runs.emplace_back().append({.update = std::string(kLargest, 'x')});
+    const auto batch = encode_batch(std::move(body));
+    pacer.note_batch(*batch, 50ms);
+    head = batch->point;
+    pacer.note_applied(0, Time{} + head.batches * 50ms);
+  };
+  commit_largest();
+  EXPECT_EQ(pacer.room(head), config.batch_bytes);
+  commit_largest();
+  EXPECT_EQ(pacer.room(head), 0U);
 }
 
 using ProtocolLargeRuns = RootRig;

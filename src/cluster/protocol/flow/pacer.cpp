@@ -11,6 +11,7 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
   if (recent_.empty() || now - recent_.back().first >= config_.apply_lag / 32)
     recent_.emplace_back(now, progress_);
   while (recent_.size() > 1 && now - recent_.front().first > lag()) recent_.pop_front();
+  while (!large_.empty() && large_.front().end <= applied.value_or(UINT64_MAX)) large_.pop_front();
 }
 
 // A relay passes a batch on only once it has all of it, so large ones slow the tree. They are needed only by
@@ -24,7 +25,7 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
   if (slow_commits_ >= 3) {
     batch_bytes_ = std::max(small, batch_bytes_ / 4 * 3);
-  } else if (!tree_has_room && batch_bytes_ > config_.batch_bytes) {
+  } else if (!tree_has_room && large_.empty() && !batch.runs.empty() && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
   } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
     batch_bytes_ =
@@ -35,7 +36,12 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
 void Pacer::note_batch(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
   commit_time_ += (commit_time - commit_time_) / 8;
-  fit_batch_size(batch, commit_time);
+  if (batch.has_large_run()) {
+    if (large_.empty()) window_before_large_ = std::min(window(), 2 * config_.window_bytes);
+    large_.push_back({batch.previous.offset, batch.point.offset});
+  } else {
+    fit_batch_size(batch, commit_time);
+  }
   earned_ -= std::min(earned_, bytes);
   std::uint64_t work = 0;
   for (const Run& run : batch.runs) work += run.work();
@@ -48,12 +54,14 @@ void Pacer::note_batch(const Batch& batch, Duration commit_time) {
 std::uint64_t Pacer::window() const {
   const auto least = static_cast<std::uint64_t>(static_cast<double>(config_.burst_work) * bytes_per_work_);
   const std::uint64_t drained = recent_.empty() ? 0 : progress_ - recent_.front().second;
-  return std::max(least, std::min(drained, config_.cache_bytes / 4));
+  return std::max(
+      {least, std::min(drained, config_.cache_bytes / 4), large_.empty() ? 0 : window_before_large_});
 }
 
 std::uint64_t Pacer::room(const LogPoint& head) const {
   if (!applied_) return batch_bytes_;
-  const std::uint64_t end = *applied_ + window();
+  const std::uint64_t end =
+      *applied_ + window() + (large_.empty() ? 0 : large_.front().end - large_.front().begin);
   return std::min(batch_bytes_, end > head.offset ? end - head.offset : earned_);
 }
 

@@ -3,6 +3,9 @@
 // The log may run ahead of that member by as much as the member applied in the last `apply_lag`, so what is
 // on its way takes about that long to drain, whatever the bottleneck is. A member that is much further
 // behind, as after a partition, does not stop the writers: they get half of what it applies.
+//
+// A large record shows no progress until all of it is applied. That is no sign of a slow member, so the first
+// such record lies outside the window, and neither the window nor the batches shrink meanwhile.
 #pragma once
 
 #include <deque>
@@ -30,6 +33,11 @@ class Pacer {
   [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 
  private:
+  struct LargeBatch {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+
   [[nodiscard]] std::uint64_t small_batch_bytes() const { return config_.batch_bytes / 16 + 1; }
   void fit_batch_size(const Batch& batch, Duration commit_time);
   /// The window holds the batch in the tree and the next, so it grows only if it spans more than two commits.
@@ -45,8 +53,10 @@ class Pacer {
   std::optional<std::uint64_t> applied_;
   std::uint64_t progress_ = 0;                         ///< The sum of its advances.
   std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over lag().
-  std::uint64_t earned_ = 0;                           ///< The writers' half, less what they have used.
-  double bytes_per_work_ = 1;                          ///< Of recent batches.
+  std::deque<LargeBatch> large_;                       ///< Those that are not yet applied.
+  std::uint64_t window_before_large_ = 0;
+  std::uint64_t earned_ = 0;   ///< The writers' half, less what they have used.
+  double bytes_per_work_ = 1;  ///< Of recent batches.
 };
 
 }  // namespace gracetree::protocol
