@@ -61,11 +61,19 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
     const bool available = !leaderless_ && world_.now() >= elected_at_ &&
                            world_.passes(from, leader_, true) && world_.passes(leader_, from, true);
     StoreReply reply = available ? execute(request) : StoreReply{.id = request.id, .error = "no leader"};
+    if (request.deposit) reply = {.id = request.id, .reference = deposit(from, *request.deposit)};
     if (chance.chance(flakiness)) reply = {.id = request.id, .error = "timed out"};
     if (chance.chance(available ? flakiness : 0.5)) return;
     const Duration back = chance.chance(flakiness) ? chance.between(0s, 3s) : usual / 4;
     chance.after(back, [answer, reply = std::move(reply)] { answer(reply); });
   });
+}
+
+Frame Store::deposit(Address from, const Batch& batch) {
+  if (!takes_deposits || full || !has_majority(from)) return nullptr;
+  const std::string reference = "reference to " + std::to_string(batch.point.hash);
+  deposits_[reference] = batch.frame;
+  return share(reference);
 }
 
 void Store::put(const std::string& key, const Frame& value) {
@@ -92,7 +100,8 @@ StoreReply Store::execute(const StoreRequest& request) {
   if (full && request.if_head) return {.id = request.id, .error = "database space exceeded"};
   if (request.if_head == head()) {
     ++writes_;
-    for (const auto& [key, value] : request.puts) put(key, value);
+    for (const auto& [key, value] : request.puts)
+      put(key, deposits_.contains(*value) ? deposits_.at(*value) : value);
     if (request.erase) {
       auto it = content_.lower_bound(request.erase->begin);
       for (; it != content_.end() && it->first < request.erase->end; it = content_.erase(it)) {

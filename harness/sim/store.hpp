@@ -31,7 +31,8 @@ class Store {
 
   bool doomed = false;  ///< Writes will be lost, so the oracle is not told of them.
   bool full = false;
-  std::set<Address> mute;  ///< Members that vote, but refuse their own coordinator at once.
+  bool takes_deposits = false;  ///< Otherwise a large batch is written in pieces.
+  std::set<Address> mute;       ///< Members that vote, but refuse their own coordinator at once.
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late.
   double flakiness = 0;
 
@@ -40,12 +41,15 @@ class Store {
   [[nodiscard]] bool has_majority(Address member) const;
   /// Returns how long the request waits for the disk and the cores.
   Duration charge(const StoreRequest& request);
+  /// Null unless a second coordinator can flush the batch.
+  Frame deposit(Address from, const Batch& batch);
   StoreReply execute(const StoreRequest& request);
   [[nodiscard]] std::vector<Frame> read(const KeyRange& range) const;
   void put(const std::string& key, const Frame& value);
 
   World& world_;
   Content content_;
+  Content deposits_;  ///< By their references.
   Address leader_ = 0;
   bool leaderless_ = false;
   Time elected_at_;

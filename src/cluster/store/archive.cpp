@@ -14,6 +14,9 @@ namespace {
 
 /// Keeps each write short.
 constexpr std::uint64_t kErasePerWrite = 1024;
+/// Lists the batches that are files, so that a missing one is noticed at the start.
+constexpr const char* kFilesKey = "files";
+constexpr const char* kLostFile = "the file of a batch in it is missing or damaged";
 
 std::string_view checked_frame(std::string_view value) {
   const auto frame = take_bytes(value, value.size() - std::min(value.size(), sizeof(std::uint64_t)));
@@ -28,17 +31,26 @@ protocol::Frame with_hash(std::string_view bytes, std::uint64_t hash) {
   return protocol::share(std::move(value));
 }
 
+protocol::Frame with_hash(std::string_view bytes) {
+  return with_hash(bytes, XXH3_64bits(bytes.data(), bytes.size()));
+}
+
 }  // namespace
 
 Archive::Archive(const fs::path& folder) : files_(folder) {
   files_.prepare();
   store_ = open_local_store(folder / "log.sqlite");
   sync_directory(folder);
-  adopt(store_->execute({}).head);
+  execute({});
+  if (!std::ranges::all_of(in_files_, std::bind_front(&BatchFiles::has, &files_))) throw Malformed(kLostFile);
 }
 
-void Archive::adopt(std::string head) {
-  head_ = std::move(head);
+void Archive::execute(protocol::StoreRequest request) {
+  request.read = {kFilesKey, std::string(kFilesKey) + "~"};
+  auto reply = store_->execute(request);
+  if (!reply.values.empty())
+    in_files_ = protocol::decode<decltype(in_files_)>(checked_frame(*reply.values.front()));
+  head_ = std::move(reply.head);
   if (std::string_view in = head_; !in.empty())
     span_ = {take<std::uint64_t>(in), take<std::uint64_t>(in), take<std::uint64_t>(in)};
 }
@@ -53,7 +65,7 @@ Archive::Page Archive::read(const protocol::KeyRange& range) const {
       const auto its_key = protocol::batches_between(reference->previous.batches, reference->point.batches);
       const bool was_erased = store_->execute({.read = its_key}).values.empty();
       if (was_erased) return {};
-      throw Malformed("the file of a batch in it is missing or damaged");
+      throw Malformed(kLostFile);
     }
     page.frames.back() = *value;
   }
@@ -64,8 +76,7 @@ Archive::Page Archive::read(const protocol::KeyRange& range) const {
 protocol::Frame Archive::store_value(const protocol::Batch& batch) const {
   if (!batch.has_large_run()) return with_hash(*batch.frame, batch.point.hash);
   files_.write_if_absent(batch);
-  const std::string reference = BatchReference{batch.previous, batch.point}.value();
-  return with_hash(reference, XXH3_64bits(reference.data(), reference.size()));
+  return with_hash(BatchReference{batch.previous, batch.point}.value());
 }
 
 void Archive::update(std::uint64_t erased, const Batches& batches) {
@@ -78,18 +89,22 @@ void Archive::update(std::uint64_t erased, const Batches& batches) {
     span.erased = std::clamp(erased, span.erased, span.erased + kErasePerWrite);
   }
   request.erase = protocol::batches_between(span_.erased, span.erased);
+  auto in_files = in_files_;
+  std::erase_if(in_files, [&](const protocol::LogPoint& point) { return point.batches <= span.erased; });
   for (const auto& batch : batches) {
     if (batch->previous.batches != span.through || (span.hash != 0 && batch->previous.hash != span.hash))
       throw Malformed("it holds another history than the log");
     span.through = batch->point.batches;
     span.hash = batch->point.hash;
     request.puts.emplace_back(protocol::batch_key(span.through), store_value(*batch));
+    if (batch->has_large_run()) in_files.push_back(batch->point);
   }
+  if (in_files != in_files_) request.puts.emplace_back(kFilesKey, with_hash(protocol::encode(in_files)));
   const auto head = protocol::share(pack(span.erased, span.through, span.hash));
   request.puts.emplace_back(protocol::kHeadKey, head);
   const bool erases = span.erased > span_.erased;
   // A write that was reported as failed may have taken effect.
-  adopt(store_->execute(request).head);
+  execute(std::move(request));
   if (head_ != *head) throw Error("an earlier write took effect after all");
   if (erases) files_.remove_through(span.erased);
 }

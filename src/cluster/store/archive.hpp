@@ -33,13 +33,15 @@ class Archive {
   [[nodiscard]] std::uint64_t bytes() const { return store_->health().database_bytes + files_.bytes(); }
 
  private:
-  void adopt(std::string head);
+  /// Also takes in what the store then holds.
+  void execute(protocol::StoreRequest request);
   [[nodiscard]] protocol::Frame store_value(const protocol::Batch& batch) const;
 
   BatchFiles files_;
   std::unique_ptr<Store> store_;
   std::string head_;
   Span span_;
+  std::vector<protocol::LogPoint> in_files_;  // Its batches that are files.
 };
 
 }  // namespace gracetree::cluster

@@ -219,6 +219,7 @@ void Archiver::set_aside(std::string_view why) {
   ++times_set_aside_;
   through_ = 0;
   health_.filled = false;
+  fills_at_.reset();
   // An earlier archive may hold the last copy of a batch, so none is ever replaced.
   auto aside = folder_.parent_path() / "unreadable-archive";
   for (int count = 2; fs::exists(aside); ++count)
@@ -252,9 +253,11 @@ bool Archiver::copy() {
       return true;
     }
   }
-  set_filled(true);
   explain("");
+  // Any batch that is yet to be copied may be a reference, whose file this disk has lost.
+  if (!fills_at_) fills_at_ = head.point.batches;
   append(head.erased, batches);
+  if (through_ >= fills_at_) set_filled(true);
   const std::lock_guard lock(mutex_);
   kept_up_at_ = Clock::now();
   return through_ < head.point.batches;
@@ -349,6 +352,7 @@ void Archiver::set_filled(bool filled) {
   const std::lock_guard lock(mutex_);
   health_.filled = filled;
   worth_keeping_ |= filled;
+  if (!filled) fills_at_.reset();
 }
 
 void Archiver::explain(const std::string& detail) {

@@ -82,6 +82,7 @@ class Archiver {
   etcd::Client client_;
   std::uint64_t page_batches_;
   bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
+  std::optional<std::uint64_t> fills_at_;  // The head when etcd was first found to have the next batch.
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
   std::uint64_t copied_bytes_ = 0;  // Since then.

@@ -57,7 +57,7 @@ void BatchFiles::write(const protocol::LogPoint& point, std::string_view frame) 
 }
 
 void BatchFiles::write_if_absent(const protocol::Batch& batch) const {
-  if (!fs::exists(path_of(batch.point))) return write(batch.point, *batch.frame);
+  if (!has(batch.point)) return write(batch.point, *batch.frame);
   sync_directory(folder_);  // Its writer flushed the bytes before naming the file, but perhaps not the name.
 }
 
@@ -66,7 +66,7 @@ protocol::Frame BatchFiles::read(const protocol::LogPoint& point) const try {
   std::string bytes = file.read_at(0, std::min<std::uint64_t>(file.size(), protocol::kMaxFrameBytes));
   return XXH3_64bits(bytes.data(), bytes.size()) == point.hash ? protocol::share(std::move(bytes)) : nullptr;
 } catch (const Error&) {
-  if (fs::exists(path_of(point))) throw;
+  if (has(point)) throw;
   return nullptr;
 }
 

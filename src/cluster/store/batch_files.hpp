@@ -40,6 +40,7 @@ class BatchFiles {
   void write(const protocol::LogPoint& point, const Source& source) const;
   void write(const protocol::LogPoint& point, std::string_view frame) const;
   void write_if_absent(const protocol::Batch& batch) const;
+  [[nodiscard]] bool has(const protocol::LogPoint& point) const { return fs::exists(path_of(point)); }
   /// Null if the file is absent or damaged.
   [[nodiscard]] protocol::Frame read(const protocol::LogPoint& point) const;
 

@@ -1,4 +1,4 @@
-// Batches that are stored in pieces.
+// Batches that are deposited, or stored in pieces.
 #include <gmock/gmock.h>
 
 #include "cluster/protocol/flow/outbox.hpp"
@@ -20,8 +20,8 @@ Setup with_slow_store() {
       .hosts = 3, .writers = 1, .records_per_second = 200, .handler_share = 0, .store_kilobyte_cost = 400us};
 }
 
-void submit_largest(World& world) {
-  const std::size_t usual = std::exchange(world.setup.update_bytes, kLargest);
+void submit_largest(World& world, std::size_t bytes = kLargest) {
+  const std::size_t usual = std::exchange(world.setup.update_bytes, bytes);
   world.run_for(world.setup.writer_period);
   world.setup.update_bytes = usual;
 }
@@ -51,6 +51,48 @@ TEST(ProtocolLargeBatch, ARootThatDiesBetweenPiecesLeavesNothingOfIt) {
   world.run_for(5s);
   world.drain(10s);
   EXPECT_LT(world.store().bytes(), kLargest / 16);
+}
+
+TEST(ProtocolLargeBatch, ADepositSparesTheStoreItsBytes) {
+  World world(with_slow_store());
+  world.store().takes_deposits = true;
+  world.start();
+  submit_largest(world);
+  EXPECT_TRUE(world.run_until([&] { return head_of(world).point.offset > kLargest; }, 200ms));
+  world.drain(5s);
+}
+
+TEST(ProtocolLargeBatch, ADepositIsCommittedOnceWhicheverCoordinatorDiesAndWhenever) {
+  for (std::uint64_t step = 0; step < 24; ++step) {
+    sim::Setup setup = with_slow_store();
+    setup.seed = step + 1;
+    setup.commit_time = 8ms;
+    World world(setup);
+    world.store().takes_deposits = true;
+    world.start();
+    Machine& victim = world.machine((world.root()->address() + step % 2) % 3);
+    world.store().flakiness = step % 3 == 0 ? 0.3 : 0;
+    submit_largest(world, kLargeRunBytes + 1);
+    world.run_for(step * 1ms);
+    victim.crash();
+    world.run_for(1s);
+    victim.boot(Disk::kKept);
+    world.store().flakiness = 0;
+    world.drain(15s);
+    EXPECT_GT(head_of(world).point.offset, kLargeRunBytes) << step;
+    EXPECT_LT(head_of(world).point.offset, 2 * kLargeRunBytes) << step;
+  }
+}
+
+TEST(ProtocolLargeBatch, ItsRecordsStayInItsFrame) {
+  BatchBody body;
+  body.runs.emplace_back().append({.update = "in place"});
+  const Frame frame = encode_batch(body)->frame;
+  const char* update = nullptr;
+  Delivery(open_batch(frame)).for_each_record([&](const LoggedRecord& record) {
+    update = record.update.data();
+  });
+  EXPECT_EQ(update, frame->data() + frame->find("in place"));
 }
 
 TEST(ProtocolLargeBatch, AHostTakesSmallRecordsBehindItsLargeOnes) {
