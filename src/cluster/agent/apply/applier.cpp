@@ -10,6 +10,9 @@
 namespace gracetree::cluster {
 namespace {
 
+/// Writers wait for a coordinator's replica only once the log is filling. A smaller log leaves the replica no
+/// time to wait for a crowded core.
+constexpr std::uint64_t kLeastLogToLagIn = 128 << 20;
 using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
@@ -114,7 +117,11 @@ Applier::Trouble Applier::trouble() const {
 
 void Applier::run_jobs() {
   host::exempt_this_thread();
-  context_.is_coordinator() ? give_way() : host::request_short_slice();
+  if (!context_.is_coordinator()) {
+    host::request_short_slice();
+  } else if (context_.logged.log_limit_bytes >= kLeastLogToLagIn) {
+    give_way();
+  }
   try {
     for (auto job = jobs_.pop(); job && !stop_.raised(); job = jobs_.pop()) {
       const auto until = std::chrono::steady_clock::now() + kLongestStreak;
