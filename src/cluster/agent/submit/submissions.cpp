@@ -316,6 +316,7 @@ void Submissions::accepted(protocol::Sequence first, std::uint32_t count, protoc
   while (!unaccepted_.empty() && unaccepted_.begin()->first.value < end) {
     auto node = unaccepted_.extract(unaccepted_.begin());
     RequestRange range = node.mapped();
+    range.accepted_at = now();
     range.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(range.count, end - node.key().value));
     const protocol::Position last{position.value + (node.key().value - first.value) + range.count - 1};
     unapplied_.emplace_hint(unapplied_.end(), last, range);
@@ -358,6 +359,8 @@ void Submissions::describe(NodeStatus& status) const {
 void Submissions::answer(RequestRange range, protocol::Position first) const {
   const auto source = range.source.lock();
   if (!source) return;
+  const protocol::Time time = now();
+  source->queue_deadline_.note_applied(time - range.accepted_at, time);
   while (!source->unanswered_.empty() && source->unanswered_.front().last < range.request + range.count)
     source->unanswered_.pop_front();
   while (range.count > 0) {

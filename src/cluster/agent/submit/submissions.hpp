@@ -98,6 +98,7 @@ class Submissions {
     std::uint32_t count = 0;
     bool has_updates = false;
     protocol::Time since;  ///< When the first arrived.
+    protocol::Time accepted_at = since;
   };
   struct Taking {
     Outcome outcome = Outcome::kOk;  ///< kOk if the answer is yet to come.

@@ -2,6 +2,8 @@
 //
 // - A client whose backlog is what its usual load would leave has met a slow moment. Time in which nothing
 //   moved is not counted against it, as far as the second within which a verdict is due allows.
+// - A verdict also waits for the host's replica. While that is slow, it leaves less of the second for waiting
+// here.
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted.
@@ -48,6 +50,14 @@ class QueueDeadline {
     flooding_ = flooding_ && !drained;
   }
 
+  /// The replica has applied some of the client's records, `took` after their batch came.
+  void note_applied(Duration took, Time now) {
+    const Duration passed = now - std::exchange(applied_at_, now);
+    // One slow batch says little about the next.
+    const Duration weight = std::min(passed, took > applying_ ? kUsualGap : kApplyingMemory);
+    applying_ += (std::min(took, kSteadyWait) - applying_) * weight.count() / kApplyingMemory.count();
+  }
+
   void note_refusal(Time now) {
     flooding_ = true;
     refused_at_ = now;
@@ -58,7 +68,9 @@ class QueueDeadline {
   [[nodiscard]] Duration longest_wait(std::uint64_t bytes, Time since, Time now) const {
     if (flooding_) return kFloodWait;
     const bool surging = static_cast<double>(bytes) > kSmallBacklog + 2 * usual_ * seconds(now - since);
-    return surging ? kSurgeWait : kSteadyWait + std::min(stalled(now), kLongestStall);
+    // The root holds records for a slow replica about as long again.
+    const Duration steady = std::clamp(kSteadyWait + kFloodWait - 2 * applying_, kFloodWait, kSteadyWait);
+    return surging ? kSurgeWait : steady + std::min(stalled(now), kLongestStall);
   }
 
   /// Whether that backlog waits on, though longest_wait() has passed.
@@ -73,6 +85,7 @@ class QueueDeadline {
   /// As long as a verdict within 1 s allows.
   static constexpr Duration kLongestWaitForLargeRuns = std::chrono::milliseconds(800);
   static constexpr Duration kFloodMemory = std::chrono::seconds(1);
+  static constexpr Duration kApplyingMemory = std::chrono::milliseconds(700);
   /// Room comes with each commit, so this much of a gap is no stall.
   static constexpr Duration kUsualGap = std::chrono::milliseconds(150);
 
@@ -81,7 +94,9 @@ class QueueDeadline {
     return stalled_ + std::max(now - moved_at_ - kUsualGap, Duration{});
   }
 
-  double usual_ = 0;  ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
+  double usual_ = 0;     ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
+  Duration applying_{};  ///< Smoothed.
+  Time applied_at_ = kLongAgo;
   Time measured_at_ = kLongAgo;
   Time moved_at_ = kLongAgo;
   Time refused_at_ = kLongAgo;
