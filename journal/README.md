@@ -83,6 +83,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)
 - [Pulses of inserts and deletes](pulses.md)
+- [What the quick path costs: CPU time, reloads, and spinning that was not kept](costs-of-the-quick-path.md)
 - [Tagged fields in the protocol](tagged-fields.md)
 
 ## Members and their failures
