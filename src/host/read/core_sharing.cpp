@@ -19,6 +19,8 @@ constexpr Duration kCheckPolicyEvery = 100ms;
 // A switch of threads empties the caches, so turns are as long as a round allows.
 constexpr Duration kRound = Timetable::kRound;
 constexpr Duration kLongestTurn = Timetable::kLongestTurn;
+// The kernel holds a preempted thread back until each of its rivals has run for as long as it has.
+constexpr Duration kContendedTurn = 500us;
 constexpr Duration kSlice = 100ms;
 constexpr Duration kFreeRun = 300us;     // a thread that is busy for less than this at a time books no turn
 constexpr Duration kBriefIdle = 200us;   // after a shorter idle spell the thread has probably kept the core
@@ -27,7 +29,6 @@ constexpr int kCoresTried = 4;           // by a thread that may run on several
 
 constexpr Duration kLongGap = 500us;          // between two looks, beyond what the sections should take
 constexpr Duration kContentionWindow = 60ms;  // three preemptions in this time show a rival for the core
-constexpr Duration kContentionLasts = 100ms;
 constexpr Duration kLongestWaitForTick = 30us;
 
 // All of a process's readers block their signals for the same tick, under one lock of the kernel's.
@@ -57,14 +58,19 @@ void forget_inherited() noexcept {
 [[gnu::constructor]] void watch_forks() noexcept { guard_busy_count_against_fork(); }
 
 // The core, of a few, where a turn comes soonest. A core whose reader takes no turns counts as one turn away.
+// A thread that moves must wait for its new core before it can sleep, so it leaves a contended core only for
+// a queue of half the length.
 unsigned choose_core(const Cores& cores, const CoreSet& allowed, unsigned here, Instant time) {
   const auto turn_at = [&](unsigned core) {
     const CoreRecord& record = cores[cores.rank_of(core)];
     const bool occupied = record.runner.load(kRelaxed) != 0;
-    return std::max(record.timetable.free_at(time), time + (occupied ? kLongestTurn : 0ns));
+    return std::max(record.timetable.free_at(time, record.contention),
+                    time + (occupied ? kLongestTurn : 0ns));
   };
   unsigned best = here;
-  Instant soonest = turn_at(here) - std::min(2 * kLongestTurn, (turn_at(here) - time) / 2);
+  const Duration half = (turn_at(here) - time) / 2;
+  const bool contended = cores[cores.rank_of(here)].contention.at(time);
+  Instant soonest = turn_at(here) - (contended ? half : std::min(2 * kLongestTurn, half));
   auto choice = static_cast<std::uint64_t>(time.time_since_epoch().count());
   for (int tries = 0; tries < kCoresTried; ++tries) {
     choice = choice * 6364136223846793005 + 1;
@@ -181,8 +187,7 @@ void CoreSharing::time_sections(Instant time) noexcept {
 void CoreSharing::note_preemption(Instant time) noexcept {
   const long count = preemptions();
   if (std::exchange(preemptions_, count) == count) return;
-  if (time - preempted_[1] < kContentionWindow || contended())
-    core_->contended_until.store(time + kContentionLasts, kRelaxed);
+  if (time - preempted_[1] < kContentionWindow || contended()) core_->contention.confirm(time);
   preempted_ = {time, preempted_[0]};
 }
 
@@ -195,8 +200,9 @@ bool CoreSharing::turn_is_due() noexcept {
   timetable_->attend(last_look_);
   // A reader that woke late still runs for a slot, and the timetable catches up over the next turns.
   // One that was woken early, by readers that went idle, runs longer than usual, and the clock catches up.
+  const Duration longest = contended() ? kContendedTurn : 2 * kLongestTurn;
   return last_look_ >= std::clamp(timetable_->start_of(turn_.end), running_since_ + Timetable::kSlot * 3 / 4,
-                                  running_since_ + 2 * kLongestTurn);
+                                  running_since_ + longest);
 }
 
 bool CoreSharing::takes_turns() noexcept {
@@ -221,7 +227,8 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
       return Pause::tick;
   }
   if (hurried(core) && (crowded() || contended())) return Pause::nap;
-  if (wanted() && last_look_ - last_offer_ >= kOfferEvery) return Pause::offer;
+  // The kernel charges a yield as a whole slice, which among rivals keeps the reader waiting for seconds.
+  if (wanted() && !contended() && last_look_ - last_offer_ >= kOfferEvery) return Pause::offer;
   return std::nullopt;
 }
 
@@ -249,8 +256,7 @@ void CoreSharing::pause() noexcept {
       running_since_ = now();
       break;
     case Pause::tick:
-      if (ticks_.sit_out(tick_, last_look_) > kLongGap)
-        core_->contended_until.store(last_look_ + kContentionLasts, kRelaxed);
+      if (ticks_.sit_out(tick_, last_look_) > kLongGap) core_->contention.confirm(last_look_);
       break;
     case Pause::nap:
       nap(kNap);
@@ -297,7 +303,8 @@ void CoreSharing::await_turn() noexcept {
   Timetable& timetable = record.timetable;
 
   if (record.booker.exchange(index_of(id_), kRelaxed) != index_of(id_) && timetable.attended(last_look_))
-    record.crowded_until.store(last_look_ + kCrowdLasts, kRelaxed);
+    record.crowded_until.store(
+        last_look_ + (record.contention.at(last_look_) ? Contention::kLongest : kCrowdLasts), kRelaxed);
   // A newcomer does not know how many share the core, so it takes the shortest turn.
   const std::uint64_t round = last_timetable_ != nullptr ? last_timetable_->bookings() - turn_.number : 0;
   const Duration length =
@@ -307,13 +314,13 @@ void CoreSharing::await_turn() noexcept {
   last_timetable_ = timetable_ = &timetable;
   met_rival_ = false;
   const bool waits = !timetable.is_woken(turn_.first);
-  if (!waits && core == here) return timetable.await(turn_);
+  if (!waits && core == here) return timetable.await(turn_, record.contention);
 
   withdraw();
   // A batch thread does not preempt the reader that wakes it, or one that it finds in a section.
   if (waits && !own_policy && policy_ == Sharing::yield_long_slice) own_policy = request_long_slice(kSlice);
   const bool held = roams && CoreSet::of(core).make_own();
-  timetable.await(turn_);
+  timetable.await(turn_, record.contention);
   // Linux 6.1 prefers each fresh sleeper to a preempted reader, for up to a round, unless the core is left
   // free.
   if (record.runner.load(kRelaxed) != 0) nap(kNap);

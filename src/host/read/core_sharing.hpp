@@ -5,7 +5,7 @@
 //  - If another busy reader has run on its core, they take turns by the core's timetable, and sleep between
 //    them. A reader that blocks while it is busy takes none; see SleepHabit.
 //  - If other threads keep taking its core, it waits outside its section for each of the kernel's ticks,
-//    which is when they take it. It gives up none of its share.
+//    which is when they take it. It gives up none of its share. Turns there are short; see Contention.
 //  - In either case, if a reader is late on its core all the same, it leaves the core free for a moment.
 #pragma once
 
@@ -69,7 +69,7 @@ class CoreSharing {
   bool takes_turns() noexcept;
   void give_up_turn(Instant time) noexcept;
   std::optional<Pause> choose_pause(unsigned core) noexcept;
-  bool contended() const noexcept { return last_look_ < core_->contended_until.load(kRelaxed); }
+  bool contended() const noexcept { return core_->contention.at(last_look_); }
   bool wanted() const noexcept { return crowded() && last_look_ < core_->wanted_until.load(kRelaxed); }
   bool crowded() const noexcept { return last_look_ < core_->crowded_until.load(kRelaxed); }
   void count_down() noexcept;

@@ -1,6 +1,7 @@
 #include "host/read/timetable.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <utility>
 
@@ -13,11 +14,16 @@ constexpr Duration kMostLate = 20ms;
 constexpr Duration kPrompt = 200us;  // a sleeper that runs this soon after its timer has found the core free
 constexpr int kMostStretch = 4;      // of a sleep, after the timer has fired too early
 
+// On a contended core.
+constexpr Duration kLookoutSleep = 10ms;
+constexpr int kContendedStretch = 8;  // of the sleep of a reader that is no lookout
+
 }  // namespace
 
-Instant Timetable::free_at(Instant time) const noexcept {
+Instant Timetable::free_at(Instant time, const Contention& contention) const noexcept {
   const SlotNumber following = following_.load(kRelaxed);
   const SlotNumber booked = booked_.load(kRelaxed);
+  if (contention.at(time)) return time + length_of(booked - following);
   if (!attended(time) || is_woken(booked)) return time;
   return std::max(start_of(booked), time + length_of(booked - following));
 }
@@ -31,14 +37,29 @@ Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
   return {first, first + slots, bookings_.fetch_add(1, kRelaxed)};
 }
 
-void Timetable::await(const Turn& turn) noexcept {
+// A lookout's turn includes a multiple of the stride. A queue of any length is two to four strides long.
+Duration Timetable::contended_sleep(const Turn& turn) const noexcept {
+  const std::uint64_t ahead = turn.first - std::min<SlotNumber>(woken_.load(), turn.first);
+  const std::uint64_t stride = std::bit_floor(ahead / 2 | 1);
+  if ((turn.end - 1) / stride * stride >= turn.first) return kLookoutSleep;
+  return std::min(kLookoutSleep + kContendedStretch * length_of(ahead), 2 * kRound);
+}
+
+void Timetable::await(const Turn& turn, Contention& contention) noexcept {
   const SlotNumber own = turn.first;
   const auto ahead = [&] { return std::max(length_of(own - woken_.load()), 0ns); };
-  Instant time = now();
+  const Instant booked = now();
+  Instant time = booked;
+  // The time for which this reader wanted the core, and none of the queue had it, went to a rival.
+  const auto count_wait = [&](Instant wanted) {
+    const Duration wait = time - std::max(attended_.load(kRelaxed), wanted);
+    if (wait > kPrompt) contention.count_wait(wait, time);
+  };
   Instant deadline =
       std::clamp(start_of(own), time, time + std::min(ahead() + kMostEarly, 2 * kRound)) + kGrace;
   // The bookings of the departed are not worth a wait.
   if (!attended(time)) deadline = time;
+  if (contention.at(time)) deadline = time + contended_sleep(turn);
   std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look
   int stretch = 1;
   for (std::uint32_t seen = futex_of(own); !is_woken(own); seen = futex_of(own), time = now()) {
@@ -47,6 +68,12 @@ void Timetable::await(const Turn& turn) noexcept {
       continue;
     }
     const Instant attended = attended_.load(kRelaxed);
+    count_wait(deadline);
+    if (contention.at(time)) {
+      if (std::exchange(suspect, attended) == attended) restart(own, time);
+      deadline = time + contended_sleep(turn);
+      continue;
+    }
     // Other programs leave gaps. If every sleeper polled through those, the polling would starve the queue.
     const Duration patience =
         std::clamp(length_of(own - following_.load(kRelaxed)) / 2, kGrace, kAbandonedAfter);
@@ -58,6 +85,7 @@ void Timetable::await(const Turn& turn) noexcept {
     // Readers ahead may merely be waiting for the core, as this one has if it woke late. They get a moment.
     const bool again = std::exchange(suspect, attended) == attended;
     if (following_.load(kRelaxed) == own && (again || time - deadline < kPrompt)) {
+      attend(time);
       raise(woken_, own);
     } else {
       if (again) restart(own, time);
@@ -65,6 +93,7 @@ void Timetable::await(const Turn& turn) noexcept {
     }
   }
   time = now();
+  count_wait(booked);
   attend(time);
   if (raise(following_, turn.end) && woken_.load(kRelaxed) == own) keep_near(own, time);
 }
@@ -77,6 +106,7 @@ Timetable::Answer Timetable::wake(SlotNumber slot, Instant time) noexcept {
 }
 
 void Timetable::leave(SlotNumber slot, Instant time) noexcept {
+  attend(time);
   Answer answer = wake(slot, time);
   while (answer == Answer::vacant) answer = wake(++slot, time);
   if (answer == Answer::unbooked) attend({});

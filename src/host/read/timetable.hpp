@@ -9,6 +9,10 @@
 // off than the bookings before it, and a queue that other programs slow down starts no reader early. A
 // sleeper moves the queue on only if no reader has lately been seen in its turn.
 //
+// On a contended core the times say little, and each sleeper that its timer wakes is one more thread that
+// waits for the core. There only a few sleepers, the lookouts, watch the queue. The rest sleep until woken,
+// or for two rounds at most.
+//
 // All of this is advice, which no grace period reads. A reader that is paused, blocked or killed costs the
 // core some idle time, and holds no other reader much past that reader's timer.
 #pragma once
@@ -17,6 +21,7 @@
 
 #include "host/os/atomics.hpp"
 #include "host/os/clock.hpp"
+#include "host/read/contention.hpp"
 
 namespace gracetree::host {
 
@@ -40,14 +45,16 @@ class Timetable {
   bool booked_from(SlotNumber slot) const noexcept { return booked_.load() > slot; }
   bool is_woken(SlotNumber slot) const noexcept { return woken_.load() >= slot; }
   // When a reader that booked now would have its turn.
-  Instant free_at(Instant time) const noexcept;
+  Instant free_at(Instant time, const Contention& contention) const noexcept;
   // Whether some reader has lately been in its turn. If not, the bookings are those of the departed.
   bool attended(Instant time) const noexcept { return time - attended_.load(kRelaxed) < kAbandonedAfter; }
   void attend(Instant time) noexcept { attended_.store(time, kRelaxed); }
 
   Turn book(std::uint64_t slots, Instant time) noexcept;
-  // Sleeps until the turn begins.
-  void await(const Turn& turn) noexcept;
+  // Sleeps until the turn begins, and counts the wait for the core that follows.
+  void await(const Turn& turn, Contention& contention) noexcept;
+  // How long the turn's reader sleeps at a time on a contended core.
+  Duration contended_sleep(const Turn& turn) const noexcept;
 
   enum class Answer : std::uint8_t {
     woke,
@@ -93,7 +100,7 @@ struct alignas(128) CoreRecord {
   std::atomic<std::uint32_t> real_time_until;  // in seconds; see Shelter
   std::atomic<Instant> crowded_until;          // by busy readers
   std::atomic<Instant> wanted_until;           // by a writer or housekeeper that runs here
-  std::atomic<Instant> contended_until;        // by some thread that takes no turns
+  Contention contention;
   Timetable timetable;
 };
 

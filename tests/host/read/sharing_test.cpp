@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <deque>
 #include <latch>
 
 #include "host/read/sleep_habit.hpp"
@@ -255,6 +256,7 @@ using host::Timetable;
 
 TEST(Timetable, TurnsFollowEachOtherAndPassOverTheDeparted) {
   const auto timetable = std::make_unique<Timetable>();
+  host::Contention calm{};
   const Instant time = host::now();
   const Timetable::Turn first = timetable->book(4, time);
   EXPECT_EQ(timetable->start_of(first.first), time);
@@ -263,31 +265,84 @@ TEST(Timetable, TurnsFollowEachOtherAndPassOverTheDeparted) {
   EXPECT_FALSE(timetable->is_woken(second.first));
   EXPECT_EQ(timetable->wake(first.end, time), Timetable::Answer::vacant);
   EXPECT_EQ(timetable->wake(first.end, time), Timetable::Answer::woken_before);
-  timetable->await(second);
+  timetable->await(second, calm);
   // That turn would last 100 s, but its reader is never seen again.
-  timetable->await(timetable->book(1, host::now()));
+  timetable->await(timetable->book(1, host::now()), calm);
   EXPECT_LT(host::now() - time, kPatience);
 }
 
 TEST(Timetable, TurnsThatEndEarlyPutNoLaterOneOff) {
   const auto timetable = std::make_unique<Timetable>();
+  host::Contention calm{};
   Timetable::Turn running = timetable->book(36, host::now());
   for (int round = 0; round < 1000; ++round) {
     const Timetable::Turn next = timetable->book(36, host::now());
     timetable->wake(running.end, host::now());
-    timetable->await(running = next);
+    timetable->await(running = next, calm);
   }
   EXPECT_LE(timetable->start_of(running.end) - host::now(), 2 * Timetable::kLongestTurn);
 }
 
 TEST(Timetable, StartsNoReaderByItsTimerWhileAnotherIsInItsTurn) {
   const auto timetable = std::make_unique<Timetable>();
+  host::Contention calm{};
   const Timetable::Turn first = timetable->book(1, host::now() - 1s);
   timetable->attend(host::now() + kPatience);
   const Timetable::Turn second = timetable->book(1, host::now());
-  auto sleeper = std::async(std::launch::async, [&] { timetable->await(second); });
+  auto sleeper = std::async(std::launch::async, [&] { timetable->await(second, calm); });
   EXPECT_EQ(sleeper.wait_for(50ms), std::future_status::timeout);
   timetable->wake(first.end, host::now());
+}
+
+TEST(Timetable, HasAFewLookoutsOnAContendedCoreHoweverLongItsQueue) {
+  for (const int slots : {1, 4, 18, 36}) {
+    for (const int readers : {2, 16, 4800 / slots}) {
+      const auto timetable = std::make_unique<Timetable>();
+      std::deque<std::pair<Timetable::Turn, bool>> queue;
+      const auto book = [&] {
+        const Timetable::Turn turn = timetable->book(slots, Instant{});
+        EXPECT_LE(timetable->contended_sleep(turn), 2 * Timetable::kRound);
+        queue.emplace_back(turn, timetable->contended_sleep(turn) <= 10ms);
+      };
+      for (int reader = 0; reader < readers; ++reader) book();
+      for (int turn = 0; turn < 3 * readers; ++turn) {
+        timetable->wake(queue.front().first.end, Instant{});
+        queue.pop_front();
+        book();
+        if (turn < readers || turn % (readers / 50 + 1) != 0) continue;
+        const auto lookouts =
+            std::count_if(queue.begin() + 1, queue.end(), [](const auto& sleeper) { return sleeper.second; });
+        ASSERT_GE(lookouts, 1) << readers << " readers with " << slots << " slots";
+        ASSERT_LE(lookouts, 4) << readers << " readers with " << slots << " slots";
+      }
+    }
+  }
+}
+
+TEST(Timetable, PassesOverADeadReaderOnAContendedCore) {
+  const auto timetable = std::make_unique<Timetable>();
+  host::Contention contention{};
+  contention.confirm(host::now() + 10 * kPatience);
+  const Instant time = host::now();
+  timetable->book(36, time);
+  timetable->await(timetable->book(1, time), contention);
+  EXPECT_LT(host::now() - time, kPatience);
+}
+
+TEST(Contention, BeginsWhenWaitsFillAnEighthOfTheTimeAndEndsWithinASecond) {
+  host::Contention contention{};
+  Instant time{1h};
+  const auto after_waits = [&](int count, host::Duration wait, host::Duration every) {
+    for (int index = 0; index < count; ++index) contention.count_wait(wait, time += every);
+    return contention.at(time);
+  };
+  EXPECT_FALSE(after_waits(1, 9ms, 9ms));
+  EXPECT_FALSE(after_waits(10'000, 1ms, 9ms));
+  EXPECT_TRUE(after_waits(10, 1500us, 2ms));
+  EXPECT_TRUE(after_waits(1, 1min, 1min));
+  contention.confirm(time);
+  EXPECT_TRUE(contention.at(time + 999ms));
+  EXPECT_FALSE(contention.at(time + 1s));
 }
 
 // Whether a scan by the calling thread asks the readers on its core for short turns.
