@@ -254,6 +254,7 @@ void CoreSharing::pause() noexcept {
       if (keep_turn()) break;
       await_turn();
       running_since_ = now();
+      last_wait_ = running_since_ - begin;
       break;
     case Pause::tick:
       if (ticks_.sit_out(tick_, last_look_) > kLongGap) core_->contention.confirm(last_look_);
@@ -311,6 +312,7 @@ void CoreSharing::await_turn() noexcept {
       round == 0 ? Timetable::kSlot : std::min(kRound / static_cast<std::int64_t>(round), kLongestTurn);
   turn_ = timetable.book(static_cast<std::uint64_t>(std::max<std::int64_t>(length / Timetable::kSlot, 1)),
                          last_look_);
+  turn_.last_wait = last_wait_;
   last_timetable_ = timetable_ = &timetable;
   met_rival_ = false;
   const bool waits = !timetable.is_woken(turn_.first);

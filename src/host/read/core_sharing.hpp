@@ -102,6 +102,7 @@ class CoreSharing {
   Timetable* timetable_ = nullptr;  // while it has a turn there
   Timetable::Turn turn_;
   const Timetable* last_timetable_ = nullptr;
+  Duration last_wait_{};
 
   SleepHabit habit_;
 

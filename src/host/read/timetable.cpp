@@ -16,7 +16,8 @@ constexpr int kMostStretch = 4;      // of a sleep, after the timer has fired to
 
 // On a contended core.
 constexpr Duration kLookoutSleep = 10ms;
-constexpr int kContendedStretch = 8;  // of the sleep of a reader that is no lookout
+constexpr Duration kSlowestRound =
+    4 * Timetable::kRound;  // a longer wait is taken for a pause of the process
 
 }  // namespace
 
@@ -38,11 +39,13 @@ Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
 }
 
 // A lookout's turn includes a multiple of the stride. A queue of any length is two to four strides long.
-Duration Timetable::contended_sleep(const Turn& turn) const noexcept {
+Duration Timetable::contended_sleep(const Turn& turn, Duration waited, Duration late) const noexcept {
   const std::uint64_t ahead = turn.first - std::min<SlotNumber>(woken_.load(), turn.first);
   const std::uint64_t stride = std::bit_floor(ahead / 2 | 1);
-  if ((turn.end - 1) / stride * stride >= turn.first) return kLookoutSleep;
-  return std::min(kLookoutSleep + kContendedStretch * length_of(ahead), 2 * kRound);
+  if ((turn.end - 1) / stride * stride >= turn.first)
+    return std::min(kLookoutSleep + kMostStretch * late, kRound);
+  const Duration expected = std::max({std::min(length_of(ahead), kRound), turn.last_wait, waited});
+  return kLookoutSleep + 2 * std::min(expected, kSlowestRound);
 }
 
 void Timetable::await(const Turn& turn, Contention& contention) noexcept {
@@ -59,7 +62,7 @@ void Timetable::await(const Turn& turn, Contention& contention) noexcept {
       std::clamp(start_of(own), time, time + std::min(ahead() + kMostEarly, 2 * kRound)) + kGrace;
   // The bookings of the departed are not worth a wait.
   if (!attended(time)) deadline = time;
-  if (contention.at(time)) deadline = time + contended_sleep(turn);
+  if (contention.at(time)) deadline = time + contended_sleep(turn, 0ns, 0ns);
   std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look
   int stretch = 1;
   for (std::uint32_t seen = futex_of(own); !is_woken(own); seen = futex_of(own), time = now()) {
@@ -71,7 +74,7 @@ void Timetable::await(const Turn& turn, Contention& contention) noexcept {
     count_wait(deadline);
     if (contention.at(time)) {
       if (std::exchange(suspect, attended) == attended) restart(own, time);
-      deadline = time + contended_sleep(turn);
+      deadline = time + contended_sleep(turn, time - booked, time - deadline);
       continue;
     }
     // Other programs leave gaps. If every sleeper polled through those, the polling would starve the queue.

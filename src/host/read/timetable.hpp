@@ -11,7 +11,7 @@
 //
 // On a contended core the times say little, and each sleeper that its timer wakes is one more thread that
 // waits for the core. There only a few sleepers, the lookouts, watch the queue. The rest sleep until woken,
-// or for two rounds at most.
+// or for twice as long as they expect to wait.
 //
 // All of this is advice, which no grace period reads. A reader that is paused, blocked or killed costs the
 // core some idle time, and holds no other reader much past that reader's timer.
@@ -38,6 +38,7 @@ class Timetable {
     SlotNumber first = 0;
     SlotNumber end = 0;
     std::uint64_t number = 0;  // counts the core's bookings
+    Duration last_wait{};      // of its reader, for the turn before
   };
 
   Instant start_of(SlotNumber slot) const noexcept { return origin_.load(kRelaxed) + length_of(slot); }
@@ -53,8 +54,9 @@ class Timetable {
   Turn book(std::uint64_t slots, Instant time) noexcept;
   // Sleeps until the turn begins, and counts the wait for the core that follows.
   void await(const Turn& turn, Contention& contention) noexcept;
-  // How long the turn's reader sleeps at a time on a contended core.
-  Duration contended_sleep(const Turn& turn) const noexcept;
+  // How long the turn's reader sleeps at a time on a contended core. It has `waited` since it booked, and
+  // ran `late` after its last timer.
+  Duration contended_sleep(const Turn& turn, Duration waited, Duration late) const noexcept;
 
   enum class Answer : std::uint8_t {
     woke,

@@ -301,8 +301,8 @@ TEST(Timetable, HasAFewLookoutsOnAContendedCoreHoweverLongItsQueue) {
       std::deque<std::pair<Timetable::Turn, bool>> queue;
       const auto book = [&] {
         const Timetable::Turn turn = timetable->book(slots, Instant{});
-        EXPECT_LE(timetable->contended_sleep(turn), 2 * Timetable::kRound);
-        queue.emplace_back(turn, timetable->contended_sleep(turn) <= 10ms);
+        EXPECT_LE(timetable->contended_sleep(turn, 0ns, 0ns), 2 * Timetable::kRound + 10ms);
+        queue.emplace_back(turn, timetable->contended_sleep(turn, 0ns, 0ns) <= 10ms);
       };
       for (int reader = 0; reader < readers; ++reader) book();
       for (int turn = 0; turn < 3 * readers; ++turn) {
