@@ -32,6 +32,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [The tail that preemption leaves: the kernel's tick](ticks.md)
 - [Turns by timetable](timetable.md)
 - [Turns as a queue](turns-as-a-queue.md)
+- [Turns on a contended core](contended-cores.md)
 - [One slot with two addresses](two-handles.md)
 - [Who runs a writer's frees](who-frees.md)
 - [Whole structures, extents, and memory that goes back](whole-structures.md)
