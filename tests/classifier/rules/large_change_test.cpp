@@ -54,6 +54,21 @@ TEST(LargeChange, TheLargestIsMadeOrRefusedWholeByBothStores) {
   host.expect_no_leak();
 }
 
+TEST(LargeChange, EachEditSeesTheEarlierOnesEvenIfAllNumbersHashAlike) {
+  Member member;
+  std::vector<RuleEdit> edits;
+  for (const Operation operation : {Operation::kInsert, Operation::kErase, Operation::kInsert}) {
+    // These numbers all have one place under the judge's hash.
+    for (std::uint32_t rule = 1; rule <= 40; ++rule)
+      edits.push_back({operation, rule * 364'789, host_match(rule)});
+  }
+  edits.push_back(edits.back());
+  EXPECT_EQ(member.change(edits), rejected(Rejection::kExists, 0, edits.size() - 1));
+  edits.pop_back();
+  EXPECT_TRUE(member.change(edits).took_effect());
+  EXPECT_EQ(member.table.totals().rules, 40U);
+}
+
 TEST(LargeChange, BurstsAndListingsSeeAllOfItOrNone) {
   Member member;
   ASSERT_TRUE(member.change(change_to(1)).took_effect());

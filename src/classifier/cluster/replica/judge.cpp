@@ -8,6 +8,9 @@ namespace {
 
 // Each edit of a rule passes all the versions that its change has given that rule.
 constexpr std::size_t kMostRepeats = 64;
+// A number's Namesakes lie at most this far past its first place, so that no numbering makes the search long.
+constexpr std::size_t kFurtherPlaces = 8;
+constexpr std::size_t kEditsAhead = 16;
 
 }  // namespace
 
@@ -22,13 +25,15 @@ constexpr std::size_t kMostRepeats = 64;
   steps_.clear();
   with_old_ = sizes_ = sizes;
   undeclared_ = most_repeats_ = 0;
-  namesakes_.resize(4 * edits.size());
-  for (std::uint32_t index = 0; index < edits.size(); ++index) namesakes_of(edits[index].number) = {index};
+  namesakes_.assign(2 * edits.size() + kFurtherPlaces, {});
+  for (std::uint32_t index = 0; index < edits.size(); ++index) namesakes_of(edits[index].number).last = index;
   edits_.reserve(edits.size());
   steps_.reserve(edits.size());
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     if (index != 0 && index % Writer::kEditsPrefetched == 0)
       store_.prefetch(edits.subspan(index, std::min(Writer::kEditsPrefetched, edits.size() - index)));
+    if (index + kEditsAhead < edits.size())
+      __builtin_prefetch(first_place_of(edits[index + kEditsAhead].number));
     own_ = &namesakes_of(edits[index].number);
     more_follow_ = own_->last != index;
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
@@ -45,8 +50,16 @@ constexpr std::size_t kMostRepeats = 64;
   return {0, before.revision};
 }
 
+Judge::Namesakes* Judge::first_place_of(std::uint32_t number) {
+  return &namesakes_[std::uint64_t{number * 0x9E37'79B1U} * (namesakes_.size() - kFurtherPlaces) >> 32];
+}
+
 Judge::Namesakes& Judge::namesakes_of(std::uint32_t number) {
-  return namesakes_[std::uint64_t{number * 0x9E37'79B1U} * namesakes_.size() >> 32];
+  Namesakes* place = first_place_of(number);
+  const Namesakes* const last = place + kFurtherPlaces;
+  while (place != last && place->number != 0 && place->number != number) ++place;
+  if (place->number == 0) place->number = number;
+  return *place;
 }
 
 // Leaves at most one edit for each key of the numbers that have too many repeats.

@@ -27,8 +27,9 @@ class Judge {
   const std::optional<BlockSizes>& sizes() const { return sizes_; }
 
  private:
-  // The change's edits of one number, or of a few with the same hash.
+  // The change's edits of one number, and now and then of others that found no place of their own.
   struct Namesakes {
+    std::uint32_t number = 0;  // 0 in a free place
     std::uint32_t last = 0;
     std::uint32_t noted : 1 = 0;     // whether earlier_ has any of them
     std::uint32_t repeats : 31 = 0;  // edits of a version that the change itself made
@@ -41,6 +42,7 @@ class Judge {
   Rejection find_only(std::uint32_t number, std::optional<NewRule>& found);
   void note(const std::optional<NewRule>& before, const std::optional<NewRule>& after);
   void merge_edits();
+  Namesakes* first_place_of(std::uint32_t number);
   Namesakes& namesakes_of(std::uint32_t number);
 
   RuleStore& store_;
