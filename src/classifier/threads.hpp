@@ -1,6 +1,7 @@
 // Spreading work over the cores.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <vector>
@@ -64,6 +65,16 @@ void in_parallel(unsigned parts, const CoreList& cores, Work work) {
   for (unsigned part = 1; part < parts; ++part) others.emplace_back(cores, [&work, part] { work(part); });
   work(0);
   for (auto& other : others) other.get();
+}
+
+// Runs `work(job)` for each job below `jobs`. Jobs may differ in size, so each thread takes the next when it
+// is free.
+template <typename Work>
+void share_jobs(unsigned threads, std::size_t jobs, Work work) {
+  std::atomic<std::size_t> next = 0;
+  in_parallel(threads_for(threads, jobs / 2), {}, [&](unsigned) {
+    for (std::size_t job = next++; job < jobs; job = next++) work(job);
+  });
 }
 
 // Runs `work(first, end)` for runs of the indexes below `count`, of which each is worth a thread.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 
 #include "classifier/forest/plan.hpp"
@@ -27,78 +28,83 @@ class BitChoice {
     float gain = 0;  // 1 if the bit halves every cell, and 0 if no bit separates anything
   };
 
-  // Only bytes with a bit of `candidates` are counted. Each halving takes `decay` bits off a piece's weight.
-  BitChoice(const Key<kWords>& candidates, unsigned decay) : decay_(decay) {
-    for (unsigned byte = 0; byte < kBytes; ++byte) {
-      if (byte_of(candidates, byte) != 0) bytes_[byte_count_++] = static_cast<std::uint8_t>(byte);
-    }
-  }
+  // Each halving takes `decay` bits off a piece's weight.
+  explicit BitChoice(unsigned decay) : decay_(decay) {}
 
   // Counts `sampled` pieces of the cell, as standing for `represented` pieces.
   void add_cell(std::span<const Piece<kWords>> cell, std::size_t sampled, std::size_t represented) {
-    std::array<Counts, kBytes> ones, fixed;
-    std::fill_n(ones.begin(), byte_count_, Counts{});
-    std::fill_n(fixed.begin(), byte_count_, Counts{});
-    const unsigned counted = cell.size() > kLeafLanes ? byte_count_ : 0;
+    const float scale = static_cast<float>(represented) / static_cast<float>(sampled);
     unsigned sum = 0;
-    for (std::size_t i = 0; i < sampled; ++i) {
+    if (cell.size() <= kLeafLanes) {
+      for (const Piece<kWords>& piece : cell) sum += weight_of(piece);
+      total_ += scale * static_cast<float>(sum);
+      return;
+    }
+    std::array<Counts, kQuarters> ones{}, fixed{};
+    const auto size = static_cast<std::uint32_t>(cell.size());
+    const std::uint64_t stride = (std::uint64_t{size} << 32) / sampled;
+    for (std::uint32_t i = 0; i < sampled; ++i) {
       // An even stride would fall into step with lists that were made by loops.
       const Piece<kWords>& piece =
-          cell[sampled == cell.size() ? i : (i * cell.size() + mix(i) % (cell.size() - sampled)) / sampled];
-      const auto weight = static_cast<std::uint16_t>(64 >> std::min(6U, piece.halvings * decay_));
+          cell[(i * stride + (stride - (1ULL << 32)) / 0x1'0000 * (stir(stir(i + 1)) >> 16)) >> 32];
+      const std::uint16_t weight = weight_of(piece);
       sum += weight;
-      for (unsigned j = 0; j < counted; ++j) {
-        ones[j] += std::bit_cast<Counts>(kSpread[byte_of(piece.fixed.value, bytes_[j])]) & weight;
-        fixed[j] += std::bit_cast<Counts>(kSpread[byte_of(piece.fixed.mask, bytes_[j])]) & weight;
+      const auto count = [weight](Counts& counts, const Key<kWords>& key, unsigned quarter) {
+        std::uint16_t bits = 0;
+        std::memcpy(&bits, reinterpret_cast<const std::byte*>(&key) + quarter * sizeof bits, sizeof bits);
+        counts += Counts(Signs(bits * kToSign) >> 15) & weight;
+      };
+#pragma GCC unroll 20
+      for (unsigned quarter = 0; quarter < kQuarters; ++quarter) {
+        count(ones[quarter], piece.fixed.value, quarter);
+        count(fixed[quarter], piece.fixed.mask, quarter);
       }
     }
-    const float scale = static_cast<float>(represented) / static_cast<float>(sampled);
     total_ += scale * static_cast<float>(sum);
-    crowded_ += counted != 0 ? scale * static_cast<float>(sum) : 0;
-    for (unsigned j = 0; j < counted; ++j) {
-      const Sums one = __builtin_convertvector(ones[j], Sums), any = __builtin_convertvector(fixed[j], Sums);
-      gains_[j] += one * (any - one) * (4 * scale / static_cast<float>(sum));
-      fixed_[j] += any * scale;
+    crowded_ += scale * static_cast<float>(sum);
+    using ByBit = std::array<std::uint16_t, kBits>;
+    const auto ones_by_bit = std::bit_cast<ByBit>(ones), fixed_by_bit = std::bit_cast<ByBit>(fixed);
+    for (unsigned bit = 0; bit < kBits; ++bit) {
+      const float one = ones_by_bit[bit], any = fixed_by_bit[bit];
+      gains_[bit] += one * (any - one) * (4 * scale / static_cast<float>(sum));
+      fixed_[bit] += any * scale;
     }
   }
 
+  // Of equal bits, the highest.
   Best best() const {
-    Best best;
-    float highest = 0;
-    for (unsigned j = byte_count_; j-- > 0;) {
-      for (unsigned bit = 8; bit-- > 0;) {
-        const float gain = gains_[j][bit];
-        if (gain <= 0) continue;
-        const float merit = gain + kWorthOfFixing * fixed_[j][bit] * std::min(1.0F, 8 * gain / crowded_);
-        if (merit > highest) best = {8U * bytes_[j] + bit, gain / total_};
-        highest = std::max(highest, merit);
-      }
+    if (crowded_ == 0) return {};
+    const float enough = crowded_ / 8, worth = kWorthOfFixing / enough;
+    // These floats are not negative, so their bits have their order, and compilers can use vectors.
+    const auto ordered = [](float value) { return std::bit_cast<std::int32_t>(value); };
+    constexpr std::int32_t kNumberMask = std::bit_ceil(kBits) - 1;  // in place of a merit's last bits
+    std::int32_t highest = 0;
+    for (std::int32_t bit = 0; bit < std::int32_t{kBits}; ++bit) {
+      const auto counted = std::bit_cast<float>(std::min(ordered(gains_[bit]), ordered(enough)));
+      highest =
+          std::max(highest, (ordered(gains_[bit] + worth * fixed_[bit] * counted) & ~kNumberMask) | bit);
     }
-    return best;
+    const auto bit = static_cast<unsigned>(highest & kNumberMask);
+    return {bit, gains_[bit] / total_};
   }
 
  private:
   static constexpr float kWorthOfFixing = 4;  // against that of halving
-  static constexpr unsigned kBytes = 8 * kWords;
-  using Counts = std::uint16_t __attribute__((vector_size(16)));  // one for each bit of a byte
-  using Sums = float __attribute__((vector_size(32)));
+  // Of a key's words. No entry fixes a bit of the last quarter.
+  static constexpr unsigned kQuarters = 4 * kWords - 1, kBits = 16 * kQuarters;
 
-  static constexpr auto kSpread = [] {
-    std::array<std::array<std::uint16_t, 8>, 256> spread{};
-    for (unsigned byte = 0; byte < spread.size(); ++byte) {
-      for (unsigned bit = 0; bit < 8; ++bit) spread[byte][bit] = (byte >> bit & 1) != 0 ? 0xFFFF : 0;
-    }
-    return spread;
-  }();
+  // Each has a lane for each bit of a quarter.
+  using Counts = std::uint16_t __attribute__((vector_size(32)));
+  using Signs = std::int16_t __attribute__((vector_size(32)));
+  static constexpr Counts kToSign = {0x8000, 0x4000, 0x2000, 0x1000, 0x800, 0x400, 0x200, 0x100,
+                                     0x80,   0x40,   0x20,   0x10,   8,     4,     2,     1};
 
-  static std::uint8_t byte_of(const Key<kWords>& key, unsigned byte) {
-    return reinterpret_cast<const std::uint8_t*>(&key)[byte];
+  std::uint16_t weight_of(const Piece<kWords>& piece) const {
+    return static_cast<std::uint16_t>(64 >> std::min(6U, piece.halvings * decay_));
   }
 
   const unsigned decay_;
-  std::array<std::uint8_t, kBytes> bytes_{};
-  unsigned byte_count_ = 0;
-  std::array<Sums, kBytes> gains_{}, fixed_{};
+  std::array<float, kBits> gains_{}, fixed_{};
   float total_ = 0, crowded_ = 0;
 };
 

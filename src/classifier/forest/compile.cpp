@@ -4,6 +4,7 @@
 #include "classifier/forest/draft.hpp"
 #include "classifier/forest/follower.hpp"
 #include "classifier/index/rebuild.hpp"
+#include "cluster/protocol/invariant.hpp"
 #include "gracetree/classifier/compiler.hpp"
 
 namespace gracetree::classifier {
@@ -177,6 +178,8 @@ class Compilation {
     Change how = local_retirement(domain_);
     how.keep_old = old_ == log_;
     if (!update(forest, SIZE_MAX)) return Status::conflict;
+    protocol::ensure(changed_.empty() && !forest.is_current(),
+                     "a new forest has the changes read so far, and awaits the rest");
     const auto swap = [&] { return processor_.replace(root_->forest, old_, block, how); };
     if (const Status status = retire_forest(table_, 0, swap); status != Status::ok) return status;
     // The draft can still make the erasures that the lock has kept writers from.

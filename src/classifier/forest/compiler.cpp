@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "classifier/threads.hpp"
+#include "cluster/protocol/invariant.hpp"
 #include "gracetree/classifier/compiler.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
@@ -91,6 +92,8 @@ class Compiler::Impl {
       if (!header_.tail().old_forest.is_due(table_.domain())) return {Status::over_limit};
       Processor processor(table_.domain(), "table-compiler", Admission::exempt);
       return compile(table_, processor, stop);
+    } catch (const protocol::BrokenInvariant&) {
+      throw;
     } catch (const std::exception&) {
       return {Status::memory_full};  // or the domain has no room for a processor
     }

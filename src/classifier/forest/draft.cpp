@@ -4,28 +4,51 @@
 
 #include "classifier/forest/tree_editor.hpp"
 #include "classifier/threads.hpp"
+#include "cluster/protocol/invariant.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 constexpr std::uint64_t kCachedBytes = 512 << 10;
 constexpr std::size_t kEntriesWorthAThread = 1 << 14;
+constexpr std::size_t kRulesAhead = 32;
 
-// A radix sort by a 32-bit key. Rule numbers seldom need more than two passes.
-template <typename Item, typename KeyOf>
-void sort_by(Scratch<Item>& items, KeyOf key_of) {
-  constexpr unsigned kBits = 11, kMask = (1 << kBits) - 1;
-  if (items.size() <= kMask) return std::sort(items.begin(), items.end());
-  std::uint32_t used = 0;
-  for (const Item item : items) used |= key_of(item);
-  Scratch<Item> next(items.size());
-  for (unsigned shift = 0; shift < 32 && used >> shift != 0; shift += kBits) {
-    std::vector<std::size_t> places(kMask + 1);
-    for (const Item item : items) ++places[key_of(item) >> shift & kMask];
-    std::exclusive_scan(places.begin(), places.end(), places.begin(), std::size_t{0});
-    for (const Item item : items) next[places[key_of(item) >> shift & kMask]++] = item;
+// The items `item_at(0)` to `item_at(count - 1)`, by a radix sort of their highest 32 bits. Rule numbers
+// seldom need more than two passes.
+template <typename ItemAt, typename Item = std::invoke_result_t<ItemAt, std::size_t>>
+Scratch<Item> radix_sorted(std::size_t count, unsigned threads, ItemAt item_at) {
+  constexpr unsigned kBits = 11, kMask = (1 << kBits) - 1, kItemBits = 8 * sizeof(Item);
+  struct alignas(64) Part {
+    std::size_t first, end;
+    Item used_bits;
+    std::array<std::uint32_t, kMask + 1> places;
+  };
+  std::vector<Part> parts(threads_for(threads, count / (4 * kEntriesWorthAThread)));
+  Scratch<Item> items(count), next(count);
+  in_parallel(parts.size(), {}, [&](unsigned number) {
+    Part& part = parts[number];
+    part.first = count * number / parts.size();
+    part.end = count * (number + 1) / parts.size();
+    for (std::size_t i = part.first; i < part.end; ++i) part.used_bits |= items[i] = item_at(i);
+  });
+  const Item widest = std::ranges::max_element(parts, {}, &Part::used_bits)->used_bits;
+  for (unsigned shift = kItemBits - 32; shift < kItemBits && widest >> shift != 0; shift += kBits) {
+    const auto for_each_item = [&](auto visit) {
+      in_parallel(parts.size(), {}, [&, shift](unsigned number) {
+        Part& part = parts[number];
+        for (const Item item : std::span(items).first(part.end).subspan(part.first))
+          visit(item, part.places[item >> shift & kMask]);
+      });
+    };
+    for (Part& part : parts) part.places = {};
+    for_each_item([](Item, std::uint32_t& tally) { ++tally; });
+    for (std::uint32_t digit = 0, place = 0; digit <= kMask; ++digit) {
+      for (Part& part : parts) place += std::exchange(part.places[digit], place);
+    }
+    for_each_item([out = next.data()](Item item, std::uint32_t& place) { out[place++] = item; });
     items.swap(next);
   }
+  return items;
 }
 
 // A rule that moves while the table is copied can be copied twice, and a few small ties cost lookups little.
@@ -41,11 +64,9 @@ bool are_shared(std::span<const std::uint32_t> sorted_numbers) {
 
 // Where rules share numbers, narrowness gets the bits that nearly all numbers leave free, less a few for
 // higher numbers to come.
-Scoring scoring_for(std::span<const RuleKey> keys) {
+Scoring scoring_for(std::span<const RuleKey> keys, unsigned threads) {
   constexpr int kSpareBits = 3;
-  Scratch<std::uint32_t> numbers(keys.size());
-  std::ranges::transform(keys, numbers.begin(), &RuleKey::number);
-  sort_by(numbers, std::identity());
+  const auto numbers = radix_sorted(keys.size(), threads, [keys](std::size_t i) { return keys[i].number; });
   if (!are_shared(numbers)) return {};
   const std::uint32_t high =
       numbers[numbers.size() - 1 - std::min<std::size_t>(numbers.size() / 2, kLeafLanes)];
@@ -55,13 +76,17 @@ Scoring scoring_for(std::span<const RuleKey> keys) {
 // The position is compared last, so the same rules give the same trees in any index.
 template <std::size_t kWords>
 Scratch<Entry<kWords>> sorted(const Scratch<Entry<kWords>>& entries, unsigned threads) {
-  Scratch<std::uint64_t> order(entries.size());
-  for (std::size_t index = 0; index < order.size(); ++index)
-    order[index] = std::uint64_t{entries[index].score} << 32 | index;
-  sort_by(order, [](std::uint64_t item) { return static_cast<std::uint32_t>(item >> 32); });
+  const auto order = radix_sorted(entries.size(), threads,
+                                  [&](std::size_t i) { return std::uint64_t{entries[i].score} << 32 | i; });
   Scratch<Entry<kWords>> result(entries.size());
   in_parallel_runs(threads, order.size(), kEntriesWorthAThread, [&](std::size_t first, std::size_t end) {
-    for (; first < end; ++first) result[first] = entries[static_cast<std::uint32_t>(order[first])];
+    const auto source = [&](std::size_t place) { return &entries[static_cast<std::uint32_t>(order[place])]; };
+    for (; first < end; ++first) {
+      const Entry<kWords>* const later = source(std::min(first + kRulesAhead, end - 1));
+      prefetch_line(&later->score);
+      prefetch_line(&later->position);
+      result[first] = *source(first);
+    }
   });
   for (std::size_t first = 0, end = 1; first < order.size(); first = end++) {
     while (end < order.size() && (order[end] ^ order[first]) >> 32 == 0) ++end;
@@ -115,7 +140,6 @@ void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
 // Each thread lists the rules of its part that belong in trees, and then copies them to their places.
 void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned threads) {
   constexpr std::uint64_t kRulesWorthAThread = 1 << 15;
-  constexpr std::size_t kRulesAhead = 16;
   struct alignas(64) Part {
     Scratch<IndexEntry> indexed;
     std::array<std::size_t, 2> entries{};  // of each family: how many, and then where the next goes
@@ -155,26 +179,33 @@ void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
     }
   });
   rules_ = rules;
+  takes_updates_ = false;
 }
 
 void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {
   threads_ = threads;
-  scoring_ = scoring_for(keys_);
+  scoring_ = scoring_for(keys_, threads);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     in_parallel_runs(threads, family.copied.size(), 4 * kEntriesWorthAThread,
                      [&](std::size_t first, std::size_t end) {
                        for (; first < end; ++first)
                          family.copied[first].score = scoring_.of(keys_[family.copied[first].score]);
                      });
+  });
+  // Each array goes as soon as it can. In a virtual machine, new memory may cost more than the planning.
+  keys_ = Scratch<RuleKey>();
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     if (!keep_going()) return;
     family.by_score = sorted(family.copied, threads);
+    if (!takes_updates_) family.copied = Scratch<Entry<kWords>>();
     family.plans = plan_trees<kWords>(family.by_score, keep_going, threads);
     for (const TreePlan<kWords>& tree : family.plans) tree.lay_out(family.by_score, nullptr, bytes_);
   });
-  keys_ = Scratch<RuleKey>();
 }
 
 Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
+  protocol::ensure(bytes_ <= capacity && capacity <= UINT32_MAX,
+                   "a forest fits a block that its edges can span");
   Forest& forest = *new (block) Forest{.scoring = scoring_, .index_id = index_id_, .division = division_};
   std::uninitialized_copy(cells_.begin(), cells_.end(), reinterpret_cast<HashedSet*>(&forest + 1));
   std::uint64_t used = sizeof forest + cells_.size();
@@ -185,6 +216,7 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
     for (std::size_t tree = 0; tree < roots.size(); ++tree)
       forest.roots[Forest::family_of(kWords)][tree].store(roots[tree]);
   });
+  protocol::ensure(used == bytes_, "a forest takes the bytes that were measured for it");
   forest.used_bytes = forest.planned_bytes = used;
   forest.capacity = capacity;
   // Most lookups in a divided forest read only half of a leaf, and no slot.
@@ -195,6 +227,8 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
 }
 
 bool ForestDraft::update(Forest& forest, const Index& index, SlotPosition position) {
+  protocol::ensure(takes_updates_ && index.id() == index_id_,
+                   "a draft knows the entries of each slot that it updates");
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     const auto below = [](SlotPosition limit) {
       return [limit](const Entry<kWords>& entry) { return entry.position < limit; };

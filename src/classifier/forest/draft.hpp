@@ -19,7 +19,7 @@ class ForestDraft {
 
   // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
   void copy_part(const Index& index, unsigned part, unsigned parts);
-  // The same for a whole index that nobody changes.
+  // The same for a whole index that nobody changes. No update() may follow.
   void copy_all(const Index& index, std::uint64_t rules, unsigned threads);
   // If the work is ended, the draft is of no use.
   // write() uses as many threads.
@@ -58,6 +58,7 @@ class ForestDraft {
   std::vector<PrefixSieve::Cell> cells_;
   Scoring scoring_;
   unsigned threads_ = 1;
+  bool takes_updates_ = true;
   Scratch<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here
   std::tuple<Family<kIpv4Words>, Family<kIpv6Words>> families_;
   std::uint64_t rules_ = 0, bytes_ = sizeof(Forest) + cells_.size();

@@ -11,15 +11,6 @@ constexpr std::size_t kVerticesInBough = 1 << 12;
 constexpr std::size_t kMostBoughs = 64;
 constexpr std::size_t kChildrenAhead = 8;
 
-// Boughs differ in size, so each thread takes the next when it is free.
-template <typename Work>
-void for_each_bough(std::size_t boughs, unsigned threads, Work work) {
-  std::atomic<std::size_t> next = 0;
-  in_parallel(threads_for(threads, boughs / 2), {}, [&](unsigned) {
-    for (std::size_t bough = next++; bough < boughs; bough = next++) work(bough);
-  });
-}
-
 template <std::size_t kWords>
 class Layout {
  public:
@@ -159,7 +150,7 @@ Edge TreePlan<kWords>::lay_out(std::span<const Entry<kWords>> entries, std::byte
   for (const std::uint64_t bytes : bough_bytes) starts.push_back(std::exchange(used, used + bytes));
   if (block == nullptr) return {};
   std::vector<Score> bounds(starts.size());
-  for_each_bough(starts.size(), threads, [&](std::size_t bough) {
+  share_jobs(threads, starts.size(), [&](std::size_t bough) {
     std::uint64_t next = starts[bough];
     bounds[bough] = Layout<kWords>(*this, entries, block, next)
                         .add_children(vertices[root], begun.second, bough, starts.size());
@@ -170,7 +161,7 @@ Edge TreePlan<kWords>::lay_out(std::span<const Entry<kWords>> entries, std::byte
 template <std::size_t kWords>
 void TreePlan<kWords>::find_boughs(unsigned threads) {
   bough_bytes.resize(std::min(vertices.size() / kVerticesInBough, kMostBoughs));
-  for_each_bough(bough_bytes.size(), threads, [this](std::size_t bough) {
+  share_jobs(threads, bough_bytes.size(), [this](std::size_t bough) {
     std::uint64_t bytes = 0;
     Layout<kWords>(*this, {}, nullptr, bytes)
         .add_children(vertices[root], nullptr, bough, bough_bytes.size());

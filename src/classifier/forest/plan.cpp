@@ -6,12 +6,14 @@
 #include "classifier/forest/plan.hpp"
 
 #include <cmath>
+#include <mutex>
 #include <numeric>
 
 #include "classifier/forest/bit_choice.hpp"
 #include "classifier/forest/forest.hpp"
 #include "classifier/forest/scratch.hpp"
 #include "classifier/threads.hpp"
+#include "cluster/protocol/invariant.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -22,7 +24,24 @@ constexpr unsigned kMoreHalvingsBelowRoot = 3;
 constexpr std::size_t kPiecesOfLargeNode = 1 << 16;
 constexpr std::size_t kPiecesWorthAPoll = 256;
 constexpr std::size_t kPiecesWorthAThread = 1 << 14;
+constexpr std::size_t kPiecesWorthLimbs = 6000;
+constexpr std::size_t kMostLimbs = 32;
+constexpr unsigned kBothSides = 3;
 constexpr unsigned kNeverDefer = UINT32_MAX / 2;
+
+class IdSet {
+ public:
+  explicit IdSet(std::size_t ids) : words_(ids / 64 + 1) {}
+
+  bool has(std::uint32_t id) const { return (words_[id / 64] & host::bit(id)) != 0; }
+  void add(std::uint32_t id) { words_[id / 64] |= host::bit(id); }
+  void operator|=(const IdSet& other) {
+    std::ranges::transform(words_, other.words_, words_.begin(), std::bit_or{});
+  }
+
+ private:
+  std::vector<std::uint64_t> words_;
+};
 
 struct Limits {
   unsigned halvings;  // of an entry in the root, before it is deferred
@@ -60,13 +79,17 @@ class TreePlanner {
     plan_.root = grow(pieces, cell, 0, limits_.allowance);
     if (failed_) return std::nullopt;
     // An entry may have reached some tips before it was deferred.
-    for (auto& vertex : plan_.vertices) {
-      if (vertex.is_node()) continue;
-      std::uint32_t* const first = plan_.lists.data() + vertex.first;
-      vertex.count =
-          std::remove_if(first, first + vertex.count, [this](auto id) { return deferred_[id]; }) - first;
-    }
-    std::erase_if(ids, [this](std::uint32_t id) { return !deferred_[id]; });
+    const auto is_deferred = [this](std::uint32_t id) { return deferred_.has(id); };
+    in_parallel_runs(
+        threads_, plan_.vertices.size(), kPiecesWorthAThread, [&](std::size_t first, std::size_t end) {
+          for (auto& vertex : std::span(plan_.vertices).first(end).subspan(first)) {
+            if (vertex.is_node()) continue;
+            const auto listed = std::span(plan_.lists).subspan(vertex.first, vertex.count);
+            vertex.count = std::remove_if(listed.begin(), listed.end(), is_deferred) - listed.begin();
+          }
+        });
+    protocol::ensure(has_placed(ids, cell), "a plan has each entry that it has not deferred");
+    std::erase_if(ids, std::not_fn(is_deferred));
     return std::move(plan_);
   }
 
@@ -89,12 +112,16 @@ class TreePlanner {
     Scratch<Cell> cells;
   };
 
-  // One thread's part in halving a cut. Its pieces and cells go to places of their own in the next cut.
+  // One thread's part in halving a cut. Its pieces and cells go to places of their own in the next cut, one
+  // for each value of the bit.
   struct alignas(64) Share {
+    struct Side {
+      std::uint32_t first_piece, end_piece;
+      typename Cut::Cell *first_cell, *end_cell;
+    };
     std::span<const typename Cut::Cell> cells;
-    std::size_t first_piece, end_piece, first_cell, end_cell;
+    std::array<Side, 2> sides;
     std::vector<std::uint32_t> deferred;
-    std::vector<const Piece<kWords>*> chosen;
   };
 
   bool narrow(Piece<kWords>& piece, std::uint64_t mask, std::uint64_t value) const {
@@ -105,10 +132,20 @@ class TreePlanner {
     return true;
   }
 
+  bool has_placed(std::span<const std::uint32_t> ids, const Pattern<kWords>& cell) const {
+    IdSet placed = deferred_;
+    for (const auto& vertex : plan_.vertices) {
+      if (vertex.is_node()) continue;
+      for (const std::uint32_t id : std::span(plan_.lists).subspan(vertex.first, vertex.count))
+        placed.add(id);
+    }
+    return std::ranges::all_of(ids, [&](auto id) { return placed.has(id) || !entries_[id].touches(cell); });
+  }
+
   // Returns the vertex.
   std::uint32_t grow(std::span<Piece<kWords>> pieces, const Pattern<kWords>& cell, unsigned depth,
                      double allowance) {
-    const auto is_deferred = [this](const auto& piece) { return deferred_[piece.id]; };
+    const auto is_deferred = [this](const auto& piece) { return deferred_.has(piece.id); };
     if (depth != 0) pieces = {pieces.begin(), std::remove_if(pieces.begin(), pieces.end(), is_deferred)};
     if (failed_ || pieces.empty()) return 0;
     if (pieces.size() <= kLeafLanes || depth == kMostDepth) return add_tip(pieces);
@@ -123,9 +160,13 @@ class TreePlanner {
     Node<kWords> node;
     std::ranges::transform(cut.mask, cell.mask, node.mask.begin(), std::bit_xor{});
     const std::size_t first = plan_.lists.size();
-    plan_.lists.resize(first + node.child_count());
+    plan_.lists.resize(first + node.child_count(), 0);
     const std::uint32_t vertex = add_vertex(node, first);
     allowance *= static_cast<double>(pieces.size()) / static_cast<double>(cut.size + 1);
+    if (depth == 0 && pieces.size() > kPiecesWorthLimbs) {
+      grow_limbs(cut, node, allowance);
+      return vertex;
+    }
     for (const auto& part : cut.cells) {
       const std::uint32_t child = grow(cut.pieces_of(part), {cut.mask, part.value}, depth + 1, allowance);
       plan_.lists[first + node.child_for(part.value)] = child;
@@ -133,17 +174,73 @@ class TreePlanner {
     return vertex;
   }
 
+  // A limb has the root's cells that agree in the first bits chosen. Few entries leave those bits free, so a
+  // limb loses little by not knowing what the others defer, and all can grow at once.
+  struct Limb {
+    std::vector<const typename Cut::Cell*> cells;
+    std::vector<std::uint32_t> children;  // a vertex of `plan` for each cell
+    TreePlan<kWords> plan;
+    std::uint32_t vertex_shift = 0, list_shift = 0;  // from `plan` to the whole tree's
+  };
+
+  void grow_limbs(Cut& cut, const Node<kWords>& root, double allowance) {
+    std::vector<Limb> limbs(limb_bits_.child_count());
+    for (const auto& cell : cut.cells) limbs[limb_bits_.child_for(cell.value)].cells.push_back(&cell);
+    const IdSet deferred_by_root = deferred_;
+    std::mutex mutex;  // guards this planner
+    share_jobs(threads_, limbs.size(), [&](std::size_t limb) {
+      if (const std::lock_guard lock(mutex); failed_) return;
+      TreePlanner planner(entries_, limits_, keep_going_, 1);
+      planner.deferred_ = deferred_by_root;
+      planner.budget_ = budget_;
+      planner.grow_limb(cut, limbs[limb], allowance);
+      const std::lock_guard lock(mutex);
+      deferred_ |= planner.deferred_;
+      copies_ += planner.copies_;
+      failed_ = failed_ || planner.failed_ || copies_ > budget_;
+    });
+    if (failed_) return;
+    std::size_t vertices = plan_.vertices.size(), listed = plan_.lists.size();
+    for (Limb& limb : limbs) {
+      limb.vertex_shift = std::exchange(vertices, vertices + limb.plan.vertices.size());
+      limb.list_shift = std::exchange(listed, listed + limb.plan.lists.size());
+    }
+    plan_.vertices.resize(vertices);
+    plan_.lists.resize(listed);
+    share_jobs(threads_, limbs.size(), [&](std::size_t limb) { graft(limbs[limb], root); });
+  }
+
+  void grow_limb(Cut& cut, Limb& limb, double allowance) {
+    constexpr std::size_t kCellsAhead = 8;
+    for (std::size_t i = 0; i < limb.cells.size(); ++i) {
+      if (i + 2 * kCellsAhead < limb.cells.size()) {
+        prefetch_line(limb.cells[i + 2 * kCellsAhead]);
+        prefetch_line(&cut.pieces_of(*limb.cells[i + kCellsAhead]).front());
+        prefetch_line(&cut.pieces_of(*limb.cells[i + kCellsAhead]).back().halvings);
+      }
+      limb.children.push_back(
+          grow(cut.pieces_of(*limb.cells[i]), {cut.mask, limb.cells[i]->value}, 1, allowance));
+    }
+    limb.plan = std::move(plan_);
+  }
+
+  // The root's children are listed first.
+  void graft(const Limb& limb, const Node<kWords>& root) {
+    const auto renumber = [&](std::uint32_t vertex) { return vertex != 0 ? vertex + limb.vertex_shift : 0; };
+    std::ranges::copy(limb.plan.lists, plan_.lists.begin() + limb.list_shift);
+    auto* out = &plan_.vertices[limb.vertex_shift];
+    for (auto vertex : limb.plan.vertices) {
+      vertex.first += limb.list_shift;
+      const auto listed = std::span(plan_.lists).subspan(vertex.first, vertex.count);
+      if (vertex.is_node()) std::ranges::transform(listed, listed.begin(), renumber);
+      *out++ = vertex;
+    }
+    for (std::size_t i = 0; i < limb.cells.size(); ++i)
+      plan_.lists[root.child_for(limb.cells[i]->value)] = renumber(limb.children[i]);
+  }
+
   void choose_mask(Cut& cut, unsigned depth, double allowance) {
     const std::size_t size = cut.size;
-    Key<kWords> candidates{}, zeros{};
-    for (const Piece<kWords>& piece : cut.pieces) {
-      for (std::size_t word = 0; word < kWords; ++word) {
-        candidates[word] |= piece.fixed.value[word];
-        zeros[word] |= piece.fixed.mask[word] & ~piece.fixed.value[word];
-      }
-    }
-    std::ranges::transform(candidates, zeros, candidates.begin(), std::bit_and{});
-    candidates.back() |= UINT32_MAX;  // a cut may make ranges fix more bits of their ports
     const std::size_t most_pieces =
         limits_.defers() ? budget_ : static_cast<std::size_t>(allowance * static_cast<double>(size));
     // A wider node saves levels, but a large one must be sparing with the cache.
@@ -152,7 +249,7 @@ class TreePlanner {
     for (auto bits = std::bit_width(size) + (is_large || !limits_.defers() ? 0 : 2); bits > 0; --bits) {
       failed_ = size > kPiecesWorthAPoll && !keep_going_();
       typename BitChoice<kWords>::Best best;
-      vectorized([&] { best = best_bit(cut, candidates); });
+      vectorized([&] { best = best_bit(cut); });
       const auto [bit, gain] = best;
       if (failed_ || gain <= least_gain) return;
       if (least_gain == 0) least_gain = gain * (is_large ? 0.1F : 0.02F);
@@ -162,22 +259,30 @@ class TreePlanner {
         return;
       }
       std::swap(cut, halved_);
+      if (depth == 0 && limb_bits_.child_count() < kMostLimbs) limb_bits_.mask[bit / 64] |= host::bit(bit);
     }
   }
 
-  typename BitChoice<kWords>::Best best_bit(Cut& cut, const Key<kWords>& candidates) const {
-    constexpr std::size_t kDraws = 256, kPiecesInDraw = 16, kCellsForDraw = 64;
-    BitChoice<kWords> choice(candidates, limits_.decay);
+  typename BitChoice<kWords>::Best best_bit(Cut& cut) const {
+    constexpr std::size_t kDraws = 256, kPiecesInDraw = 16, kCellsForDraw = 64, kMostUnsampled = 1 << 14;
+    BitChoice<kWords> choice(limits_.decay);
     // A cell is drawn in proportion to its size.
-    const std::size_t step = cut.size <= kDraws * kPiecesInDraw ? 1 : cut.size / kDraws;
-    std::size_t undrawn = 0;
+    const std::size_t step = cut.size <= kMostUnsampled ? 1 : cut.size / kDraws;
+    // Each step has one draw, at a random place. Evenly spaced draws would all agree in the first bits
+    // chosen.
+    const auto place_of = [step](std::size_t draw) {
+      return draw * step + multiply_high(static_cast<std::uint32_t>(mix(draw)), step);
+    };
+    std::size_t passed = 0, drawn = 0, next_place = place_of(0);
     // Of very many cells, each that is looked at stands for several. An even stride would fix a bit.
     const std::size_t stride = cut.cells.size() / (kDraws * kCellsForDraw) | 1;
     for (std::size_t number = 0; number < cut.cells.size(); number += stride) {
       const auto& cell = cut.cells[number];
-      if ((undrawn += cell.count * stride) < step) continue;
-      const std::size_t draws = undrawn / step;
-      undrawn %= step;
+      if ((passed += cell.count * stride) <= next_place) continue;
+      std::size_t draws = cell.count;
+      if (step != 1) {
+        for (draws = 0; next_place < passed; ++draws) next_place = place_of(++drawn);
+      }
       const auto sampled = std::min<std::size_t>({cell.count, draws * kPiecesInDraw, choice.kMostSampled});
       choice.add_cell(cut.pieces_of(cell), sampled, draws * step);
     }
@@ -195,15 +300,19 @@ class TreePlanner {
     in_parallel(shares.size(), {},
                 [&](unsigned part) { halve_share(cut, shares[part], bit, most_halvings); });
     halved_.size = 0;
-    auto end = halved_.cells.begin();
+    auto* end = halved_.cells.data();
+    for (const unsigned value : {0, 1}) {
+      for (const Share& share : shares) {
+        const auto& side = share.sides[value];
+        halved_.size += side.end_piece - side.first_piece;
+        end = side.first_cell == end ? side.end_cell : std::copy(side.first_cell, side.end_cell, end);
+      }
+    }
     for (Share& share : shares) {
-      halved_.size += share.end_piece - share.first_piece;
-      const auto cells = std::span(halved_.cells).first(share.end_cell).subspan(share.first_cell);
-      end = cells.data() == &*end ? end + cells.size() : std::copy(cells.begin(), cells.end(), end);
-      for (const std::uint32_t id : share.deferred) deferred_[id] = true;
+      for (const std::uint32_t id : share.deferred) deferred_.add(id);
       share.deferred.clear();
     }
-    halved_.cells.erase(end, halved_.cells.end());
+    halved_.cells.resize(end - halved_.cells.data());
   }
 
   // Keeps none of the items. A cut grows with each bit, so this leaves room for that.
@@ -220,51 +329,64 @@ class TreePlanner {
     std::size_t cell = 0, pieces = 0;
     for (unsigned part = 0; part < parts; ++part) {
       Share& share = shares_[part];
-      const std::size_t first = cell;
-      share.first_piece = 2 * pieces;
-      share.first_cell = 2 * first;
-      if (part + 1 == parts) cell = cut.cells.size();
+      const std::size_t first = cell, first_piece = pieces;
+      if (part + 1 == parts) std::tie(cell, pieces) = std::pair(cut.cells.size(), cut.size);
       for (; cell < cut.cells.size() && pieces + cut.cells[cell].count / 2 < cut.size * (part + 1) / parts;
            ++cell)
         pieces += cut.cells[cell].count;
       share.cells = std::span(cut.cells).first(cell).subspan(first);
+      for (const unsigned value : {0, 1}) {
+        const auto place = static_cast<std::uint32_t>(value * cut.size + first_piece);
+        auto* const cells = halved_.cells.data() + value * cut.cells.size() + first;
+        share.sides[value] = {place, place, cells, cells};
+      }
     }
     return std::span(shares_).first(parts);
   }
 
   void halve_share(Cut& cut, Share& share, unsigned bit, unsigned most_halvings) {
     const unsigned word = bit / 64;
-    const std::uint64_t flag = host::bit(bit), mask = halved_.mask.back();
-    const bool of_port = word == kWords - 1 && flag >> kSignsShift == 0;
+    const std::uint64_t flag = host::bit(bit);
     Piece<kWords>* const out = halved_.pieces.data();
-    auto end = static_cast<std::uint32_t>(share.first_piece);
-    share.end_cell = share.first_cell;
+    auto [zeros, ones] = share.sides;
+    Key<kWords> set{};
+    set[word] = flag;
     for (const auto& cell : share.cells) {
-      const std::span<Piece<kWords>> pieces = cut.pieces_of(cell);
-      share.chosen.resize(std::max(share.chosen.size(), pieces.size()));
-      for (const std::uint64_t side : {std::uint64_t{0}, flag}) {
-        Key<kWords> value = cell.value;
-        value[word] |= side;
-        std::size_t count = 0;
-        for (const Piece<kWords>& piece : pieces) {  // with no branch, since the bit is as random as can be
-          share.chosen[count] = &piece;
-          count += ((piece.fixed.value[word] ^ side) & piece.fixed.mask[word] & flag) == 0 ? 1 : 0;
-        }
-        const std::uint32_t first = end;
-        for (const Piece<kWords>* source : std::span(share.chosen).first(count)) {
-          Piece<kWords>& piece = out[end++] = *source;
-          if ((source->fixed.mask[word] & flag) != 0) continue;
-          const bool reaches = !deferred_[piece.id] && (!of_port || narrow(piece, mask, value.back()));
-          const bool copied =
-              reaches && (!of_port || entries_[piece.id].transport_within(mask, value.back() ^ flag));
-          piece.halvings += copied ? 1 : 0;
-          if (piece.halvings > most_halvings) share.deferred.push_back(piece.id);
-          if (!reaches || piece.halvings > most_halvings) --end;
-        }
-        if (end != first) halved_.cells[share.end_cell++] = {first, end - first, value};
+      const std::uint32_t first_zero = zeros.end_piece, first_one = ones.end_piece;
+      for (const Piece<kWords>& piece : cut.pieces_of(cell)) {
+        // With no branch on the bit, which is as random as can be.
+        Piece<kWords>&zero = out[zeros.end_piece], &one = out[ones.end_piece];
+        zero = piece;
+        one = piece;
+        const unsigned reached = (piece.fixed.mask[word] & flag) != 0
+                                     ? 1 + (piece.fixed.value[word] >> bit % 64 & 1)
+                                     : copy_free(zero, one, cell.value.back(), bit, most_halvings, share);
+        zeros.end_piece += reached & 1;
+        ones.end_piece += reached >> 1;
       }
+      *zeros.end_cell = {first_zero, zeros.end_piece - first_zero, cell.value};
+      *ones.end_cell = {first_one, ones.end_piece - first_one};
+      std::ranges::transform(cell.value, set, ones.end_cell->value.begin(), std::bit_or{});
+      zeros.end_cell += zeros.end_piece != first_zero ? 1 : 0;
+      ones.end_cell += ones.end_piece != first_one ? 1 : 0;
     }
-    share.end_piece = end;
+    share.sides = {zeros, ones};
+  }
+
+  // Finishes the two copies of a piece that does not fix the bit. Bit n of the result says whether the side
+  // with the value n keeps its copy.
+  unsigned copy_free(Piece<kWords>& zero, Piece<kWords>& one, std::uint64_t transport, unsigned bit,
+                     unsigned most_halvings, Share& share) const {
+    if (deferred_.has(zero.id)) return 0;
+    if (bit / 64 == kWords - 1 && bit % 64 < kSignsShift) {
+      const unsigned reached = (narrow(zero, halved_.mask.back(), transport) ? 1 : 0) |
+                               (narrow(one, halved_.mask.back(), transport | host::bit(bit)) ? 2 : 0);
+      if (reached != kBothSides) return reached;
+    }
+    one.halvings = ++zero.halvings;
+    if (zero.halvings <= most_halvings) return kBothSides;
+    share.deferred.push_back(zero.id);
+    return 0;
   }
 
   // Pieces that are in no other cell overlap for good, and stay. Of the others, the best stay while they fit.
@@ -274,7 +396,7 @@ class TreePlanner {
     for (const Piece<kWords>& piece : pieces) {
       room -= piece.halvings != 0 ? 1 : 0;
       if (piece.halvings != 0 && room < 0 && limits_.defers()) {
-        deferred_[piece.id] = true;
+        deferred_.add(piece.id);
       } else {
         plan_.lists.push_back(piece.id);
       }
@@ -296,7 +418,8 @@ class TreePlanner {
   const KeepGoing& keep_going_;
   const unsigned threads_;
   TreePlan<kWords> plan_;
-  std::vector<bool> deferred_;
+  IdSet deferred_;
+  Node<kWords> limb_bits_{};
   std::size_t copies_ = 0, budget_ = SIZE_MAX;
   bool failed_ = false;
 
@@ -356,6 +479,7 @@ std::vector<TreePlan<kWords>> plan_trees(std::span<const Entry<kWords>> entries,
   constexpr unsigned kMostPlanned = kMostTrees - 4;  // edits may need the others
   std::vector<TreePlan<kWords>> plans;
   for (std::vector<std::uint32_t> left = ids_below(entries.size()); !left.empty();) {
+    protocol::ensure(plans.size() < kMostPlanned, "a forest's last tree defers nothing");
     auto plan = plan_next(entries, left, plans.size() + 1 == kMostPlanned, keep_going, threads);
     if (!plan) break;
     plan->find_boughs(threads);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "classifier/forest/scratch.hpp"
 #include "classifier/forest/tree.hpp"
 
 namespace gracetree::classifier {
@@ -27,8 +28,8 @@ struct TreePlan {
   void find_boughs(unsigned threads);
 
   std::uint32_t root = 0;
-  std::vector<Vertex> vertices{1};   // the first is an empty tip
-  std::vector<std::uint32_t> lists;  // of vertices and of entries
+  Scratch<Vertex> vertices{Vertex{}};  // the first is an empty tip
+  Scratch<std::uint32_t> lists;        // of vertices and of entries
   std::vector<std::uint64_t> bough_bytes;
 };
 

@@ -1,4 +1,4 @@
-// Checks of the protocol's invariants, which stay on in every build.
+// Checks of invariants, which stay on in every build.
 #pragma once
 
 #include <stdexcept>
@@ -6,11 +6,11 @@
 
 namespace gracetree::protocol {
 
-/// A bug in the protocol. Nothing catches it: an agent that ends holds frees, and never frees early.
+/// A bug in gracetree. Nothing catches it: an agent that ends holds frees, and never frees early.
 class BrokenInvariant : public std::logic_error {
  public:
   explicit BrokenInvariant(const char* invariant)
-      : std::logic_error(std::string("an invariant of the cluster protocol is broken: ") + invariant) {}
+      : std::logic_error(std::string("an invariant of gracetree is broken: ") + invariant) {}
 };
 
 /// For conditions that no input can make false. Input is checked with require().
