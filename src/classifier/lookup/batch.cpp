@@ -437,6 +437,14 @@ class Batch {
 
 }  // namespace
 
+bool any_has_icmp_type(std::span<const Packet> packets) {
+#ifdef GRACETREE_CLASSIFIER_X86
+  if (vectors_in_use != Vectors::kBaseline && packets.size() >= kLanes)
+    return avx2::any_has_icmp_type(packets);
+#endif
+  return std::ranges::any_of(packets, &Packet::has_icmp_type);
+}
+
 void search_batch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve,
                   std::span<const Packet> packets, const Rule** answers) {
 #ifdef GRACETREE_CLASSIFIER_X86

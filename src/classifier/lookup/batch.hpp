@@ -16,4 +16,7 @@ inline constexpr std::size_t kSiftedBatch = 64;
 void search_batch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve,
                   std::span<const Packet> packets, const Rule** answers);
 
+// As Packet::has_icmp_type() of each, with no branch.
+bool any_has_icmp_type(std::span<const Packet> packets);
+
 }  // namespace gracetree::classifier

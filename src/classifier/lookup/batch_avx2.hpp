@@ -40,6 +40,22 @@ using Slots = std::uint64_t __attribute__((vector_size(32)));
   return done;
 }
 
+// For eight packets or more.
+[[gnu::target("avx2")]] inline bool any_has_icmp_type(std::span<const Packet> packets) {
+  static_assert(offsetof(Packet, protocol) == 12 && offsetof(Packet, tcp_flags.set) == 13);
+  Words types{};
+  for (std::size_t first = 0; first < packets.size(); first += 8) {
+    const auto pair = [eight = &packets[std::min(first, packets.size() - 8)]](std::size_t number) {
+      return reinterpret_cast<const __m256i*>(eight + 2 * number);
+    };
+    const auto last = Words(_mm256_unpackhi_epi64(
+        _mm256_unpackhi_epi32(_mm256_loadu_si256(pair(0)), _mm256_loadu_si256(pair(1))),
+        _mm256_unpackhi_epi32(_mm256_loadu_si256(pair(2)), _mm256_loadu_si256(pair(3)))));
+    types |= last & Words((last & 0xFF) == Packet::kIcmp);
+  }
+  return _mm256_testz_si256(__m256i(types), _mm256_set1_epi32(0xFF00)) == 0;
+}
+
 // A bucket's words. The top bit of each lane of `front_hits` and `back_hits` says that it has the
 // fingerprint.
 struct Line {

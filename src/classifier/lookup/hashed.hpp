@@ -48,6 +48,7 @@ class HashSearch {
     const bool singly = has_wide_rules_ || packets.size() < kFewForVectors;
     if (!singly) search_batch(index_, only_, sieve_, packets, answers);
     // The vectors take an ICMP type for flags in every rule.
+    if (!singly && !any_has_icmp_type(packets)) return;
     for (std::size_t i = 0; i < packets.size(); ++i) {
       if (singly || packets[i].has_icmp_type()) answers[i] = find(packets[i], kAnyVersion);
     }
