@@ -30,7 +30,7 @@ struct BestLanes {
   std::uint32_t lanes = 0;  // never none, once a leaf has been tested
 };
 
-struct Portable {
+struct Portable : AnyMachineBits {
   static KeySet at_most(const PerKey& values, const PerKey& limits) {
     KeySet keys = 0;
     for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] <= limits[key] ? 1U : 0U) << key;
@@ -42,8 +42,6 @@ struct Portable {
     for (unsigned key = 0; key < kKeysAtOnce; ++key) keys |= (values[key] & 1) << key;
     return keys;
   }
-
-  static std::uint64_t extract(std::uint64_t word, std::uint64_t mask) { return extract_bits(word, mask); }
 
   template <std::size_t kWords>
   static std::uint32_t lanes(const Leaf<kWords>& leaf, const Key<kWords>& key) {
@@ -73,6 +71,7 @@ struct Avx2 {
   [[gnu::target("bmi2")]] static std::uint64_t extract(std::uint64_t word, std::uint64_t mask) {
     return _pext_u64(word, mask);
   }
+  static int count(std::uint64_t word) { return std::popcount(word); }
 
   [[gnu::target("avx2")]] static __m256i load(const void* lanes) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(lanes));
@@ -252,7 +251,10 @@ class Descent {
   }
 
   // Most packets match nothing in a block list, and half of a leaf's lines are enough to tell.
-  bool tests_sources_first() const { return kLarge && kWords == kIpv6Words && forest_.lists_ipv6_sources; }
+  template <Round kRound>
+  bool tests_sources_first() const {
+    return kRound == Round::kFirst && kLarge && kWords == kIpv6Words && forest_.lists_ipv6_sources;
+  }
 
   template <Round kRound>
   void enter(Edge root, KeySet keys, Walks& walks, Progress& progress) const {
@@ -291,7 +293,7 @@ class Descent {
     }
     const std::size_t first = progress.count;
     for_each_key(keys, [&](std::size_t key) {
-      const Edge edge = node.children()[masks.template child_for<Machine::extract>(keys_[key])].load();
+      const Edge edge = node.children()[masks.template child_for<Machine>(keys_[key])].load();
       const std::size_t walk = kRound == Round::kFirst ? key : progress.count++;
       if (kRound == Round::kLater) walks.keys[walk] = key;
       walks.places[walk] = targets[key] = edge.target;
@@ -305,7 +307,7 @@ class Descent {
   void pass(Node<kWords>& node, const Node<kWords>& masks, std::size_t walk, Walks& walks,
             Progress& progress) const {
     SharedEdge& edge =
-        node.children()[masks.template child_for<Machine::extract>(keys_[walks.template key<kRound>(walk)])];
+        node.children()[masks.template child_for<Machine>(keys_[walks.template key<kRound>(walk)])];
     if (!kLarge) return follow<kRound>(edge, walk, walks, progress);
     prefetch_line(&edge);
     walks.places[walk] = static_cast<std::uint32_t>(reinterpret_cast<std::byte*>(&edge) - memory_.base);
@@ -321,7 +323,7 @@ class Descent {
     if (!kLarge) return;
     const std::uint32_t target =
         kRound == Round::kFirst ? edge.target : if_at_most(edge.bound, limit, edge.target, 0U);
-    tests_sources_first() ? prefetch_sources(memory_, target) : prefetch_leaf(memory_, target);
+    tests_sources_first<kRound>() ? prefetch_sources(memory_, target) : prefetch_leaf(memory_, target);
   }
 
   template <Round kRound>
@@ -340,7 +342,7 @@ class Descent {
       });
     }
     WalkSet at_leaves = progress.arrived;
-    if (tests_sources_first()) {
+    if (tests_sources_first<kRound>()) {
       at_leaves = with_addresses_held<kRound, kPieces / 2>(at_leaves, walks);
       host::for_each_bit(at_leaves, [&](std::size_t walk) { prefetch_leaf(memory_, walks.places[walk]); });
     }
@@ -395,7 +397,7 @@ void descend_alone(const Forest& forest, const Key<kWords>& key, const Score& li
     if (edge.target == 0) return;
     while (edge.bound <= limit && !edge.is_leaf()) {
       Node<kWords>& node = memory.node(edge.target);
-      edge = node.children()[node.template child_for<Machine::extract>(key)].load();
+      edge = node.children()[node.template child_for<Machine>(key)].load();
     }
     if (edge.bound <= limit) test(edge);
   }
@@ -430,7 +432,7 @@ void prefetch_way(const Forest& forest, const Key<kWords>& key, Reach reach) {
       const Edge edge = root.load();
       if (!edge.is_node()) return;
       Node<kWords>& node = memory.node(edge.target);
-      const SharedEdge& first = node.children()[node.template child_for<Machine::extract>(key)];
+      const SharedEdge& first = node.children()[node.template child_for<Machine>(key)];
       reach == Reach::kEdges ? prefetch_line(&first) : prefetch_leaf(memory, first.load().target);
     }
   });

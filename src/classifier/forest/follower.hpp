@@ -13,7 +13,6 @@
 // epochs find it. An erasure that cannot be made at once is left out, and the forest is planned again.
 #pragma once
 
-#include "classifier/forest/descent.hpp"
 #include "classifier/forest/link_log.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/writer_lock.hpp"
@@ -30,12 +29,8 @@ class Follower {
         root_(TableAccess::header(table).root_in(heap_)),
         first_seen_(forest()) {}
 
-  // Asks for the lines that linking or erasing a rule with this match will read: first for Reach::kEdges, and
-  // a cache miss later for Reach::kTargets.
-  void prefetch(const Match& match, Reach reach) const {
-    if (first_seen_ != nullptr && first_seen_->is_large && !match.is_wide())
-      prefetch_way(*first_seen_, ipv4_key(match.first_packet()), reach);
-  }
+  // Null if the table had none when this follower was made.
+  const Forest* first_seen() const { return first_seen_; }
 
   void linked(SlotPosition position) const {
     if (first_seen_ != nullptr) add(position);

@@ -26,6 +26,7 @@ class LinkLog {
     for (;;) {
       const std::uint64_t number = count();
       host::Word& word = records_[number % kSize];
+      prefetch_line(&records_[(number + kRecordsAhead) % kSize]);
       const std::uint64_t old = word.load();
       if (count() != number) continue;
       const std::uint64_t bits = stamp_of(number) | std::uint64_t{record.event == Event::kErased} << 32 |
@@ -60,6 +61,7 @@ class LinkLog {
 
  private:
   static constexpr std::uint64_t kSize = 32'000;
+  static constexpr std::uint64_t kRecordsAhead = 16;
   static constexpr unsigned kStampShift = 33;
 
   static std::uint64_t stamp_of(std::uint64_t number) { return (number + 1) << kStampShift; }

@@ -8,14 +8,10 @@
 
 namespace gracetree::classifier {
 
+// The bits that all the keys of an entry share.
 template <std::size_t kWords>
-class TouchedChildren {
- public:
-  // `cell` is the node's, and the entry touches it.
-  TouchedChildren(const Entry<kWords>& entry, const Node<kWords>& node, const Pattern<kWords>& cell)
-      : entry_(entry), cell_(cell) {
-    Pattern<kWords> fixed = entry.fixed;
-    std::uint64_t of_ranges = 0;
+struct Outline {
+  explicit Outline(const Entry<kWords>& entry) : fixed(entry.fixed) {
     for (unsigned side = 0; side < entry.ports.size(); ++side) {
       const auto [low, high] = entry.ports[side];
       const std::uint64_t shared = 0xFFFF & 0xFFFF << std::bit_width<std::uint32_t>(low ^ high);
@@ -23,6 +19,36 @@ class TouchedChildren {
       fixed.value.back() |= (low & shared) << 16 * side;
       if (high - low + shared != 0xFFFF) of_ranges |= std::uint64_t{0xFFFF} << 16 * side;
     }
+  }
+
+  bool fixes(const Key<kWords>& mask) const {
+    std::uint64_t free = 0;
+    for (std::size_t word = 0; word < kWords; ++word) free |= mask[word] & ~fixed.mask[word];
+    return free == 0;
+  }
+
+  // A bound on the number of a node's children that the entry touches.
+  std::size_t fewest_children(Key<kWords> mask) const {
+    mask.back() &= ~of_ranges;
+    int free = 0;
+    for (std::size_t word = 0; word < kWords; ++word)
+      free += AnyMachineBits::count(mask[word] & ~fixed.mask[word]);
+    return std::size_t{1} << free;
+  }
+
+  Pattern<kWords> fixed;
+  std::uint64_t of_ranges = 0;  // in the transport word, each port whose range is no prefix
+};
+
+template <std::size_t kWords>
+class TouchedChildren {
+ public:
+  // `cell` is the node's, and the entry touches it.
+  TouchedChildren(const Entry<kWords>& entry, const Outline<kWords>& outline, const Node<kWords>& node,
+                  const Pattern<kWords>& cell)
+      : entry_(entry), cell_(cell) {
+    const Pattern<kWords>& fixed = outline.fixed;
+    const std::uint64_t of_ranges = outline.of_ranges;
     first_ = node.child_for(fixed.value);
     auto steps = ~static_cast<std::uint32_t>(node.child_for(fixed.mask));
     for (std::uint8_t word = kWords; word-- > 0;) {
@@ -33,14 +59,6 @@ class TouchedChildren {
         steps &= steps - 1;
       });
     }
-  }
-
-  bool is_single() const { return free_count_ == 0; }
-
-  // A bound on their number.
-  std::size_t fewest() const {
-    return std::size_t{1} << std::count_if(free_.begin(), free_.begin() + free_count_,
-                                           [](const FreeBit& bit) { return !bit.is_of_range; });
   }
 
   // Calls `visit(child, cell)` for each, in order, while that returns true.

@@ -39,33 +39,45 @@ class SharedEdge {
   host::Word bits_ = std::bit_cast<std::uint64_t>(Edge{});
 };
 
-// x86's pext, or else the same a run of bits at a time.
-inline std::uint64_t extract_bits(std::uint64_t word, std::uint64_t mask) {
-  std::uint64_t bits = 0;
+// x86's pext and popcnt if the machine has them, for code that is not compiled for one kind of machine.
+struct AnyMachineBits {
+  static std::uint64_t extract(std::uint64_t word, std::uint64_t mask) {
+    std::uint64_t bits = 0;
 #ifdef GRACETREE_CLASSIFIER_X86
-  if (vectors_in_use != Vectors::kBaseline) {
-    asm volatile("pext %2, %1, %0" : "=r"(bits) : "r"(word), "r"(mask));
+    if (vectors_in_use != Vectors::kBaseline) [[likely]] {
+      asm volatile("pext %2, %1, %0" : "=r"(bits) : "r"(word), "r"(mask));
+      return bits;
+    }
+#endif
+    for (int filled = 0; mask != 0;) {
+      const int start = std::countr_zero(mask);
+      const std::uint64_t rest = mask & (mask + (mask & -mask));
+      bits |= (word & (mask ^ rest)) >> start << filled;
+      filled += std::countr_one(mask >> start);
+      mask = rest;
+    }
     return bits;
   }
+
+  static int count(std::uint64_t word) {
+#ifdef GRACETREE_CLASSIFIER_X86
+    if (vectors_in_use != Vectors::kBaseline) [[likely]] {
+      asm volatile("popcnt %0, %0" : "+r"(word) : : "cc");
+      return static_cast<int>(word);
+    }
 #endif
-  for (int filled = 0; mask != 0;) {
-    const int start = std::countr_zero(mask);
-    const std::uint64_t rest = mask & (mask + (mask & -mask));
-    bits |= (word & (mask ^ rest)) >> start << filled;
-    filled += std::countr_one(mask >> start);
-    mask = rest;
+    return std::popcount(word);
   }
-  return bits;
-}
+};
 
 // An edge for each value of the mask's bits follows the node.
 template <std::size_t kWords>
 struct Node {
-  template <auto kExtract = extract_bits>
+  template <typename Bits = AnyMachineBits>
   std::size_t child_for(const Key<kWords>& key) const {
     std::size_t child = 0;
     for (std::size_t word = 0; word < kWords; ++word)
-      child = child << std::popcount(mask[word]) | kExtract(key[word], mask[word]);
+      child = child << Bits::count(mask[word]) | Bits::extract(key[word], mask[word]);
     return child;
   }
   std::size_t child_count() const { return child_for(mask) + 1; }
@@ -124,6 +136,20 @@ struct alignas(64) Leaf {
   }
 
   Score score(unsigned lane) const { return scores[lane].load(host::kRelaxed); }
+
+  // Bit i is set if lane i has the score.
+  std::uint32_t lanes_with(Score wanted) const {
+#ifdef GRACETREE_CLASSIFIER_X86
+    const auto* const halves = reinterpret_cast<const __m128i*>(&scores);
+    const __m128i all = _mm_set1_epi32(static_cast<int>(wanted));
+    const __m128i same = _mm_packs_epi32(_mm_cmpeq_epi32(halves[0], all), _mm_cmpeq_epi32(halves[1], all));
+    return static_cast<std::uint32_t>(_mm_movemask_epi8(_mm_packs_epi16(same, __m128i{})));
+#else
+    std::uint32_t lanes = 0;
+    for (unsigned lane = 0; lane < kLeafLanes; ++lane) lanes |= (score(lane) == wanted ? 1U : 0U) << lane;
+    return lanes;
+#endif
+  }
 
   bool holds(unsigned lane, const Key<kWords>& key) const {
     for (std::size_t piece = 0; piece < kPieces; ++piece) {

@@ -13,7 +13,7 @@ constexpr std::size_t kCheapEnough = 4;
 constexpr std::size_t kCostOfFullLeaf = 3;
 constexpr std::size_t kCostOfChain = 12;
 constexpr std::size_t kCostOfPassingTree = 128;
-constexpr std::array<std::size_t, 2> kCostLimits = {16, 4096};
+constexpr std::array<std::size_t, 4> kCostLimits = {16, 80, 512, 4096};
 
 template <std::size_t kWords>
 class TreeEditor {
@@ -23,6 +23,7 @@ class TreeEditor {
         memory_(forest.memory<kWords>()),
         roots_(forest.roots[Forest::family_of(kWords)]),
         entry_(entry),
+        outline_(entry),
         identity_(identity) {}
 
   bool insert() {
@@ -58,21 +59,34 @@ class TreeEditor {
   // Calls `visit(edge, cell)` for each edge whose cell the entry touches, parents first. False if that
   // returned false, or one node has more than `most` such edges.
   template <typename Visit>
-  bool for_each_edge(SharedEdge& edge, const Cell& cell, std::size_t most, const Visit& visit) const {
-    const Edge seen = edge.load();
-    if (!visit(edge, cell)) return false;
-    if (!seen.is_node()) return true;
-    Node<kWords>& node = memory_.node(seen.target);
-    Children children(entry_, node, cell);
-    return children.fewest() <= most && look_ahead(node, children, most) &&
-           children.for_each([&](std::size_t child, const Cell& part) {
-             return for_each_edge(node.children()[child], part, most, visit);
-           });
+  bool for_each_edge(SharedEdge& top, Cell cell, std::size_t most, const Visit& visit) const {
+    for (SharedEdge* edge = &top;;) {
+      const Edge seen = edge->load();
+      if (!visit(*edge, cell)) return false;
+      if (!seen.is_node()) return true;
+      Node<kWords>& node = memory_.node(seen.target);
+      if (!outline_.fixes(node.mask))
+        return outline_.fewest_children(node.mask) <= most && for_each_edge_below(node, cell, most, visit);
+      for (std::size_t word = 0; word < kWords; ++word) {
+        cell.mask[word] |= node.mask[word];
+        cell.value[word] |= node.mask[word] & outline_.fixed.value[word];
+      }
+      edge = &node.children()[node.child_for(outline_.fixed.value)];
+    }
+  }
+
+  template <typename Visit>
+  [[gnu::noinline]] bool for_each_edge_below(Node<kWords>& node, const Cell& cell, std::size_t most,
+                                             const Visit& visit) const {
+    Children children(entry_, outline_, node, cell);
+    return look_ahead(node, children, most) && children.for_each([&](std::size_t child, const Cell& part) {
+      return for_each_edge(node.children()[child], part, most, visit);
+    });
   }
 
   // Overlaps the cache misses of the first few children. False if there are more than `most`.
   bool look_ahead(Node<kWords>& node, Children& children, std::size_t most) const {
-    if (children.is_single() || !forest_.is_large) return true;
+    if (!forest_.is_large) return true;
     std::array<const SharedEdge*, 64> edges;
     std::size_t count = 0;
     children.for_each([&](std::size_t child, const Cell&) {
@@ -115,9 +129,7 @@ class TreeEditor {
 
   // kLeafLanes if there is none.
   static unsigned free_lane(const OwnLeaf& leaf) {
-    unsigned lane = 0;
-    while (lane < kLeafLanes && leaf.score(lane) != kNoScore) ++lane;
-    return lane;
+    return std::countr_zero(leaf.lanes_with(kNoScore) | 1U << kLeafLanes);
   }
 
   // Not for writing: most sampled leaves stay as they are, and must stay in the readers' caches.
@@ -150,8 +162,8 @@ class TreeEditor {
 
   // kLeafLanes if the leaf lacks the entry.
   unsigned lane_of_entry(const OwnLeaf& leaf) const {
-    for (unsigned lane = 0; lane < kLeafLanes; ++lane) {
-      if (leaf.score(lane) != entry_.score) continue;
+    for (std::uint32_t lanes = leaf.lanes_with(entry_.score); lanes != 0; lanes &= lanes - 1) {
+      const unsigned lane = std::countr_zero(lanes);
       Entry<kWords> other = leaf.get(lane);
       if (identity_ == Identity::kWithoutPosition) other.position = entry_.position;
       if (other == entry_) return lane;
@@ -285,6 +297,7 @@ class TreeEditor {
   const TreeMemory<kWords> memory_;
   Forest::Roots& roots_;
   const Entry<kWords>& entry_;
+  const Outline<kWords> outline_;
   const Identity identity_;
   std::uint32_t* open_leaf_ = nullptr;  // of the tree that takes the entry
   const OwnLeaf* last_leaf_ = nullptr;  // known to have the entry; neighbouring cells often share it

@@ -27,14 +27,6 @@ bool is_crowded(const Index& index, Probe home) {
   return walk(index, home, [&](const IndexEntry&) { return ++rules == kCrowd; });
 }
 
-// The tuples that take the rule, and use as much of each address as its first rung; see ladder(). In a
-// coarser one, many packets that the rule cannot match would read it. So the order in which rules come
-// matters little.
-TupleSet fine_takers(const Index& index, const Match& match) {
-  const Tuple own = Tuple::of(match);
-  return tuples_between(index, {round_down(own.source, 8), round_down(own.destination, 8)}, own);
-}
-
 // Among equals, the first. There is at least one.
 Choice most_specific(const Index& index, TupleSet tuples) {
   unsigned best = 0;
@@ -50,9 +42,9 @@ Probe home_of(const Index& index, const Match& match, unsigned tuple) {
 }
 
 // The most specific tuple with room under the rule's key, or failing that the most specific of all.
-Choice best_listed(const Index& index, const Match& match) {
+Choice best_listed(const Index& index, const Match& match, Takers takers) {
   Choice first;
-  for (TupleSet left = fine_takers(index, match); left != 0;) {
+  for (TupleSet left = takers.fine; left != 0;) {
     Choice choice = most_specific(index, left);
     choice.home = home_of(index, match, choice.number);
     choice.crowded = is_crowded(index, choice.home);
@@ -65,12 +57,12 @@ Choice best_listed(const Index& index, const Match& match) {
 
 // The rule's tuple, as index.hpp defines it. Tuples that are listed later cannot change it, so the way that
 // counted a rule as overflowed is always the way that uncounts it.
-unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint,
+unsigned oldest_with(const Index& index, const Match& match, Fingerprint fingerprint, Takers takers,
                      std::optional<unsigned> known = {}) {
   unsigned oldest = known.value_or(0);
   std::uint32_t rank = known ? index.header->tuples[oldest].age_rank : kMaxTuples;
   if (rank == 0) return oldest;
-  host::for_each_bit(tuples_between(index, {}, Tuple::of(match)), [&](unsigned number) {
+  host::for_each_bit(takers.all, [&](unsigned number) {
     const std::uint32_t own = index.header->tuples[number].age_rank;
     if (own < rank && home_of(index, match, number).fingerprint == fingerprint) {
       oldest = number;
@@ -181,15 +173,17 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
     shape.destination_port = round_down(shape.destination_port, 16);
     list_tuple(index, shape);
   }
-  Choice choice = best_listed(index, key.match);
+  Takers takers = takers_of(index, key.match);
+  Choice choice = best_listed(index, key.match, takers);
   if (choice.crowded) {
     for (const Tuple& tuple : ladder(Tuple::of(key.match))) {
       if (tuple.bits() <= choice.bits || !list_tuple(index, tuple)) continue;
-      choice = best_listed(index, key.match);
+      takers = takers_of(index, key.match);
+      choice = best_listed(index, key.match, takers);
       if (!choice.crowded) break;
     }
   }
-  const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, choice.number);
+  const unsigned tuple = oldest_with(index, key.match, choice.home.fingerprint, takers, choice.number);
   lower_bound(index.header->tuples[tuple], key.number);
   index.header->sieve.admit(key.match, tuple, index.is_large());
   return tuple == choice.number ? choice.home : home_of(index, key.match, tuple);
@@ -197,14 +191,14 @@ Vacancy occupy(const Index& index, const RuleKey& key, Take take) {
 
 [[gnu::flatten]] std::optional<Probe> likely_home(const Index& index, const Match match) {
   if (match.is_wide()) return index.wide_home(match);
-  const TupleSet tuples = fine_takers(index, match);
+  const TupleSet tuples = takers_of(index, match).fine;
   return tuples != 0 ? std::optional(home_of(index, match, most_specific(index, tuples).number))
                      : std::nullopt;
 }
 
 [[gnu::flatten]] unsigned tuple_of(const Index& index, Ref held) {
   const Match& match = index.rule(held)->key.match;
-  return match.is_wide() ? kWideTuple : oldest_with(index, match, held.tag());
+  return match.is_wide() ? kWideTuple : oldest_with(index, match, held.tag(), takers_of(index, match));
 }
 
 Vacancy reserve_slot(const Index& index, const RuleKey& key) {
@@ -214,9 +208,11 @@ Vacancy reserve_slot(const Index& index, const RuleKey& key) {
 [[gnu::flatten]] Release release_slot(const Index& index, const RuleKey key, Vacancy vacancy) {
   const bool may_prune = index.numbers().remove(key, vacancy.position);
   const std::uint32_t bucket = Index::bucket_of(vacancy.position);
-  Probe probe = key.match.is_wide()
-                    ? index.wide_home(key.match)
-                    : home_of(index, key.match, oldest_with(index, key.match, vacancy.fingerprint));
+  Probe probe =
+      key.match.is_wide()
+          ? index.wide_home(key.match)
+          : home_of(index, key.match,
+                    oldest_with(index, key.match, vacancy.fingerprint, takers_of(index, key.match)));
   unsigned passed = stuck_steps(index, probe);
   if (passed != 0 && !lies_ahead(index, probe = index.after(probe, passed), passed, bucket))
     return {passed, may_prune};

@@ -10,8 +10,14 @@
 
 namespace gracetree::classifier {
 
-// The listed tuples whose lengths are at least those of `least`, and which take a rule that fixes `most`.
-TupleSet tuples_between(const Index& index, Tuple least, Tuple most);
+// The listed tuples that take a plain match.
+struct Takers {
+  TupleSet all = 0;
+  // These use every whole byte that the match fixes of each address. In a coarser tuple, many packets that
+  // the rule cannot match would read it. So the order in which rules come matters little.
+  TupleSet fine = 0;
+};
+Takers takers_of(const Index& index, const Match& match);
 
 // A slot, and what it held.
 struct IndexEntry {
@@ -60,7 +66,7 @@ bool walk(const Index& index, Probe home, Visit visit) {
 template <typename Visit>
 bool for_each_taker(const Index& index, const Match& match, Visit visit) {
   if (match.is_wide()) return visit(kWideTuple, Tuple{});
-  for (TupleSet left = tuples_between(index, {}, Tuple::of(match)); left != 0; left &= left - 1) {
+  for (TupleSet left = takers_of(index, match).all; left != 0; left &= left - 1) {
     const auto number = static_cast<unsigned>(std::countr_zero(left));
     if (visit(number, Tuple::unpack(index.header->tuples[number].packed.load()))) return true;
   }

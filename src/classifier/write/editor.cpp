@@ -10,6 +10,7 @@
 #include "classifier/forest/compiler.hpp"
 #include "classifier/forest/follower.hpp"
 #include "classifier/index/placement.hpp"
+#include "cluster/protocol/invariant.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -23,10 +24,16 @@ bool has_known_kind(Processor& processor, const Disposal& disposal) {
   return disposal.kind == Kind::heap || processor.replace(std::span<Swap>{}, disposal).status == Status::ok;
 }
 
+bool brings_match(const Edit& edit) {
+  return (edit.operation == Operation::kInsert || edit.target == Target::kNumberWithNewMatch) &&
+         edit.key.match.valid();
+}
+
 }  // namespace
 
 // False if the table is at another revision than the terms ask for.
 bool Editor::open(const Terms& terms) {
+  protocol::ensure(is_settled(), "a table's change begins with an empty journal");
   before_ = after_ = table_.totals();
   after_.revision = terms.revision.value_or(before_.revision + 1);
   after_.mark = terms.mark.value_or(before_.mark);
@@ -47,6 +54,9 @@ void Editor::write_totals() {
 }
 
 Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep_old, Ref expected) {
+  scout_.finish();
+  const bool is_lone = edits.size() == 1 && !in_run_ && index_;
+  if (is_lone) prefetch_number(edits.front());
   Result result;
   how_.keep_old = keep_old;
   const bool firm = lock_.has(Workspace::kFirm);
@@ -63,10 +73,11 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   }
   index_ = header_.index_in(table_.domain().base());
   epoch_ = header_.load_phase().epoch();
+  if (is_lone && index_) prefetch_slots(edits.front());
   if (edits.size() > 1 && header_.wants_staging(epoch_)) postponed_.emplace();
   for (std::uint32_t i = 0; result && i < edits.size(); ++i) {
-    if (edits.size() > kMostPrefetched && i % kMostPrefetched == 0)
-      prefetch_edits(index_, processor_, edits.subspan(i, std::min(kMostPrefetched, edits.size() - i)));
+    if (index_ && edits.size() > 1 && i % kMostPrefetched == 0)
+      prefetch_together(edits.subspan(i, std::min(kMostPrefetched, edits.size() - i)));
     result = make(edits[i], firm && edits.size() == 1 && !header_.wants_staging(epoch_), expected);
     result.edit = i;
   }
@@ -85,6 +96,44 @@ Result Editor::change(std::span<const Edit> edits, const Terms& terms, bool keep
   if (result && keep_old) table_.domain().set_apart(result.old_block);
   result.revision = result ? after_.revision : before_.revision;
   return result;
+}
+
+Scout& Editor::new_scout() {
+  scout_.start(Follower(table_, processor_).first_seen());
+  return scout_;
+}
+
+// The erasures come after the whole change, and are left to prefetch_unlinks().
+void Editor::prefetch_together(std::span<const Edit> edits) {
+  new_scout();
+  for (const Edit& edit : edits) {
+    if (brings_match(edit)) scout_.expect_link(edit.key.match);
+  }
+  std::array<Ref, kMostPrefetched> blocks;
+  const std::span<const Ref> found = prefetch_edits(index_, processor_, edits, blocks);
+  const auto keeps_match = [](const Edit& edit) { return edit.replaces() && !brings_match(edit); };
+  if (std::ranges::any_of(edits, keeps_match)) {
+    for (const Ref block : found) {
+      if (is_block(block)) scout_.expect_link(index_.rule(block)->key.match);
+    }
+  }
+  scout_.finish();
+}
+
+// A lone edit waits in turn for its number's bucket, its slot and its rule. The change is opened during the
+// first wait, and the new match's bucket is found during the second.
+void Editor::prefetch_number(const Edit& edit) {
+  prefetch_to_write(&index_.numbers().home(edit.key.number));
+  new_scout();
+  if (brings_match(edit)) scout_.expect_link(edit.key.match);
+}
+
+void Editor::prefetch_slots(const Edit& edit) {
+  if (const auto position = index_.numbers().guess(edit.key.number))
+    prefetch_to_write(&index_.slot(*position));
+  if (!brings_match(edit)) return;
+  if (const auto home = likely_home(index_, edit.key.match)) prefetch_to_write(&index_.buckets[home->bucket]);
+  scout_.step();
 }
 
 // Commits the staged change, or undoes it. False if the lock is lost.
@@ -106,6 +155,7 @@ Editor::~Editor() {
 }
 
 bool Editor::begin_run() {
+  protocol::ensure(lock_.has(Workspace::kFirm), "a run of changes has a lock that cannot be taken");
   if (settle({}) != Status::ok) return false;
   in_run_ = true;
   after_ = table_.totals();
@@ -127,25 +177,19 @@ void Editor::open_in_run(const Stamp& stamp) {
   how_.disposal = {.note = {stamp.note}, .gate = stamp.gate};
 }
 
-// The prefetches are as in make().
 [[gnu::flatten]] Status Editor::insert(const Rule& rule, std::uint32_t bytes, const Stamp& stamp) {
-  const Follower follower(table_, processor_);
-  follower.prefetch(rule.key.match, Reach::kEdges);
+  scout_.finish();
   open_in_run(stamp);
   after_.bytes += Domain::rounded_bytes(bytes);
   ++after_.rules;
-  follower.prefetch(rule.key.match, Reach::kTargets);
   return conclude_in_run(link(rule, bytes, nullptr));
 }
 
 [[gnu::flatten]] Status Editor::erase(const IndexEntry& entry, const Stamp& stamp) {
-  const Match& match = index_.rule(entry.held)->key.match;
-  const Follower follower(table_, processor_);
-  follower.prefetch(match, Reach::kEdges);
+  scout_.finish();
   open_in_run(stamp);
   after_.bytes -= table_.domain().block_bytes(entry.held);
   --after_.rules;
-  follower.prefetch(match, Reach::kTargets);
   return conclude_in_run(mark_dead(entry));
 }
 
@@ -166,14 +210,9 @@ Status Editor::conclude_in_run(Status staged) {
 
 [[gnu::noinline]] Status Editor::replace_staged(const IndexEntry& entry, Draft& draft, bool same_match) {
   StoredRule& next = *draft.as<StoredRule>();
-  const Match& old_match = index_.rule(entry.held)->key.match;
-  const Follower follower(table_, processor_);  // The prefetches are as in make().
-  follower.prefetch(next.rule.key.match, Reach::kEdges);
-  follower.prefetch(old_match, Reach::kEdges);
+  scout_.finish();
   next.renew(Lifetime::from(epoch_ + 1), same_match);
   if (!begin()) return Status::conflict;
-  follower.prefetch(next.rule.key.match, Reach::kTargets);
-  follower.prefetch(old_match, Reach::kTargets);
   Status status = link(draft);
   if (status == Status::ok) status = mark_dead(entry);
   return conclude_in_run(status);
@@ -182,16 +221,16 @@ Status Editor::conclude_in_run(Status staged) {
 // Stages the edit, or makes it in place if it may and the edit keeps its rule's match.
 Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (!edit.valid()) return result_of(Status::invalid);
-  // The misses of linking and unlinking overlap those of the steps before.
-  const Follower follower(table_, processor_);
-  const bool brings_match =
-      edit.operation == Operation::kInsert || edit.target == Target::kNumberWithNewMatch;
-  if (brings_match) follower.prefetch(edit.key.match, Reach::kEdges);
   IndexEntry entry;
   const auto in_next_epoch = [this](const StoredRule& version) {
     return version.lifetime().includes(epoch_ + 1) && !(postponed_ && postponed_->contains(&version));
   };
-  const Outcome found = find_target(index_, edit, in_next_epoch, entry);
+  const auto fetch = [this](const IndexEntry& candidate) {
+    prefetch_to_write(index_.rule(candidate.held));
+    processor_.prefetch(candidate.held);
+    scout_.step();
+  };
+  const Outcome found = find_target(index_, edit, in_next_epoch, entry, fetch);
   if (expected && entry.held.offset() != expected.offset()) return result_of(Status::conflict);
   Result result;
   if (edit.operation == Operation::kInsert) {
@@ -201,6 +240,10 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
     if (found != Outcome::kDone) return {.outcome = found};
     result.before = *index_.rule(entry.held);
     result.old_block = entry.held;
+    if (!may_swap || !edit.replaces() || edit.target == Target::kNumberWithNewMatch) {
+      scout_.step();
+      scout_.expect_erasure(result.before.key);
+    }
     const std::size_t old_bytes = table_.domain().block_bytes(entry.held);
     // A version that could never be retired would hold up every later change.
     if (old_bytes > TableAccess::retired_limit(table_) && how_.disposal.gate == 0 && !how_.keep_old)
@@ -223,10 +266,8 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
   if (may_swap && same_key) {
     status = replace_in_place(entry, result.after, bytes, details.get());
   } else {
-    if (entry.held) follower.prefetch(result.before.key.match, Reach::kEdges);
-    if (brings_match) follower.prefetch(edit.key.match, Reach::kTargets);
     if (edit.operation != Operation::kErase) status = link(result.after, bytes, details.get());
-    if (entry.held) follower.prefetch(result.before.key.match, Reach::kTargets);
+    scout_.step();
     if (status == Status::ok && entry.held) status = end_version(entry);
   }
   return status == Status::ok ? result : result_of(status);
@@ -267,6 +308,7 @@ Status Editor::link(Draft& draft) {
       in_series(how_) ? series_.replace(slot, {}, draft, how_.disposal) : processor_.replace(slot, {}, draft);
   if (status != Status::ok) return status;
   rebuilder_.mirror(vacancy.position, {}, block);
+  scout_.step();
   Follower(table_, processor_).linked(vacancy.position);
   return Status::ok;
 }
@@ -350,19 +392,35 @@ Status Editor::unlink_dead() {
   return Status::ok;
 }
 
+// For the journal's entries from `first` to `end`.
+void Editor::prefetch_unlinks(std::uint32_t first, std::uint32_t end) {
+  const auto touches = std::span(journal_.touches).first(end).subspan(first);
+  for (const auto& entered : touches) {
+    const Journal::Touch touch = entered.load();
+    prefetch_to_write(&index_.slot(touch.position));
+    prefetch_line(index_.rule(touch.block));
+  }
+  new_scout();
+  for (const auto& entered : touches) {
+    const Ref held = index_.slot(entered.load().position).load();
+    if (!is_block(held) || !index_.stored(held).lifetime().dead()) continue;
+    const RuleKey& key = index_.rule(held)->key;
+    processor_.prefetch(held);
+    prefetch_to_write(&index_.numbers().home(key.number));
+    scout_.expect_erasure(key);
+  }
+  scout_.finish();
+}
+
 // An entry stays in the journal until all its work is done. A call after a refusal repeats nothing.
 Status Editor::unlink_listed() {
-  constexpr std::uint32_t kAhead = 16;
+  constexpr std::uint32_t kTouchesOfEdit = 2, kTogether = kTouchesOfEdit * kMostPrefetched;
+  std::uint32_t unfetched = journal_.touched.load(kRelaxed);
   for (std::uint32_t left = journal_.touched.load(kRelaxed); left-- > 0;
        journal_.touched.store(left, kRelease)) {
-    if (left >= 2 * kAhead) {
-      const Journal::Touch later = journal_.touches[left - 2 * kAhead].load();
-      prefetch_to_write(&index_.slot(later.position));
-      __builtin_prefetch(index_.rule(later.block));
-      processor_.prefetch(later.block);
-      if (const Ref sooner = index_.slot(journal_.touches[left - kAhead].load().position).load();
-          is_block(sooner))
-        prefetch_to_write(&index_.numbers().home(index_.rule(sooner)->key.number));
+    if (left < unfetched && left >= kTouchesOfEdit) {
+      unfetched -= std::min(unfetched, kTogether);
+      prefetch_unlinks(unfetched, left + 1);
     }
     const Journal::Touch touch = journal_.touches[left].load();
     Slot& slot = index_.slot(touch.position);
@@ -388,6 +446,7 @@ Status Editor::unlink(const Journal::Touch& touch) {
   ring.entries[count % UnlinkRing::kSize].death.store(journal_.epoch.load(), kRelease);
   ring.entries[count % UnlinkRing::kSize].block.store(touch.block.bits(), kRelease);
   ring.count.store(count + 1, kRelease);
+  scout_.step();
   return vacate(touch);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "classifier/details/details.hpp"
+#include "classifier/forest/scout.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
 #include "classifier/write/lanes.hpp"
@@ -49,8 +50,10 @@ Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, IndexEn
   return outcome;
 }
 
-// As Writer::prefetch().
-void prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits);
+// As Writer::prefetch(), for up to kMostPrefetched edits. Gives the blocks that most likely have their
+// numbers.
+std::span<Ref> prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits,
+                              std::span<Ref, kMostPrefetched> blocks);
 
 // Lasts while the writer lock is held, in a read section. Status::conflict says that nothing was changed, and
 // to try again.
@@ -100,6 +103,8 @@ class Editor {
   Status erase(const IndexEntry& entry, const Stamp& stamp);
   const Index& index() const { return index_; }
   Structure structure() const { return header_.root_in(index_.heap)->structure; }
+  // The run's next change of a match follows the ways that the caller gives the scout.
+  Scout& new_scout();
   host::Series& series() { return series_; }
   // After the run's last change.
   const Totals& totals() const { return after_; }
@@ -110,6 +115,9 @@ class Editor {
   Status conclude_in_run(Status staged);
   bool open(const Terms& terms);
   void open_in_run(const Stamp& stamp);
+  void prefetch_together(std::span<const Edit> edits);
+  void prefetch_number(const Edit& edit);
+  void prefetch_slots(const Edit& edit);
   Result make(const Edit& edit, bool may_swap, Ref expected);
   Status replace_in_place(const IndexEntry& entry, const Rule& rule, std::uint32_t bytes,
                           const PackedDetails* details);
@@ -127,6 +135,7 @@ class Editor {
   Status swap(Slot& slot, Ref before, Draft& draft);
   void write_totals();
   Status unlink_dead();
+  void prefetch_unlinks(std::uint32_t first, std::uint32_t end);
   Status unlink_listed();
   Status unlink(const Journal::Touch& touch);
   Status vacate(const Journal::Touch& touch);
@@ -152,6 +161,7 @@ class Editor {
   Processor& processor_;
   Rebuilder rebuilder_;
   host::Series series_{processor_};
+  Scout scout_;
   bool in_run_ = false;
 
   // Of the change in hand.

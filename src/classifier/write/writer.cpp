@@ -283,31 +283,31 @@ Status Writer::commit(Replacement& replacement, const Change& how) {
 }
 
 // Prefetches have loops of their own for the reason that batch.cpp gives.
-void prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits) {
-  while (index && !edits.empty()) {
-    const auto some = edits.first(std::min(kMostPrefetched, edits.size()));
-    edits = edits.subspan(some.size());
-    std::array<std::uint32_t, kMostPrefetched> numbers;
-    std::array<const Bucket*, kMostPrefetched> homes;
-    std::size_t adding = 0;
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      const Edit& edit = some[i];
-      numbers[i] = edit.key.number;
-      if (edit.operation == Operation::kErase || edit.target == Target::kNumber || !edit.key.match.valid())
-        continue;
-      if (const auto home = likely_home(index, edit.key.match))
-        homes[adding++] = &index.buckets[home->bucket];
-    }
-    for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
-    std::array<Ref, kMostPrefetched> blocks;
-    for (const Ref block : prefetch_numbered(index, std::span(numbers).first(some.size()), blocks))
-      processor.prefetch(block);
+std::span<Ref> prefetch_edits(const Index& index, Processor& processor, std::span<const Edit> edits,
+                              std::span<Ref, kMostPrefetched> blocks) {
+  std::array<std::uint32_t, kMostPrefetched> numbers;
+  std::array<const Bucket*, kMostPrefetched> homes;
+  std::size_t adding = 0;
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    const Edit& edit = edits[i];
+    numbers[i] = edit.key.number;
+    if (edit.operation == Operation::kErase || edit.target == Target::kNumber || !edit.key.match.valid())
+      continue;
+    if (const auto home = likely_home(index, edit.key.match)) homes[adding++] = &index.buckets[home->bucket];
   }
+  for (const Bucket* home : std::span(homes).first(adding)) prefetch_to_write(home);
+  const std::span<Ref> found = prefetch_numbered(index, std::span(numbers).first(edits.size()), blocks);
+  for (const Ref block : found) processor.prefetch(block);
+  return found;
 }
 
 void Writer::prefetch(std::span<const Edit> edits) const {
   static_assert(kEditsPrefetched == kMostPrefetched);
-  prefetch_edits(table_.index(), processor_, edits);
+  std::array<Ref, kMostPrefetched> blocks;
+  const Index index = table_.index();
+  for (std::size_t first = 0; index && first < edits.size(); first += kMostPrefetched)
+    prefetch_edits(index, processor_, edits.subspan(first, std::min(kMostPrefetched, edits.size() - first)),
+                   blocks);
 }
 
 void Writer::prefetch(std::span<const std::uint32_t> numbers) const {

@@ -178,16 +178,20 @@ TEST_F(OneForest, ASmallTableKeepsItsIndexWhileTreesServe) {
 TEST_F(OneForest, ARulesTuplesAreThoseThatTakeIt) {
   for (int rules = 1; rules <= 500; ++rules) {
     grow_to(rules);
-    const Tuple own = Tuple::of(policy_.match().match);
-    TupleSet takers = 0, long_takers = 0;
+    Match match = policy_.match().match;
+    if (rules % 8 == 0) match.protocol_mask = 0xF0;
+    const Tuple own = Tuple::of(match);
+    TupleSet takers = 0, fine = 0;
     for (unsigned number = 0; number < table_.index().tuples_to_search(); ++number) {
       const std::uint64_t tuple = table_.index().header->tuples[number].packed;
       if (!Tuple::takes(tuple, own.pack())) continue;
       takers |= host::bit(number);
-      if (Tuple::unpack(tuple).source == own.source) long_takers |= host::bit(number);
+      const Tuple lengths = Tuple::unpack(tuple);
+      if (lengths.source / 8 == own.source / 8 && lengths.destination / 8 == own.destination / 8)
+        fine |= host::bit(number);
     }
-    ASSERT_EQ(tuples_between(table_.index(), {}, own), takers);
-    ASSERT_EQ(tuples_between(table_.index(), {own.source}, own), long_takers);
+    ASSERT_EQ(takers_of(table_.index(), match).all, takers);
+    ASSERT_EQ(takers_of(table_.index(), match).fine, fine);
   }
 }
 
@@ -212,6 +216,52 @@ TEST_F(OneForest, SeveralThreadsCopyRulesOfBothFamilies) {
     const WidePacket packet = wide.packet_near(rule);
     EXPECT_EQ(table_.lookup_wide(packet), HashSearch(table_.index(), {}).find(packet, kAnyVersion));
   });
+}
+
+// So many rules are sorted by several threads, and their edits are scouted.
+TEST_F(OneForest, ALargeOneAgreesWithHashingAfterLoneAndJointEdits) {
+  constexpr std::uint32_t kRules = 132'000, kEdits = 300;
+  const auto key_of = [](std::uint32_t rule, std::uint32_t move) {
+    const std::uint64_t bits = mix(rule + move * kRules);
+    const Match match{.source = static_cast<std::uint32_t>(bits),
+                      .destination = static_cast<std::uint32_t>(bits >> 32),
+                      .source_length = static_cast<std::uint8_t>(12 + rule % 21),
+                      .destination_length = static_cast<std::uint8_t>(14 + rule % 19)};
+    return RuleKey{1 + rule * 1001, match.canonical()};
+  };
+  std::vector<NewRule> rules;
+  for (std::uint32_t rule = 0; rule < kRules; ++rule) rules.push_back({sealed_rule(key_of(rule, 0))});
+  TableBuilder builder(table_, rules.size(), {.threads = 2});
+  builder.add(rules);
+  ASSERT_TRUE(writer_.switch_to(builder));
+  std::vector<Edit> edits;
+  for (std::uint32_t rule = 0; rule < 2 * kEdits; ++rule)
+    edits.push_back(
+        {.operation = Operation::kReissue, .key = key_of(rule, 1), .target = Target::kNumberWithNewMatch});
+  for (const Edit& edit : std::span(edits).first(kEdits)) ASSERT_TRUE(writer_.apply(edit));
+  ASSERT_TRUE(writer_.apply(std::span(edits).last(kEdits)));
+  ASSERT_TRUE(is_served());
+  ASSERT_TRUE(forest().is_large);
+  const Guard guard(processor_);
+  for (std::uint32_t rule = 0; rule < kRules; rule += rule < 2 * kEdits ? 1 : 17) {
+    for (const std::uint32_t move : {0, 1}) {
+      const Packet packet = key_of(rule, move).match.last_packet();
+      ASSERT_EQ(table_.lookup(packet), HashSearch(table_.index(), {}).find(packet, kAnyVersion)) << rule;
+    }
+  }
+}
+
+TEST(IcmpTypes, AreFoundAtEveryPlaceOfABurst) {
+  const Packet syn{.protocol = 6, .tcp_flags = TcpFlags::of(2)};
+  const Packet reply{.protocol = Packet::kIcmp, .tcp_flags = TcpFlags::of(0)};
+  const Packet request{.protocol = Packet::kIcmp, .tcp_flags = TcpFlags::of(8)};
+  std::array<Packet, 20> packets;
+  for (std::size_t place = 0; place < packets.size(); ++place) {
+    for (std::size_t i = 0; i < packets.size(); ++i) packets[i] = i % 3 == 0 ? reply : syn;
+    packets[place] = request;
+    for (std::size_t size = 0; size <= packets.size(); ++size)
+      EXPECT_EQ(any_has_icmp_type(std::span(packets).first(size)), place < size) << place << " of " << size;
+  }
 }
 
 TEST_F(OneForest, AGeneratedTableGetsTreesOnlyForRulesOfManyOtherShapes) {

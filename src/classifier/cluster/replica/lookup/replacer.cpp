@@ -59,6 +59,15 @@ void clear_rest(const Draft& draft, std::size_t bytes) {
   fetch(std::span(positions_).first(prepared_));
   editor_->series().prefetch(std::span(blocks).first(prepared_), bytes_);
   host::for_each_bit(without_draft, [&](unsigned i) { bytes_[i] = 0; });
+
+  Scout& scout = editor_->new_scout();
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    const RuleEdit& edit = edits[i];
+    if (!edit.match && edit.operation != Operation::kErase) continue;
+    if (edit.operation != Operation::kErase) scout.expect_link(*edit.match);
+    if (edit.operation != Operation::kInsert && is_block(blocks[i]))
+      scout.expect_erasure(index.rule(blocks[i])->key);
+  }
 }
 
 void Replacer::allocate_from(std::size_t first) {
