@@ -1,4 +1,6 @@
 // The calls of the host library, one behaviour at a time.
+#include <malloc.h>
+
 #include <cstring>
 #include <optional>
 
@@ -352,6 +354,24 @@ TEST(Kinds, EveryProcessorCanUseManyUnderASmallCap) {
     ASSERT_EQ(self.barrier(kPatience), Status::ok);
   }
   EXPECT_EQ(ran, 6000);
+}
+
+TEST(Closures, AFloodRunsWholeAndLeavesNoMemoryBehind) {
+  constexpr int kInABurst = 50'000;
+  const auto allocated = [] {
+    const auto info = mallinfo2();
+    return info.uordblks + info.hblkhd;
+  };
+  const Domain domain = Domain::anonymous(small_domain());
+  const std::size_t before = allocated();
+  std::atomic<int> ran{0};
+  for (int burst = 0; burst < 4; ++burst) {
+    const HeldSection reader(domain);
+    for (int i = 0; i < kInABurst; ++i) ASSERT_EQ(domain.defer([&] { ++ran; }), Status::ok);
+  }
+  ASSERT_EQ(domain.barrier(kPatience), Status::ok);
+  EXPECT_EQ(ran, 4 * kInABurst);
+  EXPECT_TRUE(eventually([&] { return allocated() < before + (1 << 20); }));
 }
 
 TEST(Reports, NamesCannotBreakTheLogLine) {

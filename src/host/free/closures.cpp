@@ -21,6 +21,7 @@ constexpr Duration kGathering = 100us;
 // A worker that frees just behind a caller that allocates takes the allocator's lines from it at every step.
 constexpr std::size_t kFlood = 512;  // closures in a round
 constexpr Duration kFloodGathering = 1ms;
+constexpr std::size_t kLargestSpare = 1 << 17;  // closures
 // Closures in a row must take far less time than makes the pool call in another thread.
 constexpr unsigned kMostInARow = 128;
 constexpr Duration kQuickRow = 50us;
@@ -146,7 +147,7 @@ void Closures::take_round() {
   std::unique_lock listing(callers_mutex_);
   const std::uint64_t listed = std::exchange(listed_, 0);
   listing.unlock();
-  if (listed == 0) return;
+  if (listed == 0) return drop_spares();
   ++rounds_;
   std::size_t count = 0;
   for_each_bit(listed, [&](unsigned index) {
@@ -154,10 +155,33 @@ void Closures::take_round() {
     Shard& shard = shards_[index];
     const std::lock_guard lock(shard.mutex);
     batch.closures.swap(shard.closures);
+    if (batch.closures.size() >= kFlood && !spares_.empty()) {
+      shard.closures.swap(spares_.back());
+      spares_.pop_back();
+      lent_ |= bit(index);
+    }
     tally_.ran_bytes += std::exchange(shard.allowance, 0);
     count += batch.closures.size();
   });
   if (count > 1) gather_until_ = now() + (count < kFlood ? kGathering : kFloodGathering);
+  if (count < kFlood) drop_spares();
+}
+
+// Otherwise each caller in a flood would grow a new vector in each round.
+void Closures::keep_as_spare(std::vector<Closure> done) noexcept {
+  if (done.size() < kFlood || done.capacity() > kLargestSpare || spares_.size() == spares_.capacity()) return;
+  done.clear();
+  spares_.push_back(std::move(done));
+}
+
+void Closures::drop_spares() noexcept {
+  spares_.clear();
+  for_each_bit(std::exchange(lent_, 0), [&](unsigned index) {
+    std::vector<Closure> unused;
+    Shard& shard = shards_[index];
+    const std::lock_guard lock(shard.mutex);
+    if (shard.closures.empty()) shard.closures.swap(unused);
+  });
 }
 
 bool Closures::all_claimed() const noexcept {
@@ -278,11 +302,20 @@ void Closures::run_row(Batch& batch, Ticket completed, unsigned most, Running& r
 
 // Drops the batches that are done, and tells barriers. The owner is let go before one can return.
 void Closures::settle() noexcept {
-  std::erase_if(batches_,
-                [](const Batch& batch) { return batch.workers == 0 && batch.next == batch.closures.size(); });
+  for (auto batch = batches_.begin(); batch != batches_.end();) {
+    if (batch->workers == 0 && batch->next == batch->closures.size()) {
+      keep_as_spare(std::move(batch->closures));
+      batch = batches_.erase(batch);
+    } else {
+      ++batch;
+    }
+  }
   if (batches_.empty()) {
     const std::lock_guard listing(callers_mutex_);
-    if (listed_ == 0) owner_.reset();
+    if (listed_ == 0) {
+      spares_.clear();  // a worker that has lost the lead takes no further round
+      owner_.reset();
+    }
   }
   std::uint64_t ran = all_claimed() ? rounds_ : rounds_ - 1;
   if (!running_.empty()) ran = running_.front()->round;

@@ -20,7 +20,7 @@ namespace gracetree::host {
 
 class Closures {
  public:
-  explicit Closures(Tracker& tracker) : tracker_(tracker) {}
+  explicit Closures(Tracker& tracker) : tracker_(tracker) { spares_.reserve(shards_.size()); }
 
   // What add() does at the cap, and when no thread can be had to run the closure.
   enum class Refusal : std::uint8_t { allowed, never };
@@ -109,6 +109,8 @@ class Closures {
   bool all_claimed() const noexcept;
   std::pair<Batch*, Ticket> choose_batch(Ticket completed) noexcept;
   void settle() noexcept;
+  void keep_as_spare(std::vector<Closure> done) noexcept;
+  void drop_spares() noexcept;
 
   Tracker& tracker_;
   std::atomic<unsigned>* other_sections_ = nullptr;
@@ -124,10 +126,12 @@ class Closures {
   Word ran_bytes_seen_{tally_.ran_bytes.load()};      // spares most charges a look at the workers' line
   alignas(128) std::atomic<bool> lacks_pool_{false};  // since no thread could be had
 
-  alignas(128) std::mutex workers_mutex_;   // guards this group. Taken before the others
-  std::list<Batch> batches_;                // only the newest round's have closures to claim
-  std::uint64_t rounds_ = tally_.accepted;  // that have been taken
+  alignas(128) std::mutex workers_mutex_;     // guards this group. Taken before the others
+  std::list<Batch> batches_;                  // only the newest round's have closures to claim
+  std::uint64_t rounds_ = tally_.accepted;    // that have been taken
+  std::vector<std::vector<Closure>> spares_;  // emptied batches' memory, while a flood lasts
   std::vector<Running*> running_;
+  std::uint64_t lent_ = 0;   // a bit for each shard that has been given one of spares_
   std::uint64_t steps_ = 0;  // calls of run_some()
   unsigned in_a_row_ = 1;    // how many closures a worker runs next
   Instant gather_until_{};
