@@ -3,22 +3,11 @@
 #include <algorithm>
 
 namespace gracetree::host {
-namespace {
-
-constexpr std::size_t kLargePool = 96;  // queues
-// A writer owns its queues from the moment that it has made so many calls, each so soon after the last.
-constexpr unsigned kQuickCallsToOwn = 32;
-constexpr Duration kQuickCall = 1ms;
-
-}  // namespace
 
 Appender::Tenure Appender::choose_tenure() noexcept {
-  if (use_ != QueueUse::owning || quick_calls_ == kQuickCallsToOwn ||
-      tracker_.queues.in_use().size() < kLargePool)
-    return Tenure::owned;
-  const Instant time = now();
-  quick_calls_ = time - last_shared_ < kQuickCall ? quick_calls_ + 1 : 0;
-  last_shared_ = time;
+  const std::size_t queues = tracker_.queues.in_use().size();
+  if (use_ != QueueUse::owning || pace_.earns_queue(queues)) return Tenure::owned;
+  pace_.note_shared_call(now(), queues);
   return Tenure::shared;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "host/segment/tracker.hpp"
+#include "host/write/call_pace.hpp"
 
 namespace gracetree::host {
 
@@ -62,8 +63,7 @@ class Appender {
   Lane* heap_lane_ = lanes_.data();
   unsigned evictions_ = 0;
   Instant next_admission_{};
-  Instant last_shared_{};
-  unsigned quick_calls_ = 0;  // in a row
+  CallPace pace_;
 };
 
 inline bool Appender::admit(Lane& lane, std::uint64_t bytes, std::size_t more, bool exempt) noexcept {

@@ -5,6 +5,7 @@
 
 #include "host/support.hpp"
 #include "host/tree/foreign_reports.hpp"
+#include "host/write/call_pace.hpp"
 #include "host/write/series.hpp"
 
 namespace gracetree::test {
@@ -227,6 +228,20 @@ TEST(Queues, ThousandsOfRareWritersShareAFew) {
   EXPECT_EQ(domain.census().bytes, 0);
 }
 #endif
+
+TEST(CallPace, ALargerPoolAsksForQuickerCalls) {
+  const auto earns_queue = [](host::Duration gap, std::size_t queues) {
+    host::CallPace pace;
+    for (int call = 1; call <= 100 && !pace.earns_queue(queues); ++call)
+      pace.note_shared_call(host::Instant{} + call * gap, queues);
+    return pace.earns_queue(queues);
+  };
+  EXPECT_TRUE(earns_queue(1s, 10));
+  EXPECT_FALSE(earns_queue(1s, 256));
+  EXPECT_TRUE(earns_queue(5ms, 256));
+  EXPECT_FALSE(earns_queue(5ms, 4096));
+  EXPECT_TRUE(earns_queue(100us, 4096));
+}
 
 class IdleWriter : public Writing {
  protected:
