@@ -1,13 +1,14 @@
-# A host that slows down can have changes refused until it is named
-
-**Open.**
+# A host that slowed down had changes refused until it was named
 
 **Found by** [A run on 500 machines](../fleet-on-500-machines.md#hosts-away), with `reclaim = "host"` and 50,000 changes a second.
 
-**Symptom** For 0.6 s the fleet accepted a sixth of what was offered. Then it refused 6,337 changes within 0.2 s. It happened once in 530 s, and nothing was lost.
+**Symptom** For 0.6 s the fleet accepted a sixth of what was offered. Then it refused 6,337 changes within 0.2 s, until the root named a `slow-host` that had lost up to 62% of its time to other tenants.
 
-**Likely cause** The refusals ended as the root named a `slow-host`, whose machine lost up to 62% of its time to other tenants. The pacer keeps the log about 0.2 s ahead of the slowest host that
-is not named, and naming takes 1 s. So for most of a second that host sets everyone's pace, and changes wait less than that before they are refused. This is inferred from the times. The refusals' reasons were not recorded,
-and it has not been reproduced.
+**Cause** The pacer followed the slowest host that was not named, and naming takes about a second. A record may wait 0.5 s at its writer. The pacer's least window, about 0.4 s of small changes at this rate, usually covered the rest.
+It did not if slow waves had already filled that window, if records were larger or more frequent, or if two hosts slowed together, since they are named one at a time.
 
-**A possible fix** Under `reclaim = "host"`, let the log run ahead of the slowest few hosts for as long as naming takes. That lengthens every wait in a true overload unless the pacer can tell a few slow hosts from all.
+The simulator and real processes both reproduce it, the latter with "too many requests are waiting". The 500 machines' logs hold no reasons, so that their refusals had this cause still rests on the times.
+
+**Fix** [The pace follows the leading host while only a few trail](../pace-of-the-lead.md), which has the figures.
+
+**Test** `ProtocolAway.HostsThatSlowDownOneAfterAnotherHoldBackNoWriter`, and the three tests after it.
