@@ -40,21 +40,21 @@ std::shared_ptr<const protocol::Batch> receive_batch(Stream& stream) {
       stream.receive([](std::size_t) { return Clock::now() + kSourceTimeout; }).share());
 }
 
-/// Shared by several tries. The result is false if the last lets go of it before any has succeeded.
+/// Shared by several tries. The result is null if the last lets go of it before any has succeeded.
 class FirstSuccess {
  public:
   FirstSuccess() = default;
   FirstSuccess(const FirstSuccess&) = delete;
   FirstSuccess& operator=(const FirstSuccess&) = delete;
-  ~FirstSuccess() { settle(false); }
+  ~FirstSuccess() { settle(nullptr); }
 
-  std::future<bool> result() { return promise_.get_future(); }
-  void settle(bool success) {
-    if (!settled_.exchange(true)) promise_.set_value(success);
+  std::future<protocol::Frame> result() { return promise_.get_future(); }
+  void settle(const protocol::Frame& frame) {
+    if (!settled_.exchange(true)) promise_.set_value(frame);
   }
 
  private:
-  std::promise<bool> promise_;
+  std::promise<protocol::Frame> promise_;
   std::atomic<bool> settled_{false};
 };
 
@@ -115,40 +115,39 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
   return after;
 }
 
-protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
-  const MemberIndex first = source_;
-  for (MemberIndex tried = 0; tried < kCoordinators; ++tried) {
-    const MemberIndex peer = (first + tried) % kCoordinators;
-    if (peer == context_.self) continue;
-    try {
-      const auto stream = ask(peer, Ask::kFile, name_of(point));
-      const auto batch = receive_batch(*stream);
-      if (batch->point != point) continue;
-      source_ = peer;
-      return batch->frame;
-    } catch (const std::runtime_error& error) {
-      context_.log.debug("a coordinator did not give a batch: {}", error.what());
-    }
-  }
-  return nullptr;
-}
-
-std::future<bool> ArchiveLinks::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
+std::future<protocol::Frame> ArchiveLinks::try_both_peers(
+    const std::function<protocol::Frame(MemberIndex)>& attempt) {
   const auto outcome = std::make_shared<FirstSuccess>();
   auto result = outcome->result();
   MemberIndex peer = context_.self;
-  for (Workers& workers : depositors_) {
+  for (Workers& workers : askers_) {
     peer = (peer + 1) % kCoordinators;
-    workers.start("gt-archive-give", [this, peer, batch, outcome] {
+    workers.start("gt-archive-ask", [this, peer, attempt, outcome] {
       try {
-        deposit_with(peer, *batch);
-        outcome->settle(true);
+        outcome->settle(attempt(peer));
       } catch (const std::exception& error) {
-        context_.log.debug("a coordinator did not take a batch: {}", error.what());
+        context_.log.debug("the transfer of a large batch failed: {}", error.what());
       }
     });
   }
   return result;
+}
+
+// Frees may be waiting for it, and the peer that hangs may be the last root.
+protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
+  auto frame = try_both_peers([this, point](MemberIndex peer) {
+    const auto batch = receive_batch(*ask(peer, Ask::kFile, name_of(point)));
+    if (batch->point != point) throw Error("it gave another batch");
+    return batch->frame;
+  });
+  return frame.get();
+}
+
+std::future<protocol::Frame> ArchiveLinks::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
+  return try_both_peers([this, batch](MemberIndex peer) {
+    deposit_with(peer, *batch);
+    return batch->frame;
+  });
 }
 
 void ArchiveLinks::deposit_with(MemberIndex peer, const protocol::Batch& batch) {

@@ -31,14 +31,16 @@ class ArchiveLinks {
   bool fetch(std::uint64_t after, std::uint64_t through, const Take& take);
   /// The file of the batch that ends at `point`. Null if no peer gives it. Thread-safe.
   protocol::Frame fetch_file(const protocol::LogPoint& point);
-  /// Starts to send the batch to both peers. The result is true once either has flushed it, and false once
-  /// neither will. Thread-safe.
-  std::future<bool> deposit(const std::shared_ptr<const protocol::Batch>& batch);
+  /// Starts to send the batch to both peers. The result is its frame once either has flushed it, and null
+  /// once neither will. Thread-safe.
+  std::future<protocol::Frame> deposit(const std::shared_ptr<const protocol::Batch>& batch);
 
  private:
   enum class Ask : std::uint8_t { kRange, kFile, kDeposit };
 
   std::unique_ptr<Stream> ask(MemberIndex peer, Ask what, std::string_view details);
+  /// Each `attempt` has a thread of its own, and throws if it fails.
+  std::future<protocol::Frame> try_both_peers(const std::function<protocol::Frame(MemberIndex)>& attempt);
   void deposit_with(MemberIndex peer, const protocol::Batch& batch);
   std::uint64_t fetch_from(MemberIndex peer, std::uint64_t after, std::uint64_t through, const Take& take);
   void serve(Stream& stream);
@@ -50,8 +52,7 @@ class ArchiveLinks {
   Own own_;
   std::atomic<MemberIndex> source_;  // The peer that answered last.
   Workers senders_{16};
-  std::array<Workers, 2> depositors_{Workers(3),
-                                     Workers(3)};  // Apart, so a hung peer takes none of the other's.
+  std::array<Workers, 2> askers_{Workers(3), Workers(3)};  // Apart, so a hung peer takes none of the other's.
 };
 
 }  // namespace gracetree::cluster
