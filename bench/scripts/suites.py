@@ -52,7 +52,7 @@ def wide():
     cases = [Case("wide", "day", day, seconds=3, settle=1), Case("wide", "night", night, seconds=3)]
     flood = Case("wide", "day, with 250,000 expedited a second", day | {"expedited_per_second": 250_000})
     yield Workload(OURS, cases + [flood], machine, LARGE)
-    for name in (BEST_PEER, "floor", "dpdk-spin", "ck"):
+    for name in (BASELINE, BEST_PEER, "floor", "dpdk-spin", "ck"):
         yield Workload(name, cases, machine, LARGE, once=name in ("dpdk-spin", "ck"))
     paired = [Case("paired-reads", "wide day", day, 3, 1), Case("paired-reads", "wide night", night, 3)]
     for name in (OURS, BEST_PEER):
