@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/store/archiver.hpp"
+#include "cluster/store/etcd/election.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 /// A request waits this long for etcd to start, so that none has to be repeated first.
 constexpr auto kStartPatience = 100ms;
 constexpr auto kStartPoll = 5ms;
+constexpr auto kOverdueAfter = 300ms;
 /// glibc starts from this value, but raises it to the largest block that has been freed unless it is set.
 constexpr int kLeastMappedBytes = 128 << 10;
 
@@ -72,7 +74,10 @@ class EtcdStore : public Store {
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     if (request.deposit) return {.reference = archiver_.deposit(request.deposit)};
     await_service();
+    // A coordinator keeps reading the head while it gets no answer, and no such read is urgent.
+    if (request.puts.empty() && !request.read && is_overdue()) tie_breaker_.look();
     auto reply = transact(request);
+    tie_breaker_.note_answer();
     if (request.read) archiver_.complete(*request.read, reply);
     return reply;
   }
@@ -104,6 +109,7 @@ class EtcdStore : public Store {
       auto reply = client->transact(request);
       const std::lock_guard lock(mutex_);
       idle_.push_back(std::move(client));
+      answered_at_ = std::chrono::steady_clock::now();
       return reply;
     } catch (const etcd::Unavailable&) {
       const std::lock_guard lock(mutex_);
@@ -113,9 +119,17 @@ class EtcdStore : public Store {
     }
   }
 
+  bool is_overdue() {
+    const std::lock_guard lock(mutex_);
+    return idle_.size() < clients_ && std::chrono::steady_clock::now() - answered_at_ > kOverdueAfter;
+  }
+
   std::unique_ptr<etcd::Client> take_client() {
     const std::lock_guard lock(mutex_);
-    if (idle_.empty()) return std::make_unique<etcd::Client>(config_, self_, self_);
+    if (idle_.empty()) {
+      idle_.push_back(std::make_unique<etcd::Client>(config_, self_, self_));
+      ++clients_;
+    }
     auto client = std::move(idle_.back());
     idle_.pop_back();
     return client;
@@ -123,8 +137,11 @@ class EtcdStore : public Store {
 
   const Config& config_;
   MemberIndex self_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<etcd::Client>> idle_;  // Guarded by mutex_.
+  std::mutex mutex_;  // Guards the next three.
+  std::vector<std::unique_ptr<etcd::Client>> idle_;
+  std::size_t clients_ = 0;  // With those in use.
+  std::chrono::steady_clock::time_point answered_at_;
+  etcd::TieBreaker tie_breaker_{config_, self_, 50ms};
   etcd::Supervisor supervisor_;
   Archiver archiver_;
 };

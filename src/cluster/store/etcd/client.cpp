@@ -145,9 +145,11 @@ OwnStatus Client::status(std::chrono::milliseconds timeout) {
   return {.id = MemberId{number_at(header, ResponseHeader::kMemberId)},
           .leader = MemberId{number_at(response, StatusResponse::kLeader)},
           .applied = number_at(response, StatusResponse::kRaftAppliedIndex),
+          .term = number_at(response, StatusResponse::kRaftTerm),
           .revision = number_at(header, ResponseHeader::kRevision),
           .database_bytes = number_at(response, StatusResponse::kDbSize),
-          .bytes_in_use = number_at(response, StatusResponse::kDbSizeInUse)};
+          .bytes_in_use = number_at(response, StatusResponse::kDbSizeInUse),
+          .version = std::string(bytes_at(response, StatusResponse::kVersion))};
 }
 
 Members Client::members() {

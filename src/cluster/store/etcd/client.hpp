@@ -11,9 +11,11 @@ struct OwnStatus {
   MemberId id{};
   MemberId leader{};          ///< Zero if it knows of none.
   std::uint64_t applied = 0;  ///< The index of its last applied entry.
+  std::uint64_t term = 0;     ///< Of that entry.
   std::uint64_t revision = 0;
   std::uint64_t database_bytes = 0;
   std::uint64_t bytes_in_use = 0;
+  std::string version;
 };
 
 class Client {
