@@ -161,7 +161,8 @@ The new shape's mean p50 was higher at both sizes, by less than the spread of it
 `--fanout 0` against 5, takes 35,000 a second against 58,000 of 200-byte records, and 1,700 against 2,800 of 4 KB. So set `fanout` if the coordinators are that small.
 
 A first version switched shapes above 20 hosts. Three overload tests with 24 hosts then failed, and relays had only gone from four children to three. So up to 84 hosts keep their old tree.
-A site's fanout now follows its own size. With `--fanout 0`, all 15 drills held at 997 hosts, with and without sites, and the five that were run at 10,000 held too.
+A site's fanout now follows its own size. With `--fanout 0`, all 15 drills held at 997 hosts, with and without sites. All 15 also held at 10,000 in three sites, with one seed:
+the ten of hosts on 877d3989, and the five of the root on 348e7aa7. The latest name came after 1.42 s, and frees flowed within 0.87 s.
 
 ## A raised priority
 
