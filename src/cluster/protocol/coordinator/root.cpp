@@ -14,7 +14,8 @@ constexpr std::uint64_t kRandomSkip = std::uint64_t{1} << 40;
 
 /// About what a member, and the link to it, spend on a batch of any size.
 constexpr Duration kBatchCostPerMember = std::chrono::microseconds(100);
-constexpr Duration kLongestBatchInterval = std::chrono::milliseconds(4);
+constexpr Duration kLongestBatchInterval = std::chrono::milliseconds(8);
+constexpr Duration kWidestSpread = std::chrono::milliseconds(4);
 /// How long news of frees waits for a batch with records, since a batch of its own would be in their way.
 constexpr Duration kFreesDelay = std::chrono::milliseconds(9);
 
@@ -237,8 +238,9 @@ bool Root::frees_awaited() const {
 // steady pace. Slow waves spread the batches too, or else all `max_waves` would leave in a clump.
 Duration Root::batch_interval() const {
   const auto others = static_cast<std::int64_t>(ledger.members().size()) - 1;
-  return config.batch_interval.value_or(std::min(
-      std::max(kBatchCostPerMember * others, unanswered_for_ / config.max_waves), kLongestBatchInterval));
+  return config.batch_interval.value_or(
+      std::max(std::min(kBatchCostPerMember * others, kLongestBatchInterval),
+               std::min(unanswered_for_ / config.max_waves, kWidestSpread)));
 }
 
 std::uint64_t Root::room() const {
@@ -255,9 +257,8 @@ bool Root::batch_due(PollClock& clock) {
   const Duration interval = batch_interval();
   if (!has_news)
     return clock.due(batch_at_ + std::max(interval, frees_awaited() ? Duration(0) : kFreesDelay));
-  const bool backed_up =
-      unanswered_ >= config.max_waves &&
-      (config.batch_interval || unanswered_for_ >= (config.max_waves - 1) * kLongestBatchInterval);
+  const bool backed_up = unanswered_ >= config.max_waves &&
+                         (config.batch_interval || unanswered_for_ >= (config.max_waves - 1) * kWidestSpread);
   // A flood of expedited requests must not multiply the waves, which would slow every request.
   if (has_runs && intake_.urgent() && now - hurried_at_ >= 3 * interval / 2 && !backed_up) {
     hurried_at_ = now;
