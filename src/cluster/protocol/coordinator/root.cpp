@@ -318,7 +318,8 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   for (Control& control : body.controls) {
     if (auto* staged = std::get_if<Stage>(&control)) staged->time_ms = body.time_ms;
   }
-  body.credit = writers_.next_credit(intake_.overflowed() && !load_.holds_runs(), now);
+  body.credit =
+      writers_.next_credit((intake_.overflowed() || pacer_.fills_the_store()) && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
   return body;
 }

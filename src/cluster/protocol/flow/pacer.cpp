@@ -21,6 +21,7 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   const std::uint64_t small = small_batch_bytes();
   if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
   const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
+  fills_the_store_ = bytes > 2 * small && commit_time > config_.queue_time / 2 + 2 * small_commit_time_;
   slow_commits_ = slow ? slow_commits_ + 1 : 0;
   const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
   if (slow_commits_ >= 3) {

@@ -29,6 +29,8 @@ class Pacer {
   [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
   /// How far the log may run ahead of the slowest member.
   [[nodiscard]] std::uint64_t window() const;
+  /// Whether the last batch's size made its commit slow. The store then has no room for more.
+  [[nodiscard]] bool fills_the_store() const { return fills_the_store_; }
   /// The size at which a batch takes no more runs, for now.
   [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 
@@ -50,6 +52,7 @@ class Pacer {
   Duration commit_time_{};     ///< Smoothed.
   Duration small_commit_time_{};
   unsigned slow_commits_ = 0;  ///< In a row.
+  bool fills_the_store_ = false;
   std::optional<std::uint64_t> applied_;
   std::uint64_t progress_ = 0;                         ///< The sum of its advances.
   std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over lag().
