@@ -42,3 +42,34 @@ each time that contention comes or goes.
 
 **Not built.** One timetable for all of a user's domains needs a file that belongs to none of them and that somebody must remove. It would not help beside other users or other programs, and a
 domain with one reader would wait a round for another's thousand. Asking the kernel for the holder's state needs `/proc` and its pid namespace, and each sleeper that asked would still be runnable.
+
+## Results
+
+The case of four domains passed 10 times in a row. `main-job-unpinned-4` held on four cores, and in a trace of that job no preempted reader waited over 0.14 s. On 32 cores, with 4,096 readers, three runs named no
+reader. They were cut off at 65 s, after that check. The earlier code named readers there, and had not finished its second load by then.
+
+One domain, b2e6f841 against e625e839, in turn on 32 virtual cores, with 4,096 readers, a 4 GB table and 3 s measured. The last two rows have 584 readers and the writers on four cores. Times are µs.
+
+| | Before | After |
+|---|---|---|
+| Day, p50 | 6.3, 6.3, 5.5 | 7.4, 5.8, 5.6 |
+| Day, p99 | 410, 44, 69 | 25,200, 164, 84 |
+| Day, M reads/s | 451, 497, 540 | 420, 508, 508 |
+| Night, p50 | 5.0, 6.2, 4.9 | 754, 6.0, 6.0 |
+| Night, p99 | not kept, 1,510, 76 | 15,300, 116, 137 |
+| Night, M reads/s | 532, 456, 535 | 403, 484, 497 |
+| Four cores, p99 | 303, 332, 291 | 397, 299, 295 |
+| Four cores, M reads/s | 103, 91, 106 | 74, 100, 101 |
+
+The first run after was far the worst. Its writers, on cores of their own, were also up to 13 ms late, which points to the hypervisor, but that is not proven. In the other two, the medians and reads lie within
+the earlier range. By day p99 was higher in all three pairs, so these runs cannot rule out a loss there.
+
+On four cores of a busy machine, a lone domain booked 8 to 21% more turns, with its start included, and read as fast. By night, with writers among the readers, two runs of three booked 2.4 and 3.4 times as many,
+and the third no more than before. Their reads were 2 to 6% lower.
+
+## What remains
+
+- **Beside eight programs a core** the case passed 10 times in a row, with longest grace periods of 0.34 to 0.89 s, where 1 s names a reader. It stays open, since the trials above passed 1 s. In the traces the worst
+  waits came as the programs started: hundreds of sleepers still have the timers of a calm core then. Lookouts on every core would end that, but would pass over a blocked reader later everywhere.
+- **The job's script falls behind,** by 9 to 11 s on four cores and 18 to 20 s on 32. It shares a session with the readers, so the kernel gives each of its threads a fifth of a core. With the readers in sessions of their own,
+  it kept 50,000 changes a second on four cores and the latest verdict was 0.8 s late. With the readers at `nice 15` that was 0.14 s.

@@ -16,5 +16,6 @@ quick as before. The longest grace period was then 38 to 73 ms in three runs, an
 
 **On the way.** Beside eight programs a core, healthy readers are still named: **that is open**, as `crowded-readers-named-beside-eight-programs`. Allowing a
 silence of 600 ms shortened the grace periods there but still named readers in two of three runs, and would delay the queue after a death.
+[Short turns and lookouts](../contended-cores.md) have since made it rare.
 
 **Cost.** If the readers ahead of a sleeper die just before its timer fires, it sleeps once more before it moves the queue on.
