@@ -130,7 +130,8 @@ protocol::Frame Archiver::deposit(const std::shared_ptr<const protocol::Batch>& 
 
 void Archiver::keep_deposit(const std::function<void()>& write) {
   std::unique_lock lock(mutex_);
-  if (!health_.filled || !damage_.empty()) throw Error("the archive is not whole");
+  if (!archive_ || !damage_.empty()) throw Error("the archive is not open, or is damaged");
+  worth_keeping_ = true;
   const auto before = times_set_aside_;
   lock.unlock();
   write();

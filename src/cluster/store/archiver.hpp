@@ -5,7 +5,7 @@
 //   from another archive.
 // - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
 //   it is always on two disks.
-// - A batch with a large record can stay out of etcd. Two archives that lack nothing flush it as a file, and
+// - A batch with a large record can stay out of etcd. Two archives flush it as a file, and
 // only
 //   then does etcd commit a reference. From there on it is as a batch that etcd has deleted.
 // - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
@@ -63,7 +63,8 @@ class Archiver {
   /// The values with each reference resolved, for as long as this disk has the files and they are not too
   /// many.
   [[nodiscard]] Frames resolve(const Frames& values) const;
-  /// Runs `write`, and throws unless the archive lacked nothing before and has not been set aside since.
+  /// Runs `write`, and throws unless the archive is sound and has not been set aside meanwhile. It need not
+  /// be filled, as none is just after a restart: a file is fetched by its reference alone.
   void keep_deposit(const std::function<void()>& write);
   [[nodiscard]] std::optional<std::uint64_t> current_end() const;
   void set_filled(bool filled);
@@ -81,14 +82,15 @@ class Archiver {
   // These belong to thread_.
   etcd::Client client_;
   std::uint64_t page_batches_;
-  bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
   std::optional<std::uint64_t> fills_at_;  // The head when etcd was first found to have the next batch.
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
   std::uint64_t copied_bytes_ = 0;  // Since then.
 
-  mutable std::mutex mutex_;  // Guards the fields down to kept_up_at_. Only thread_ writes all but damage_.
+  // Guards the fields down to kept_up_at_. Only thread_ writes all but worth_keeping_ and damage_.
+  mutable std::mutex mutex_;
   std::shared_ptr<Archive> archive_;
+  bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
   std::uint64_t times_set_aside_ = 0;
   std::string damage_;
   Health health_;
