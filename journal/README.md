@@ -94,6 +94,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [What a report up the tree says](cluster-coverage.md)
 - [What `status` learns of a cluster, and who pays for it](cluster-status.md)
 - [Replacing the root within 2 s without naming the wrong host](cluster-takeover.md)
+- [The wait when the root dies](quicker-takeover.md)
 - [Two new clusters on the same ports](loopback-ports.md)
 - [Proofs of restart, and refusals that last](positive-proofs.md)
 - [Freeing again within 2 s of a power loss everywhere](power-loss.md)

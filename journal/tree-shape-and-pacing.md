@@ -8,7 +8,7 @@ choice is a setting, and the question is the defaults.
 
 ## Choice
 
-[A wide root and narrow relays](#a-wide-root-and-narrow-relays) is the shape today. An earlier choice was
+Today a tree is [four to six wide](#four-to-six-wide). An earlier choice was
 fanout 8, two children of the root, one wave at a time, and relaying through busy hosts. "After the profile" has the
 measurements that decided it. The simulator's tables come first because they set the earlier defaults (the root as wide
 as any relay, four waves, a 25 ms ceiling), and were wrong about pacing.
@@ -135,7 +135,7 @@ needs only `near_root` and no readers.
 
 ## A wide root and narrow relays
 
-This is today's default. The slowest host sets a fleet's rate, and seats go by the order of joining, so that host is often a relay. The root has no readers.
+This was the default for a time, and is [withdrawn](#four-to-six-wide). The slowest host sets a fleet's rate, and seats go by the order of joining, so that host is often a relay. The root has no readers.
 
 Here the shapes took turns in one run, three times each, by `gracetree settings set`. A turn lasted 4 or 5 s, after 2 s to settle. Coordinators had four cores.
 No change of shape refused anything at 50,000 a second.
@@ -163,6 +163,68 @@ The new shape's mean p50 was higher at both sizes, by less than the spread of it
 A first version switched shapes above 20 hosts. Three overload tests with 24 hosts then failed, and relays had only gone from four children to three. So up to 84 hosts keep their old tree.
 A site's fanout now follows its own size. With `--fanout 0`, all 15 drills held at 997 hosts, with and without sites. All 15 also held at 10,000 in three sites, with one seed:
 the ten of hosts on 877d3989, and the five of the root on 348e7aa7. The latest name came after 1.42 s, and frees flowed within 0.87 s.
+
+## Four to six wide
+
+Starting the wide root above 84 hosts had only hidden it from the tests. They failed for reasons that belong to the shape:
+
+| Test | 12 children | 32, the widest default | Limit | Cause |
+|---|---|---|---|---|
+| Records of 4 KB, a second | 1,751 | 798 | 2,000 | Each child costs the root a copy of the log |
+| Writers that go through the tree, a second | 35,291 | 14,524 | 40,000 | The same |
+| Bytes received by the root, for each logged | 1.44 | 2.23 | 1.3 | Each child reports on each batch |
+| Slowest verdict behind a slow host | Passed | 1.08 s | 1 s | Not traced |
+
+No pacing removes a copy, so we compared shapes again. `gracetree-sim steps --loaded` gave these:
+
+| Hosts | Shape | Most records of 200 bytes a second | Of 4 KB | p50 at 5,000 of the former, ms |
+|---|---|---|---|---|
+| 107 | 12 and 3 | 34,000 | 1,700 | 24 |
+| | **5 and 5** | 59,000 | 2,800 | 22 |
+| 997 | 24 and 6 | 21,000 | 1,000 | 54 |
+| | 10 and 10, the default before that | 36,000 | 1,800 | 27 |
+| | **6 and 6**, in four levels | 51,000 | 2,600 | 27 |
+| | 4 and 4, in five | 59,000 | 2,800 | 29 |
+
+On 107 real hosts, taking turns, no shape stood out. Of 500,000 a second, 5 and 5 took 499, 361 and 408 thousand; 12 and 3 took 426, 427 and 486; 6 and 3 took 500, 407 and 415; and 6 and 2 took 399, 500 and 409.
+
+So the wide root is withdrawn, and a fleet grows in depth once it is six wide. `root_fanout` and `fanout` still give the other shapes. Five overload tests now also run, with the same limits, on the top two levels of
+the widest tree that any number of hosts gets, with no sites and with three. Four of them fail with the wide root.
+
+They were also run once on whole trees. All five held on 107 hosts. On 997, the two tests of rate held. Two others broke the limit on the root's bytes, with 1.5 and 2.9, because each report carries a set of members.
+That limit is meant to catch records sent twice, and the worse of the two held it when only requests were counted. The fifth was not run there.
+
+**Five sites still give the root ten children.** A one-core root then misses the two rates by 1 and 4%, and receives 1.45 bytes for each. Feeding two sites through another would add a distant round trip to every change, so that is left to `root_fanout = 6`.
+
+## A batch every 8 ms
+
+Periods took turns on 107 hosts at 50,000 a second, three times each. A commit took about 6 ms.
+
+| Least time between batches | Batches a second | p50, ms | p99, ms | The median agent, % of a core |
+|---|---|---|---|---|
+| 4 ms | 162 | 31, 34, 39 | 91, 87, 117 | 10.7, 11.7, 11.8 |
+| **8 ms** | 120 | 31, 29, 31 | 132, 61, 83 | 9.4, 9.5, 9.3 |
+| 12 ms | 82 | 37, 34, 36 | 110, 82, 100 | 8.4, 8.2, 8.3 |
+
+At 8 ms the oldest record of a batch queues 2 ms longer, and its wave is 5 ms shorter, since relays have less to do. So the default, 0.1 ms for each member, now stops at 8 ms. For the same reason two commits in flight
+were not built: they would shorten the queue by making more batches.
+
+A leaf's profile on one machine is still flat. Applying has 43% of the samples, the kernel 26%, the protocol and the agent 13%, the C library 9% and TLS 6%. No function of ours has over 3.1%.
+
+## What bounds the rate
+
+Offered 500,000 a second, those hosts took 400,000. These are shares of a core, in percent, over 15 s.
+
+| Host | Idle | Stolen | Agent | Readers | The rest, mostly the tunnel |
+|---|---|---|---|---|---|
+| The three busiest, all relays | 2 to 6 | 10 to 14 | 44 to 46 | 15 to 18 | 21 to 23 |
+| The busiest leaf, whose writer took 10 more | 6 | 5 | 45 | 22 | 11 |
+| A fast leaf | 48 | 0 | 28 | 17 | 6 |
+
+The root's machine was 44% idle. So slow hosts bound the rate, and the slowest leaf is nearly as full as the slowest relay. That is why shapes differ so little, and why seating by speed would gain a tenth at most.
+500,000 needs those hosts to apply a record in under 0.9 µs, where they take 1.1.
+
+We also stopped the renewals of cached checkpoints during a flood. In alternating runs of 30 s that took 447 and 428 thousand, against 409 and 415. Caching no log either took 440 and 424. It is [an experiment](../experiments/outrun_cache/README.md).
 
 ## A raised priority
 
