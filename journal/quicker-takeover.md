@@ -48,5 +48,5 @@ request did not arrive for over 0.4 s. That and one of 2.5 s refused changes. We
 | Stand before etcd's own timeout | Makes elections jumpy |
 | **Call one election when two members have both had no leader for 100 ms** | Built, as `TieBreaker`. The other member calls one after 300 ms, in case only its log can win |
 
-Raft's rules still decide who wins. With it, none of 159 pauses took over 1 s, and the worst took 981 ms. But their logs show no split vote, so that is no proof of a gain.
+Raft's rules still decide who wins. With an early build of it, none of 159 pauses took over 1 s, and the worst took 981 ms. But their logs show no split vote, so that is no proof of a gain.
 `Etcd.ATieIsBrokenOnceAndALeaderIsLeftAlone` shows the mechanism, on etcd 3.4 and 3.5.

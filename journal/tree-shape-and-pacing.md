@@ -222,7 +222,7 @@ Offered 500,000 a second, those hosts took 400,000. These are shares of a core, 
 | A fast leaf | 48 | 0 | 28 | 17 | 6 |
 
 The root's machine was 44% idle. So slow hosts bound the rate, and the slowest leaf is nearly as full as the slowest relay. That is why shapes differ so little, and why seating by speed would gain a tenth at most.
-500,000 needs those hosts to apply a record in under 0.9 µs, where they take 1.1.
+500,000 needs their agents to spend under 0.9 µs on a record, where they spend 1.1.
 
 We also stopped the renewals of cached checkpoints during a flood. In alternating runs of 30 s that took 447 and 428 thousand, against 409 and 415. Caching no log either took 440 and 424. It is [an experiment](../experiments/outrun_cache/README.md).
 
