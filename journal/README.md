@@ -62,6 +62,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Filtering real packets](filtering.md)
 - [Checkpoints beside the applier](frozen-checkpoints.md)
 - [One change of 100,000 edits](large-changes.md)
+- [A record of 8 MiB](large-records.md)
 - [Named tables](named-tables.md)
 - [The remote API](remote-api.md)
 - [Watching changes](watch.md)

@@ -38,3 +38,5 @@ With other clusters and 2 GB checkpoints on the same cores and disk, earlier run
 
 A large record holds the log for about 0.3 s. We found no quadratic buffer and no small reads: links read 256 KiB at a time, and etcd's 64. Its batch is up to 17 writes to etcd, one after another, [so that the root keeps its seat](large-record-deposes-the-root.md).
 By the count of page faults, six members' event loops make over 20 copies of it in all, and each archive five. Three came from a string that doubled for its last few bytes, and are gone; that gain was not timed. The rest would need runs that share their frame's bytes.
+
+[Later work](../large-records.md) removed those writes and most copies, and found that a coordinator's low priority made trims late.

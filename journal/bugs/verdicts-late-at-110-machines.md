@@ -1,4 +1,4 @@
-# Verdicts come late when the load is just over capacity and commits are slow (open)
+# Verdicts come late when the load is just over capacity and commits are slow
 
 **Found by** A test: the fleet's `overload.toml`.
 
@@ -15,13 +15,16 @@ for over 1 s inside one section, and a paused reader must be named.
   commit, and up to 0.6 s by which the root runs ahead of the replicas when commits are slow.
 - A replica that spends over 275 ms on one batch counts as stuck, and no longer sets the pace. Slow commits make batches that long.
 
-**Fix** None has held.
+**Fix** A steady client's wait in the agent shrinks by twice the time that its host's replica has lately needed, beyond 50 ms. In 11 runs of the case the longest verdict took 0.61 to 0.77 s.
+It does nothing for a host whose own replica is quick, and the fleet was not run again.
 
-**Test** `tests/cases/members/verdicts-late-just-over-capacity`, which is expected to fail.
+**Test** `tests/cases/members/verdicts-late-just-over-capacity`.
 
 **On the way** One attempt took the time that answers had lately needed out of a record's wait in the agent, and
 called a replica stuck only after three times its last batch's time. With quick commits the longest verdict fell to 0.86 s, and in the 2 s
 set-up to about 1 s. But with commits of 80 ms some still took 1.0 to 1.4 s. It also refused up to a third of a load
 of 0.64 times the capacity, of which the present code refused none. Each figure is of one run on a busy machine. The attempt was not kept.
 
-**Cost** None.
+A second attempt counted the whole time of an answer. It passed the case, but in the simulator a store with commits of 100 ms then refused a load that it could carry.
+
+**Cost** The case has 6,100 to 7,200 refusals of 21,600, where it had about 5,000.
