@@ -327,7 +327,7 @@ The disk was quiet then. Each gap that was examined had a record of 8 MiB, which
 ### After the last fixes
 
 72 of the audit's 75 runs, all but three of `overload-*`, were repeated on 1266ad7 with seed 396148, eight at a time on 24 cores, while other checks used the other eight cores and the same disk. The long suites were not repeated, and the planted bugs only in part.
-No run showed an early or repeated free, a lost record or a wrong lookup, and the upgrades held. **Four runs failed, by lateness or refusals, and were not run again:**
+No run showed an early or repeated free, a lost record or a wrong lookup, and the upgrades held. **Four runs failed, by lateness or refusals:**
 
 | Run | Breach |
 |---|---|
@@ -337,9 +337,48 @@ No run showed an early or repeated free, a lost record or a wrong lookup, and th
 | `flood-bursts` | Verdicts took up to 1.4 s |
 
 `cluster-torrent` also failed with seeds 262177 and 68970, with 900 and 1,628 breaches. Those two began together, and both first got `kBusy` at 70.4 s, which suggests a stall of the machine.
-No cause was established. [Large records have become slower](bugs/small-log-fills-on-a-stalling-disk.md), which may play a part.
+The causes were found later: see the next section, and [the torrent's](bugs/healthy-cluster-refuses-a-torrent.md).
 
 A separately written checker recorded 1.5 million changes through 178 faults, on one machine's cluster and on three coordinators, with both values of `reclaim`. All its checks held.
+
+### Why those runs were late
+
+One record in 3,000 has 8 MiB, which makes about one a second on eight hosts. In the failed runs, such a record alone took 0.45 to 1.1 s. They were served one after another, and all other calls waited behind them. No etcd logged a slow flush.
+
+| Run | What the record shows | Longest wait then | With [quicker large records](large-records.md), same seed |
+|---|---|---|---|
+| `cluster-silence` | Seven came within 2.4 s | 2.46 s | 0.68 s |
+| `cluster-restarts` | A host returned to 14 of them, and replayed for 2.2 s. It was [named slow](bugs/returning-host-named-slow.md) meanwhile | 3.04 s | 0.82 s |
+| `flood-bursts` | Each spell of late verdicts had one or two | 1.42 s | 0.61 s |
+
+The two columns are single runs, on differently crowded cores.
+
+These then ran on seven cores, beside each other and beside builds. No run showed an early or repeated free, a lost record or a wrong lookup.
+
+| Part | Commit and seed | Result |
+|---|---|---|
+| All 97 planted bugs | a752c02, 754703 | All were caught |
+| 19 long suites; `main-job-careless` and `main-job-checked` | a752c02; 390674, 410331 | All held |
+| 45 runs: `host-*`, `transactions-*`, `operators-*`, `up-*`, `rules-*` and four of `cluster-*`, with the six upgrades | 20486d8, 969641 | All held |
+| `history`; then its case with three coordinators | 20486d8, 977984; b2e6f84, 21628 | Held |
+| The four runs that had failed | b2e6f84, 396148 | All held |
+| `cluster-*`, `flood-bursts` and `machines-skewed` | b2e6f84, 505211 | 28 held, and **three were late** |
+| Four of `host-*`, and 16 planted bugs near the changed code | 2778c75, 712280 | All held or were caught |
+| `cluster-torrent`, `cluster-takeovers`, `flood-bursts`, `overload-starved` and `overload-half-restored`; `cluster-rivals` and `cluster-promotions` | 52500aa; 704461, 695660 | All held |
+
+**The three late runs all breached just after a restart of all three coordinators.** The cores also ran a build, `history`, or host runs of up to 4,096 threads.
+
+| Run | Waited, against 2 s | Where the time went |
+|---|---|---|
+| `cluster-false-starts` | 2.09 s | There was a root after 0.85 s. A large record that had waited through the outage then took 1.15 s |
+| `cluster-rivals` | 2.03 to 2.92 s | The lone etcd took 0.76 s to start, against the usual 0.2. A large record added 0.8 s |
+| `cluster-promotions` | 2.18 s and 2.04 s | Once, the second member took 1.3 s to join, against the usual 0.3. Once, two large records had waited |
+
+With the same seed and less beside them, on 2778c75, their longest waits were 1.33 to 1.41 s. So crowding made the difference, but the slack was small.
+The logs suggested that those large records went through etcd, since a standby took no file until its archive was filled. It now does (7af8ad0). With that, other changes and a new seed, the last two runs waited at most 0.97 and 0.83 s.
+`cluster-false-starts` was not run again. Nothing was changed about etcd's start or a member's join, which stay slow on crowded cores.
+
+Three runs at once used at most 5.3 GB of memory and 2.8 GB of disk among the planted bugs. `operators-behind` and `operators-away` together used 7.5 GB of memory. `overload-*` and the suites were not measured.
 
 ### What the harnesses share
 
