@@ -51,6 +51,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Lookups: one wait for each step, and a sieve for block lists](lookups-second-pass.md)
 - [Lookups: worn trees, short bursts, and what the phase costs](lookups-third-pass.md)
 - [Loading a large real policy](loading-policies.md)
+- [Edits and loads of large policies, and a fourth look at lookups](edits-and-loads-of-policies.md)
 - [The classifier's index: one block a rule, and no locks](classifier-index.md)
 - [Batched lookups: page walks and instructions add up](classifier-lookups.md)
 - [Applying records quickly](classifier-replicas.md)

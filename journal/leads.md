@@ -26,6 +26,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | ThreadSanitizer falsely reports a read of a rule's bytes past the first 64. Each restored copy of a table makes a new region of locks, so a copy with a full heap may fail to open |
 | Client | `drop_handlers` ignores the receipt of its empty record. A few repairs after a slow link and another fault took 8 to 20 s |
 | Protocol | A coordinator showed `standby` just after "cannot apply the log". Coordinators over 100 ms apart may never agree on etcd's restart for a new authority |
+| Table | `Pairs.AnyNumberOfPausedWritersArePassed` failed once, at a load of several hundred, with a draft of [the scout](edits-and-loads-of-policies.md). It took 64 s, which fits eight waits with no writer's progress, and a writer aborted. Its messages were not kept. About 80 whole runs and 780 of its first round then passed |
 | Table | One change took 7.7 s beside writers that use `keep_old` and `exec`. `rules list` has not been tried again at 12 GB beside 4,096 readers on six cores |
 | Table | `Writer::apply` on a table of your own is quadratic in the edits of one rule. A large change whose writer loses its core for over 26 ms in every try may never end |
 | Table | Each version that a killed `keep_old` writer leaks pins a span: with repeated switches, 328 KiB held 249 MiB, and loads were refused. Back-to-back switches restart slow lookups, for 0.3 s so far. A late `Editor::plug` may leak a block. `Table::totals()` reads the index outside a section. A restored copy backs an annexed extent whole |
