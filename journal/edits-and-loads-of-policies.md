@@ -15,7 +15,7 @@ So trees add at least 0.3 µs to a move of about 1.9, unless other work covers t
 | A `Scout` follows the ways of 64 edits at once, or those of a lone edit between its other misses. An entry in one cell takes a plain loop. `popcnt` and a vector find children and lanes. The old block's state is prefetched. These were measured only together | Lone edits, from 1.32 to 1.39 of 0.5.0's time to 1.14; acl2_100k from 1.72 to 1.40. A change of 100,000 moves took 0.72 of its time in fw1_1m, 0.89 in acl2_100k, and 1.1 in two other sets |
 | One pass with AVX2 finds a rule's tuples, where there were two | Its share of a move, from 7.3% to 4.0. With the row above, the large change takes 0.88 to 0.92 in sets of 100,000 |
 | Four limits on an insertion's cost in place of two; earlier prefetches of the slot and the log | 2 to 6% |
-| The judge gives each number a place of its own, and prefetches it. One edit in eight had shared a place, and so gone through ordered maps | With the rows above, 100,000 replacements in a small generated table took a replica 164 to 355 ms, before and after, and a coordinator 80 to 113 against 64 to 131. That is noise. The profile had put four fifths of the judge's own 37 ms there |
+| The judge gives each number a place of its own, and prefetches it. One edit in eight had shared a place, and so gone through ordered maps | With the rows above, 100,000 replacements in a small generated table took a replica 164 to 355 ms, before and after, and a coordinator 72 to 113 against 64 to 131. That is noise. The profile had put four fifths of the judge's own 37 ms there |
 
 | Tried and dropped | Result |
 |---|---|
