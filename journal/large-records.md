@@ -43,7 +43,7 @@ That is still four times the roofline. Each member takes in the whole record bef
 - The root and one standby flush the file and its folder first. If no standby does within 2 s, the batch goes through etcd in pieces, so a slow link still works.
 - A file is named by its hash, so one that was never committed is harmless. A trim removes it.
 - A coordinator is ready only once it has copied up to the head that it first saw, files included. Before, it was enough that etcd had its next batch.
-- An archive lists its files. One that is missing at the start, or damaged when read, gets the archive copied again. A batch that no disk has is never skipped.
+- An archive lists its files. A missing one [is copied again](bugs/vanished-large-file-goes-unnoticed.md), and one that is damaged when read gets the whole archive copied again. A batch that no disk has is never skipped.
 - At first only a filled archive took a file. None is filled just after a cold restart, when a large record is most likely to be waiting.
 - At first a missing file was asked of one peer at a time, which could be the paused root.
 

@@ -221,6 +221,7 @@ class Agent::Impl {
     auto status = describe();
     if (!status.holds_data) return status;
     status.disk_lacks = find_vanished_file(config_, context_.self, host_.files());
+    if (status.disk_lacks.empty() && coordinator_) status.disk_lacks = coordinator_->find_vanished_file();
     status.holds_data = status.disk_lacks.empty();
     if (status.detail.empty()) status.detail = status.disk_lacks;
     return status;

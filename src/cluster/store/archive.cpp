@@ -14,9 +14,8 @@ namespace {
 
 /// Keeps each write short.
 constexpr std::uint64_t kErasePerWrite = 1024;
-/// Lists the batches that are files, so that a missing one is noticed at the start.
+/// Lists the batches that are files, so that a missing one is noticed.
 constexpr const char* kFilesKey = "files";
-constexpr const char* kLostFile = "the file of a batch in it is missing or damaged";
 
 std::string_view checked_frame(std::string_view value) {
   const auto frame = take_bytes(value, value.size() - std::min(value.size(), sizeof(std::uint64_t)));
@@ -42,14 +41,22 @@ Archive::Archive(const fs::path& folder) : files_(folder) {
   store_ = open_local_store(folder / "log.sqlite");
   sync_directory(folder);
   execute({});
-  if (!std::ranges::all_of(in_files_, std::bind_front(&BatchFiles::has, &files_))) throw Malformed(kLostFile);
+}
+
+// A trim takes a file off the list before it removes it, so it causes no false answer.
+std::optional<protocol::LogPoint> Archive::find_missing_file() const {
+  const std::lock_guard lock(in_files_mutex_);
+  const auto missing = std::ranges::find_if_not(in_files_, std::bind_front(&BatchFiles::has, &files_));
+  return missing == in_files_.end() ? std::nullopt : std::optional(*missing);
 }
 
 void Archive::execute(protocol::StoreRequest request) {
   request.read = {kFilesKey, std::string(kFilesKey) + "~"};
   auto reply = store_->execute(request);
-  if (!reply.values.empty())
+  if (!reply.values.empty()) {
+    const std::lock_guard lock(in_files_mutex_);
     in_files_ = protocol::decode<decltype(in_files_)>(checked_frame(*reply.values.front()));
+  }
   head_ = std::move(reply.head);
   if (std::string_view in = head_; !in.empty())
     span_ = {take<std::uint64_t>(in), take<std::uint64_t>(in), take<std::uint64_t>(in)};
@@ -58,16 +65,16 @@ void Archive::execute(protocol::StoreRequest request) {
 Archive::Page Archive::read(const protocol::KeyRange& range) const {
   Page page{.values = store_->execute({.read = range}).values};
   for (auto& value : page.values) {
-    const auto reference = BatchReference::parse(page.frames.emplace_back(checked_frame(*value)));
-    if (!reference) continue;
-    value = files_.read(reference->point);
-    if (!value) {
-      const auto its_key = protocol::batches_between(reference->previous.batches, reference->point.batches);
-      const bool was_erased = store_->execute({.read = its_key}).values.empty();
-      if (was_erased) return {};
-      throw Malformed(kLostFile);
+    std::string_view frame = checked_frame(*value);
+    if (const auto reference = BatchReference::parse(frame)) {
+      // The file may be copied again, or trimmed, at any moment.
+      if (!files_.has(reference->point)) break;
+      value = files_.read(reference->point);
+      if (!value && !files_.has(reference->point)) break;
+      if (!value) throw Malformed("the file of a batch in it is damaged");
+      frame = *value;
     }
-    page.frames.back() = *value;
+    page.frames.push_back(frame);
   }
   return page;
 }

@@ -1,6 +1,8 @@
 // One coordinator's own copy of the log: an unbroken run of batches, each of them committed by etcd.
 #pragma once
 
+#include <mutex>
+
 #include "cluster/store/batch_files.hpp"
 #include "cluster/store/store.hpp"
 
@@ -8,7 +10,7 @@ namespace gracetree::cluster {
 
 using Batches = std::vector<std::shared_ptr<const protocol::Batch>>;
 
-/// Any thread may read; one makes the other calls. Damage throws Malformed.
+/// Any thread may read, or look for a missing file; one makes the other calls. Damage throws Malformed.
 class Archive {
  public:
   /// The archive holds the batches after `erased`, through `through`.
@@ -25,7 +27,10 @@ class Archive {
 
   explicit Archive(const std::filesystem::path& folder);
 
+  /// The page ends before a batch whose file is missing.
   [[nodiscard]] Page read(const protocol::KeyRange& range) const;
+  /// The first of its batches whose file has gone.
+  [[nodiscard]] std::optional<protocol::LogPoint> find_missing_file() const;
   [[nodiscard]] Span span() const { return span_; }
   /// Drops some of the batches through `erased`, and adds `batches`, which follow both those and span().
   /// They are on disk when it returns.
@@ -41,6 +46,7 @@ class Archive {
   std::unique_ptr<Store> store_;
   std::string head_;
   Span span_;
+  mutable std::mutex in_files_mutex_;
   std::vector<protocol::LogPoint> in_files_;  // Its batches that are files.
 };
 

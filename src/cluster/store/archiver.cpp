@@ -25,6 +25,8 @@ constexpr auto kEvictionPeriod = 300ms;
 constexpr std::uint64_t kEvictionBytes = 1 << 20;
 /// An archive that has taken nothing from etcd for this long is not waited for.
 constexpr auto kKeepingUp = 2s;
+/// Enough for the moments after a restart, and within the room that etcd needs in order to start.
+constexpr int kMostStalledDeposits = 8;
 constexpr auto kAskTimeout = 400ms;
 constexpr std::uint64_t kPageBytes = 2 << 20;
 constexpr std::uint64_t kMinPageBatches = 4;
@@ -84,6 +86,16 @@ Archiver::Health Archiver::health() const {
   return health_;
 }
 
+std::string Archiver::find_vanished_file() const try {
+  std::unique_lock lock(mutex_);
+  const auto archive = archive_;
+  lock.unlock();
+  const auto missing = archive ? archive->find_missing_file() : std::nullopt;
+  return missing ? fmt::format("{} has gone from its disk", files_.path_of(*missing).string()) : "";
+} catch (const fs::filesystem_error& error) {
+  return error.what();
+}
+
 void Archiver::complete(const protocol::KeyRange& range, protocol::StoreReply& reply) {
   const auto head = head_of(reply);
   const bool in_log = range.begin > batch_key(head.erased) && range.begin <= batch_key(head.point.batches);
@@ -131,6 +143,10 @@ protocol::Frame Archiver::deposit(const std::shared_ptr<const protocol::Batch>& 
 void Archiver::keep_deposit(const std::function<void()>& write) {
   std::unique_lock lock(mutex_);
   if (!archive_ || !damage_.empty()) throw Error("the archive is not open, or is damaged");
+  if (Clock::now() - kept_up_at_ >= kKeepingUp) {
+    if (stalled_deposits_ == kMostStalledDeposits) throw Error("the archive has stopped copying the log");
+    ++stalled_deposits_;
+  }
   worth_keeping_ = true;
   const auto before = times_set_aside_;
   lock.unlock();
@@ -254,11 +270,13 @@ bool Archiver::copy() {
       return true;
     }
   }
-  explain("");
-  // Any batch that is yet to be copied may be a reference, whose file this disk has lost.
-  if (!fills_at_) fills_at_ = head.point.batches;
   append(head.erased, batches);
-  if (through_ >= fills_at_) set_filled(true);
+  if (copy_missing_files()) {
+    explain("");
+    // Any batch that is yet to be copied may be a reference, whose file this disk has lost.
+    if (!fills_at_) fills_at_ = head.point.batches;
+    if (through_ >= fills_at_) set_filled(true);
+  }
   const std::lock_guard lock(mutex_);
   kept_up_at_ = Clock::now();
   return through_ < head.point.batches;
@@ -318,12 +336,28 @@ void Archiver::copy_from_peers(const Head& head) {
   if (Clock::now() - began < kKeepingUp) kept_up_at_ = Clock::now();
 }
 
+// False if no peer gives one. The archive then goes on without it, until a trim has passed it.
+bool Archiver::copy_missing_files() {
+  while (const auto missing = archive_->find_missing_file()) {
+    set_filled(false);
+    const auto frame = links_.fetch_file(*missing);
+    if (!frame) {
+      explain(fmt::format("{} has gone, and no coordinator that answers has it",
+                          files_.path_of(*missing).string()));
+      return false;
+    }
+    files_.write(*missing, *frame);
+  }
+  return true;
+}
+
 void Archiver::append(std::uint64_t erased, const Batches& batches) {
   archive_->update(erased, batches);
   for (const auto& batch : batches) copied_bytes_ += batch->frame->size();
   const auto bytes = archive_->bytes();
   const std::lock_guard lock(mutex_);
   health_.bytes = bytes;
+  stalled_deposits_ = 0;
   through_ = archive_->span().through;
 }
 

@@ -5,9 +5,8 @@
 //   from another archive.
 // - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
 //   it is always on two disks.
-// - A batch with a large record can stay out of etcd. Two archives flush it as a file, and
-// only
-//   then does etcd commit a reference. From there on it is as a batch that etcd has deleted.
+// - A batch with a large record can stay out of etcd. Two archives flush it as a file, and only then does
+//   etcd commit a reference. From there on it is as a batch that etcd has deleted.
 // - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
 //   batch to it.
 #pragma once
@@ -43,6 +42,8 @@ class Archiver {
     std::string detail;
   };
   [[nodiscard]] Health health() const;
+  /// As Store's.
+  [[nodiscard]] std::string find_vanished_file() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -54,6 +55,7 @@ class Archiver {
   Batches await_recent(const protocol::Head& head);
   Batches read_etcd(const protocol::Head& head);
   void copy_from_peers(const protocol::Head& head);
+  bool copy_missing_files();
   void append(std::uint64_t erased, const Batches& batches);
   void evict();
   void set_aside(std::string_view why);
@@ -64,7 +66,8 @@ class Archiver {
   /// many.
   [[nodiscard]] Frames resolve(const Frames& values) const;
   /// Runs `write`, and throws unless the archive is sound and has not been set aside meanwhile. It need not
-  /// be filled, as none is just after a restart: a file is fetched by its reference alone.
+  /// be filled, as none is just after a restart: a file is fetched by its reference alone. But one that has
+  /// stopped copying trims nothing, so it takes only a few.
   void keep_deposit(const std::function<void()>& write);
   [[nodiscard]] std::optional<std::uint64_t> current_end() const;
   void set_filled(bool filled);
@@ -87,11 +90,13 @@ class Archiver {
   Clock::time_point evicted_at_;
   std::uint64_t copied_bytes_ = 0;  // Since then.
 
-  // Guards the fields down to kept_up_at_. Only thread_ writes all but worth_keeping_ and damage_.
+  // Guards the fields down to kept_up_at_. Other threads write only worth_keeping_, damage_ and
+  // stalled_deposits_.
   mutable std::mutex mutex_;
   std::shared_ptr<Archive> archive_;
   bool worth_keeping_ = true;  // False while the archive holds only what it has just copied from others.
   std::uint64_t times_set_aside_ = 0;
+  int stalled_deposits_ = 0;  // Those since the last append(), while the archive was not keeping up.
   std::string damage_;
   Health health_;
   std::uint64_t through_ = 0;

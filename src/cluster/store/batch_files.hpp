@@ -46,10 +46,9 @@ class BatchFiles {
 
   void remove_through(std::uint64_t batches) const;
   [[nodiscard]] std::uint64_t bytes() const;
-
- private:
   [[nodiscard]] fs::path path_of(const protocol::LogPoint& point) const;
 
+ private:
   fs::path folder_;
 };
 

@@ -92,6 +92,8 @@ class EtcdStore : public Store {
     return health;
   }
 
+  [[nodiscard]] std::string find_vanished_file() const override { return archiver_.find_vanished_file(); }
+
  private:
   void await_service() const {
     for (auto waited = 0ms;; waited += kStartPoll) {

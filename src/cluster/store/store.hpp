@@ -30,6 +30,8 @@ class Store {
   /// The current head, if that takes no wait.
   [[nodiscard]] virtual std::optional<std::string> head_at_hand() { return std::nullopt; }
   [[nodiscard]] virtual StoreHealth health() const = 0;
+  /// Looks at the disk, and says which batch's file has gone from it. Empty if none has.
+  [[nodiscard]] virtual std::string find_vanished_file() const { return {}; }
 };
 
 /// All that it reads is on the disk, whatever became of the last process to write the file. It throws

@@ -1,6 +1,9 @@
 // Batches that are kept as files. No checkpoint is written here, so a new host needs every batch.
 #include <fcntl.h>
 
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 #include "cluster/rig.hpp"
@@ -35,13 +38,16 @@ TEST(ArchivedFiles, ATrimRemovesThemAndThoseThatWereNeverCommitted) {
 
 TEST(ArchivedFiles, OneThatIsDamagedOrMissingIsNoticed) {
   const ScratchFolder folder;
-  Archive(folder.path()).update(0, {batch_after({}, kLarge)});
+  const auto batch = batch_after({}, kLarge);
+  Archive(folder.path()).update(0, {batch, batch_after(batch->point, 1)});
   const fs::path file = folder.path() / "large" / list_directory(folder.path() / "large").at(0);
   File(file, O_WRONLY).write_at(kLarge / 2, "y");
   EXPECT_THAT(error_of([&] { return Archive(folder.path()).read(protocol::batches_between(0, 1)); }),
               HasSubstr("damaged"));
   remove_file(file);
-  EXPECT_THAT(error_of([&] { return Archive(folder.path()); }), HasSubstr("missing"));
+  const Archive archive(folder.path());
+  EXPECT_EQ(archive.find_missing_file(), batch->point);
+  EXPECT_TRUE(archive.read(protocol::batches_between(0, 2)).frames.empty());
 }
 
 TEST(ArchivedFiles, NoFlippedBitOfAReferenceGoesUnnoticed) {
@@ -97,6 +103,16 @@ class Deposits : public testing::Test {
 
   fs::path files(MemberIndex member) { return rig_.config.directory_of(member) / "archive/large"; }
 
+  void remove_files(MemberIndex member) { fs::rename(files(member), aside(member)); }
+  fs::path aside(MemberIndex member) { return rig_.folder.path() / ("aside" + std::to_string(member)); }
+  bool holds_data(MemberIndex member) { return Client(rig_.config, member).node_status().holds_data; }
+
+  /// A coordinator that starts is not ready until it has archived the whole log.
+  void archive_everywhere() {
+    for (const MemberIndex member : {0, 1, 2}) rig_.stop(member);
+    start({0, 1, 2});
+  }
+
   Rig rig_{2};
   const std::string update_ = std::string(kLarge, 'x');
 };
@@ -126,6 +142,46 @@ TEST_F(Deposits, ARecordThatNoSecondDiskTakesGoesThroughEtcd) {
   for (const MemberIndex member : others) remove_file(files(member));
   start({root});
   expect_a_new_host_to_get_it();
+}
+
+TEST_F(Deposits, ACoordinatorSaysThatAFileHasVanishedAndCopiesItAgain) {
+  ASSERT_TRUE(submit());
+  archive_everywhere();
+  ASSERT_TRUE(eventually([&] { return holds_data(0); }));
+  rig_[0].cut_off = true;
+  remove_files(0);
+  EXPECT_FALSE(holds_data(0));
+  rig_[0].cut_off = false;
+  EXPECT_TRUE(eventually([&] { return holds_data(0) && !list_directory(files(0)).empty(); }));
+}
+
+TEST_F(Deposits, AFileThatNoDiskHasCostsNoOtherBatch) {
+  ASSERT_TRUE(submit());
+  archive_everywhere();
+  for (const MemberIndex member : {0, 1, 2}) rig_.lose_memory(member);
+  for (const MemberIndex member : {0, 1, 2}) remove_files(member);
+  for (const MemberIndex member : {0, 1, 2}) rig_.start(member);
+  for (const MemberIndex member : {0, 1, 2}) {
+    const auto status = [&] { return rig_[member].agent->status(); };
+    ASSERT_TRUE(eventually([&] { return status().detail.find("that answers has") != std::string::npos; }));
+    EXPECT_EQ(status().state, "starting");
+  }
+  for (const auto& name : list_directory(aside(0))) fs::rename(aside(0) / name, files(0) / name);
+  for (const MemberIndex member : {0, 1, 2})
+    ASSERT_FALSE(fs::exists(rig_.config.directory_of(member) / "unreadable-archive"));
+  expect_a_new_host_to_get_it();
+}
+
+TEST_F(Deposits, ACoordinatorThatCannotTrimTakesOnlyAFew) {
+  const MemberIndex stuck = (rig_.root() + 1) % 3;
+  rig_.stop(stuck);
+  asio::io_context io;
+  const asio::ip::tcp::acceptor in_etcds_way(io, {asio::ip::make_address(rig_.config.members[stuck].address),
+                                                  rig_.config.members[stuck].etcd_client_port});
+  rig_.start(stuck);
+  for (int count = 0; count < 12; ++count) ASSERT_TRUE(submit());
+  rig_.stop(stuck);
+  EXPECT_LE(list_directory(files(stuck)).size(), 8);
 }
 
 }  // namespace
