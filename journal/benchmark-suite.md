@@ -85,3 +85,12 @@ A rehearsal on a machine crowded with compilers failed once, with a stall report
 
 A thread needs about 71 µs to make a lookup for each of its 171 processors, and no grace period can be shorter. DPDK's scan adds about
 20 µs to that. [wide-reads.md](wide-reads.md) has the profile of the reads that are lost.
+
+## Running every step
+
+`make bench` could not have finished. Its first step built b18e28d, which needs a package that is no longer listed, and it gave both old releases a pattern that matched no row.
+The suite also judged "no worse than the last release" against 0.3.0. Now one build of the last release serves every step.
+
+Each step was then run by hand on three cores: that build, both `gracetree-wide`, the counts, some of the compatibility cases, and one round of the suite with a 1 GB table and shortened phases, with its report.
+All 106 runs gave figures. Three of gracetree's fell short of their schedule: two put 24 spinning threads on those cores, and one checks a million replacements a second. One of DPDK's [freed early](peers.md).
+[The sweep](sweep-before-0-6.md#the-third-run) ran on 32 vCPUs. The one command has still not run from end to end at full size.

@@ -7,7 +7,7 @@ In [the sweep's](sweep-before-0-6.md) draw 52019, retire-to-free had a p99 of 4.
 The runner's paced readers make whatever replacements are due, and then rest for 4.6 ms. The first to wake after a gap has the most to do, so those behind catch up with it, and in the end they all wake together.
 They leave their last frees to the housekeeper. That has doubled its pause all through the gap, so it now sleeps for up to 4 ms.
 
-The bunch is inferred, since wake times were not recorded. The tail stops at the length of a rest, the housekeeper's CPU time falls as the tail grows, and readers that wake at a fixed period have no tail.
+At first the bunch was only inferred; [a trace](#the-trace) later showed it. The tail stops at the length of a rest, the housekeeper's CPU time falls as the tail grows, and readers that wake at a fixed period have no tail.
 0.5.0 has it too in a longer phase. Sharing queues (36478ed8) brings it on sooner, probably since each call takes longer. The runner's pacing has not changed since 0.5.0.
 
 ## Candidates
@@ -59,4 +59,48 @@ These are p50/p99 in µs. Those in brackets are from runs in which the hyperviso
 Owning only puts the bunch off. Brisk ticks cut its tail to about 0.65 ms, at a price: in the last load the housekeeper took 0.3 of a core in place of 0.05. By day and at night it stayed at 0.01 in the quiet runs,
 and rose from 0.03 or 0.04 to about 0.1 in the disturbed ones.
 
-Neither is in the product, because of that price, and since the tests of idle wakeups have not run with them. Both are in `experiments/brisk_ticks`.
+Brisk ticks are not in the product, because of that price. Both trials are in `experiments/brisk_ticks`.
+
+## The trace
+
+A temporary trace recorded each reader's wake, each tick of the housekeeper with its pause, and each free with its age and its thread. It is in `experiments/idle_wakeup`, against a752c022.
+These are 1.8 s, or 360,000 frees, of each run. A *gap* is over 1 ms in which no reader woke, and a *slow* free took over 0.5 ms. The small form has 18 readers on two cores, which rest as long.
+
+| Run | Time in gaps | Slow frees | Of those, run by the housekeeper | Of those slow, retired with over 0.4 ms of its pause to go |
+|---|---|---|---|---|
+| 52019 on 32 vCPUs | 44%, 39% | 63,607; 64,534 | 57,668; 57,336 | 49,099; 48,385 |
+| The small form | 74%, 73% | 81,863; 75,643 | 77,876; 69,636 | 58,772; 55,619 |
+
+So the readers do bunch, and the tail is frees that wait for a sleeping housekeeper. Meanwhile the dedicated writer was polling 100,000 times a second, and ran only its own.
+
+## Writers run what idle writers leave
+
+A processor that goes idle marks the queue of its last frees. Any writer that collects also runs the due frees of marked queues, once for each grace period and about 64 at a time. The mark is the bit
+that a released queue already had, so the segment keeps its layout. `idle()` itself runs no free, since its caller may hold a lock that `on_free` takes.
+
+Pairs are p50/p99 in µs, from variants that took turns.
+
+| Load | Variant | Runs | The housekeeper's cores |
+|---|---|---|---|
+| 4,096 paced readers make half of 50,000 a second; 32 vCPUs | Before | 8.1/967, 8.4/983, 4.9/901 | 0.03 to 0.05 |
+| | After | 8.3/103, 5.7/53, 5.1/42 | 0.01 |
+| 52019, while the hypervisor kept cores waiting for 36 s | 0.5.0 | 22/983, 21/2163, 21/2064, 25/2490 | 0.26 to 0.38 |
+| | Before | 26/1556, 40/2425, 36/2785, 33/2048 | 0.18 to 0.33 |
+| | After | 25/1262, 22/1229, 29/2032, 20/1130 | 0.01 |
+| The small form, on a busy machine | 0.5.0 | 29/4391, 25/4325 | 0.03 |
+| | Before | 29/4456, 33/4456 | 0.03 |
+| | After | 27/639, 31/655 | 0.005 |
+| The same, but readers make every replacement | 0.5.0 | 950/4588, 975/4522 | 0.04 |
+| | Before | 1065/4719, 1196/4850 | 0.05 |
+| | After | 397/4456, 467/4391 | 0.03 |
+
+In the traces afterwards, the housekeeper ran 2 and 330 of 360,000 frees. Readers can still bunch, and p99 is then 0.6 to 1 ms, probably since they preempt each other's sections.
+With no writer at work between bunches, the tail stays as it was in 0.5.0.
+
+**A wakeup was tried and dropped.** A processor that left 16 frees or more ended the housekeeper's pause. By itself that gave p99 of 5,243 and 4,456 in the small form, and with no dedicated writer
+it gave over 5,000 with or without the help. The likely reason is that the wakeup comes before the frees are due.
+
+## Owning, up to a bound
+
+With every queue shared, 18 readers and 16,000 replacements a second, p50 was 11.6, 14.3, 15.1 and 13.6 µs. With none shared it was 6.3, 11.8, 12.5 and 10.5. So calls 20 ms apart now earn a queue,
+but only until the pool has 512, which take 16 MB. [The last sweep](sweep-before-0-6.md#the-final-code) has both changes together.

@@ -71,3 +71,20 @@ In a profile of one caller, glibc's allocator had about 45% of the caller's time
 
 At 67db2728 on 32 vCPUs, four callers took 242, 231, 241, 235, 228, 209, 221, 221 and 203 ns, and one took 172, 108, 126, 122, 142, 110, 122, 161 and 123. **The median of 228 misses 180.** The older code did not run
 beside these, so only the 20 ns above are known to be the change's. What is left is mostly the bare queue's 120 to 200.
+
+## A fourth pass
+
+The profile showed `malloc_consolidate` and page faults on the callers: each grew a new vector in each round, and a worker freed it. The second pass had dropped reuse, but it had
+one caller and no prefetch of the vector. [Variants](../experiments/retire_helpers/variants.patch) took turns nine times on 32 vCPUs. These are medians in ns, with the range for four callers.
+
+| Variant | One caller | Each of four | Fate |
+|---|---|---|---|
+| As it was | 143 | 225 (222 to 249) | |
+| **In a flood, emptied vectors go back to the callers** | 133 | 200 (194 to 218) | Kept. They are freed when the flood ends |
+| Another worker comes at once, and not after 2 ms, if 8,192 due closures have none | 125 | 222 (215 to 243) | Dropped |
+| The same, from 1,024 | 152 | 230 (214 to 259) | Dropped |
+| Reuse, and another worker from 8,192 | 148 | 192 (178 to 209) | Dropped: the ranges overlap, and it starts threads far more often |
+| No fence before the shard's lock, as a bound | 147 | 239 (219 to 262) | No gain |
+| All three | 167 | 193 (178 to 200) | |
+
+The guess that one worker bounds four callers was wrong again. **200 still misses 180,** and so does every variant. It is at the top of the bare queue's range.

@@ -23,3 +23,9 @@ Setting the slack only while quiet takes `CAP_SYS_NICE`, which an agent lacks. H
 
 **Costs.** The first look after a quiet spell can be 0.75 s later if a peer is paused or cut off. A takeover does not wait for it. Some 7 s after the last change, the root was killed or paused with its etcd, or only its etcd was killed,
 18 times on a busy machine. The next change was in force after 0.19 to 0.77 s, and after 0.26 to 0.71 s before.
+
+## What is left
+
+On three busy cores, an idle `up --hosts 2` took 13.4, 17.9 and 14.6% of a core. With the agents then stopped, so that nobody called it, **etcd alone took 7.6, 8.0 and 6.4%,** in about 2,100 wakeups a second.
+The agents' loops took 3.4 to 4.8% and their appliers 0.7. A profile of the loops is flat but for the kernel's switches, and their timers are the heartbeats, reports and ticks of 100 ms by which a lost member is noticed.
+So etcd with no calls and those loops already pass a tenth of a core. Only the slack above, or slower heartbeats, would go under it.

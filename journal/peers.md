@@ -30,3 +30,5 @@ it can report a violation.
 `dpdk-sharing` met the same fault in its test, with 4 violations on a loaded machine. The test relies on plain readers staying online, but this
 peer's went offline for each pause in every mode, and pauses come only when cores are contested. Its plain readers now pause online. The
 benchmarks use `tuned`, which is unchanged.
+
+On three crowded cores, `dpdk-spin/tuned` had wrong answers in 8 runs of 16. Between them ran a variant that never uses the cached counter, with none in 16.

@@ -85,3 +85,35 @@ These slowdowns remain:
 
 **Seed 52005** ran three times on each program, in turn, through `gracetree run --check inline --json`. No run had a violation or a wrong answer. 51569d78 passed all three. 0.5.0 failed two for missing 95% of the schedule:
 "only 568947 of 600000 scheduled replacements were accepted outside faults", and the same with 554497. The failure of 0d15ae1d probably had that reason too, but it did not recur on the new code, so that is not shown.
+
+## The third run
+
+691b1ca6 ran against 0.5.0 in 24 new draws, on 32 vCPUs. Cores waited 0.4, 1.0 and 4.2 s in the three parts. No run failed, and the answers agreed.
+
+| Seed | Rules | Edits, and writers | Load | Apply | Lookup | List |
+|---|---|---|---|---|---|---|
+| 52004 | 300,000 prefixes | Inserts, 4 | **1.16** | 1.06 | 0.63 | 0.99 |
+| 52018 | 1,000 ranges | Matches, 4 | 0.66 | **1.40** | 0.78 | 0.77 |
+| 61000 | 300,000 ranges | Matches, 4 | **1.33** | **1.74** | 0.76 | 1.04 |
+| 61002 | 30,000 ranges | Matches, 4 | 0.51 | **1.12** | 0.96 | 1.06 |
+| 61004 | 1,000 exact | Actions, 1 | 1.18 | 0.83 | 0.99 | 1.22 |
+| 61006 | 30,000 exact | Groups, 1 | 0.64 | 1.08 | 0.92 | 1.00 |
+| 61008 | 30,000 prefixes | Matches, 4 | 0.50 | 1.13 | 0.76 | 1.04 |
+| 61010 | 1,000 prefixes | Actions, 1 | 0.55 | 0.82 | 1.14 | **1.20** |
+| 61012 | A block list of 300,000 | Inserts, 4 | 0.83 | 1.15 | 1.02 | 1.00 |
+| 61014 | 1,000 ranges | Matches, 1 | 0.60 | 1.21 | 0.96 | 1.06 |
+| 61016 | 300,000 ranges | Groups, 4 | **1.40** | **1.44** | 0.66 | 1.09 |
+| 61018 | A block list of 1,000 | Matches, 4 | 0.79 | 1.21 | 0.89 | 0.93 |
+| 61020 | 1,000 ranges | Matches, 1 | 0.80 | 1.48 | 1.01 | 0.97 |
+| 61022 | A block list of 30,000 | Inserts, 1 | 1.01 | 1.00 | 0.85 | 1.08 |
+
+In the twelve draws of readers, a read cost 0.97 to 1.14 of 0.5.0's, p50 was 0.51 to 1.18, and p99 0.47 to 1.06 but for one 1.48. The sweep marked only the **1.14** of 61009.
+
+| Slowdown | Cause | Evidence |
+|---|---|---|
+| Applying new matches, and loading 300,000 rules | The host edits or builds a forest beside its index | With forests turned off, on three busy cores and seven rounds, 61000's apply went from 1.61 to 0.87 and its load from 1.88 to 0.87. 52018's apply went to 0.91 |
+| Four writers in 52018 | The same. They only keep the host's applier busy | That thread took 140 ms for 100,000 edits, against 90. Its profile is flat: about a third is the trees, and an eighth their log and lock. Quicker edits of the trees then brought it to 107 and 121, against 80 |
+| A small list, by up to 3 ms | The program defines more commands as it starts | In a profile of `--version`, its own code has twice the samples, mostly in CLI11, which is 0.5 ms. The rest is unexplained, and the ratio ran from 0.77 to 1.22 |
+| Single lookups under 200,000 changes a second, 61009 | Not established. A single lookup passes more choices now, for tables, wide rules and forests | Old and new shared the same cores eight times, and new was 3 to 8% slower, with changes or none. Their profiles have the same shape |
+
+The forests stay. Under changes they make [lookups in real policies](lookups-third-pass.md) several times as fast as 0.5.0's, and the slowest of these draws still applied over 380,000 edits a second.

@@ -94,3 +94,8 @@ loading words above its leaves, and 0.5 on exchanges and swaps. The aim allows 0
 
 The quartiles were about a point to either side, and in three earlier runs the early fetches gained nothing. **Even a climb with no fence gains under a point,** so the profile presumably charges the fences for misses that remain without them. None was kept.
 At 67db2728 the full load [had 91.5%](beside-the-peers.md), and DPDK 95.1. Nothing that a reporter does had changed since the 89% above, which came from another machine and a smaller table.
+
+### With no grace periods
+
+The last suspect was a fixed cost at each safe point. Two threads with 171 processors each kept 99.1 and 98.8% with no replacements, and DPDK 98.9. At 50,000 a second they kept 94.1 and 95.5%, the floor 95.2
+and DPDK 98.3, on a busy machine. So the whole loss comes with grace periods, and a bare tree has it too. Nothing further was built.
