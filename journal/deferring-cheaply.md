@@ -88,3 +88,5 @@ one caller and no prefetch of the vector. [Variants](../experiments/retire_helpe
 | All three | 167 | 193 (178 to 200) | |
 
 The guess that one worker bounds four callers was wrong again. **200 still misses 180,** and so does every variant. It is at the top of the bare queue's range.
+
+At f3bf22cd, on another such machine and interleaved with other cases, four callers took 272, 253, 230, 250, 212, 230, 213, 262 and 229 ns, and one had a median of 164. The older code did not run beside these.

@@ -29,3 +29,4 @@ Setting the slack only while quiet takes `CAP_SYS_NICE`, which an agent lacks. H
 On three busy cores, an idle `up --hosts 2` took 13.4, 17.9 and 14.6% of a core. With the agents then stopped, so that nobody called it, **etcd alone took 7.6, 8.0 and 6.4%,** in about 2,100 wakeups a second.
 The agents' loops took 3.4 to 4.8% and their appliers 0.7. A profile of the loops is flat but for the kernel's switches, and their timers are the heartbeats, reports and ticks of 100 ms by which a lost member is noticed.
 So etcd with no calls and those loops already pass a tenth of a core. Only the slack above, or slower heartbeats, would go under it.
+At f3bf22cd, on 32 quiet vCPUs, the whole took 16.0, 14.2 and 14.4%, of which etcd had 11.1, 9.8 and 10.0.

@@ -116,4 +116,21 @@ In the twelve draws of readers, a read cost 0.97 to 1.14 of 0.5.0's, p50 was 0.5
 | A small list, by up to 3 ms | The program defines more commands as it starts | In a profile of `--version`, its own code has twice the samples, mostly in CLI11, which is 0.5 ms. The rest is unexplained, and the ratio ran from 0.77 to 1.22 |
 | Single lookups under 200,000 changes a second, 61009 | Not established. A single lookup passes more choices now, for tables, wide rules and forests | Old and new shared the same cores eight times, and new was 3 to 8% slower, with changes or none. Their profiles have the same shape |
 
-The forests stay. Under changes they make [lookups in real policies](lookups-third-pass.md) several times as fast as 0.5.0's, and the slowest of these draws still applied over 380,000 edits a second.
+The forests stay. Under changes they make [lookups in real policies](lookups-third-pass.md) several times as fast as 0.5.0's, and the slowest of these draws still applies over 340,000 edits a second.
+
+## The final code
+
+f3bf22cd ran against 0.5.0 on 32 vCPUs, where cores waited under 0.2 s in each part.
+
+| Draw | 0.5.0 | Now |
+|---|---|---|
+| 52019: p50 in µs | 12.7, 13.6, 11.8, 11.8, 11.8, 12.0 | 11.5, 12.3, 11.3, 11.1, 11.4, 11.1 |
+| Its p99 | 195, 1,024, 360, 195, 240, 170 | 95, 487, 340, 78, 176, 58 |
+| Its tracker's cores | 0.73 to 0.80 | 0.41 to 0.56 |
+| 52018: apply in ms, the median of five | 146 | 155 |
+| 61020, likewise | 170 | 169 |
+| 61000: load and apply, medians of three | 209, 123 | **258, 288** |
+| 61009: a read in ns, the median of four | 7.5 | 8.7, with rounds that overlap |
+
+So 52019 is now ahead of 0.5.0, and 52018 is within a tenth. 61000's apply is 2.35 times 0.5.0's, where the third run had 1.74; on three busy cores it went from 1.75 to 1.54 and 1.61 over those commits. That difference is unexplained.
+61009 has now been about 15% slower twice, so it is no accident of one run.
