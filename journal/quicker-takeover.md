@@ -32,6 +32,8 @@ The simulator now charges for handshakes. With 107 hosts in three sites 20 ms ap
 None gains much alone. Without B, records wait for word to go down the tree, and then climb it. Without A, they are committed and have no tree to go down. With both, the whole backlog made one batch, which each relay
 received in full before it passed any on. We had guessed that handshakes were the cost, but they are 40 ms of it. Standing links to the standbys were not built, since A makes them in time and costs nothing while all is well.
 
+C [harmed a root with a slow store](bugs/pacer-starves-writers-of-a-slow-disk.md), so it ends at the first commit that takes over 20 ms.
+
 The simulated election is one draw from 400 to 800 ms, where etcd's is the earlier of two. So the last column is too slow, but for split votes.
 
 ## Split votes

@@ -204,6 +204,27 @@ TEST_F(ProtocolOverload, AStoreThatTakesLongOverEveryCommitGetsLargeBatches) {
   EXPECT_LT(flooded.slowest_answer, 1s) << flooded;
 }
 
+TEST_F(ProtocolOverload, ANewRootWithASlowStoreRefusesNothing) {
+  World world(slow_disk(50ms));
+  world.start();
+  run_step(world, 1000, 4s);
+  Machine& root = *world.root();
+  if (world.store().leader() == root.address()) world.store().move_leader();
+  root.crash();
+  const Step step = run_step(world, 1000, 3s);
+  EXPECT_EQ(step.refused, 0U) << step;
+  EXPECT_LT(step.slowest_answer, 1s) << step;
+}
+
+TEST_F(ProtocolOverload, AStoreThatSuddenlySlowsIsNotTakenForAFullOne) {
+  World world(slow_disk(2ms));
+  world.start();
+  run_step(world, 1000, 4s);
+  world.setup.commit_time = 100ms;
+  const Step step = run_step(world, 1000, 4s);
+  EXPECT_EQ(step.refused, 0U) << step;
+}
+
 TEST_P(ProtocolOverloadedTree, WritersThatGoThroughTheTreeAreServedToo) {
   sim::Setup setup = GetParam().make();
   setup.writers = setup.hosts;

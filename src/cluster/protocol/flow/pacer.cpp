@@ -19,12 +19,21 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
 void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
   const std::uint64_t small = small_batch_bytes();
-  if (bytes <= 2 * small) small_commit_time_ += (commit_time - small_commit_time_) / 4;
+  if (bytes <= 2 * small) {
+    small_commit_time_ += (commit_time - small_commit_time_) / 4;
+    last_small_commit_time_ = commit_time;
+  }
   const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
-  fills_the_store_ = bytes > 2 * small && commit_time > config_.queue_time / 2 + 2 * small_commit_time_;
+  // A disk that suddenly slows gets only one small batch, which the smoothed time barely shows.
+  fills_the_store_ =
+      bytes > 2 * small &&
+      commit_time > config_.queue_time / 2 + 2 * std::max(small_commit_time_, last_small_commit_time_);
   slow_commits_ = slow ? slow_commits_ + 1 : 0;
   const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
-  if (slow_commits_ >= 3) {
+  is_starting_ = is_starting_ && batch_bytes_ < config_.batch_bytes;
+  if (is_starting_ && commit_time > config_.queue_time / 3) {
+    batch_bytes_ = config_.batch_bytes;
+  } else if (slow_commits_ >= 3) {
     batch_bytes_ = std::max(small, batch_bytes_ / 4 * 3);
   } else if (!tree_has_room && large_.empty() && !batch.runs.empty() && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);

@@ -18,9 +18,11 @@ namespace gracetree::protocol {
 class Pacer {
  public:
   /// A root that `succeeds` another meets a backlog. It starts with small batches, so that the oldest records
-  /// do not wait at every relay for the newest.
+  /// do not wait at every relay for the newest, unless commits turn out to be slow.
   Pacer(const Config& config, bool succeeds)
-      : config_(config), batch_bytes_(succeeds ? small_batch_bytes() : config.batch_bytes) {}
+      : config_(config),
+        batch_bytes_(succeeds ? small_batch_bytes() : config.batch_bytes),
+        is_starting_(succeeds) {}
 
   /// `applied` is the offset that every responsive member has reached, if there is one.
   void note_applied(std::optional<std::uint64_t> applied, Time now);
@@ -49,8 +51,10 @@ class Pacer {
 
   const Config& config_;
   std::uint64_t batch_bytes_;  ///< See fit_batch_size().
+  bool is_starting_;           ///< It is still growing from a successor's small start.
   Duration commit_time_{};     ///< Smoothed.
   Duration small_commit_time_{};
+  Duration last_small_commit_time_{};
   unsigned slow_commits_ = 0;  ///< In a row.
   bool fills_the_store_ = false;
   std::optional<std::uint64_t> applied_;
