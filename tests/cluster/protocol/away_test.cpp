@@ -241,6 +241,53 @@ TEST(ProtocolAway, ALinkThatIsCappedQueuesUnderASecondBeforeItsHostIsNamed) {
   EXPECT_FALSE(world.run_until([&] { return world.queue_to(slow.address()) > 1s; }, 2s));
 }
 
+TEST(ProtocolAway, SitesWhoseRoundTripRisesKeepUp) {
+  sim::Setup setup = at_full_rate(true);
+  setup.sites = 3;
+  setup.records_per_second = 1000;
+  World world(setup);
+  world.start();
+  world.run_for(1s);
+  world.setup.weather.between_sites = 110ms;
+  world.run_for(1s);
+  world.setup.records_per_second = 50'000;
+  world.run_for(5s);
+  EXPECT_TRUE(world.frees_within(1s));
+  EXPECT_THAT(alerts_of(world), IsEmpty());
+  EXPECT_EQ(world.host(0).writer().tally.refused, 0U);
+}
+
+TEST(ProtocolAway, AHostWhoseRoundTripRisesWhileItIsBehindCatchesUp) {
+  sim::Setup setup = at_full_rate(true);
+  setup.hosts = setup.sites = 3;
+  World world(setup);
+  world.start();
+  world.host(2).stall_reader(true);
+  world.run_for(2s);
+  ASSERT_THAT(named(world, &MemberStatus::behind), ElementsAre("host2"));
+  world.setup.weather.between_sites = 100ms;
+  world.run_for(2s);
+  world.host(2).stall_reader(false);
+  world.run_for(4s);
+  EXPECT_THAT(named(world, &MemberStatus::behind), IsEmpty());
+}
+
+TEST(ProtocolAway, AReplicaThatIsBehindIsNamedSlowOnlyIfItLosesGround) {
+  sim::Setup setup = at_full_rate(true);
+  setup.records_per_second = 20'000;
+  setup.record_cost = 500ns;
+  World world(setup);
+  world.start();
+  world.host(8).kill_agent();
+  world.host(7).apply_slowness = 200;
+  world.run_for(3s);
+  world.host(8).apply_slowness = 80;
+  world.host(8).start_agent();
+  world.run_for(5s);
+  EXPECT_THAT(named(world, &MemberStatus::behind), UnorderedElementsAre("host7", "host8"));
+  EXPECT_THAT(alerts_of(world), UnorderedElementsAre("silent-host host8", "slow-host host7"));
+}
+
 TEST(ProtocolAway, OfTwoSilentHostsOnlyTheOneThatReturnsOnASlowLinkIsNamedSlow) {
   sim::Setup setup = at_full_rate(true);
   setup.hosts = 6;

@@ -37,11 +37,10 @@ bool LagMeter::still_lags(const Member& member, bool lags, Time now, Lag& lag) {
 }
 
 // The first widening may be the throttle's slow start.
-bool LagMeter::loses_ground(const Child& child, const LogPoint& head, Time now) {
-  const std::uint64_t bytes = head.offset - std::min(head.offset, child.report.offset);
-  Gap& gap = gaps_.try_emplace(child.incarnation, Gap{now, bytes}).first->second;
+bool LagMeter::loses_ground(const Member& member, std::uint64_t width, bool is_full, Time now) {
+  Gap& gap = gaps_.try_emplace(member.identity.incarnation, Gap{now, width}).first->second;
   if (now - gap.seen_at >= kGapPeriod)
-    gap = {now, bytes, bytes > gap.bytes ? gap.widenings + (child.is_throttled() ? 1 : 0) : 0};
+    gap = {now, width, width > gap.width ? gap.widenings + (is_full ? 1 : 0) : 0};
   return gap.widenings >= 2;
 }
 
@@ -70,6 +69,9 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
                                        own->applied.value_or(0) < recent.offset ||
                                            own->claim.passed < head_before(now - kPassingInTime).position,
                                        now, lag);
+    if (standing.behind && lags &&
+        loses_ground(own->member, own->unapplied, own->applied && own->is_strained, now))
+      lag.losing.insert(own->member.slot);
     if (any_named && !(standing.behind && lags)) healthy.merge(own->claim);
     if (!sets_no_pace(standing)) paced.merge({.pace = own->applied, .pacesetter = own->member.slot});
   }
@@ -86,7 +88,8 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
     // A child whose link lags has yet to hear that it is named, and so cannot leave itself out.
     const Standing standing = ledger.standing(child.incarnation);
     const bool lags = standing.named() && still_lags(*member, below.batches < recent.batches, now, lag);
-    if (standing.behind && lags && is_level && loses_ground(child, head, now))
+    const std::uint64_t unreceived = head.offset - std::min(head.offset, below.offset);
+    if (standing.behind && lags && is_level && loses_ground(*member, unreceived, child.is_throttled(), now))
       lag.losing.insert(member->slot);
     if (any_named && !(standing.behind && lags)) healthy.merge(below.healthy_claim());
     if (!below.progress.pace || (lags && sets_no_pace(standing))) continue;

@@ -19,6 +19,8 @@ class LagMeter {
     const Member& member;
     const Claim& claim;
     std::optional<std::uint64_t> applied;  ///< As Progress::applied.
+    bool is_strained = false;
+    std::uint64_t unapplied = 0;  ///< Records, up to the head that its parent has told it of.
   };
 
   explicit LagMeter(const Config& config) : config_(config) {}
@@ -30,18 +32,18 @@ class LagMeter {
   [[nodiscard]] LogPoint head_before(Time time) const;
 
  private:
-  /// How far a child that is behind was from the head, at the last of the looks that come a second apart.
+  /// How far a member that is behind was from the head, at the last of the looks that come a second apart.
   struct Gap {
     Time seen_at;
-    std::uint64_t bytes = 0;
+    std::uint64_t width = 0;
     unsigned widenings = 0;  ///< Since it last narrowed.
   };
 
   void note_head(const LogPoint& head, Time now);
   /// Whether a named member lags, or did so lately.
   bool still_lags(const Member& member, bool lags, Time now, Lag& lag);
-  /// Whether a child's link keeps carrying less than the log grows by.
-  bool loses_ground(const Child& child, const LogPoint& head, Time now);
+  /// Whether a member's gap keeps growing, though its link or its replica `is_full`.
+  bool loses_ground(const Member& member, std::uint64_t width, bool is_full, Time now);
   [[nodiscard]] bool sets_no_pace(const Standing& standing) const {
     return standing.slow || (standing.behind && config_.reclaims_by_host);
   }

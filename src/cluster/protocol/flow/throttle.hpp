@@ -39,9 +39,13 @@ class Throttle {
     const Stretch stretch = *timed_;
     timed_.reset();
     const Duration took = now - stretch.sent_at;
-    quickest_ = std::min(quickest_, took);
+    const Duration previous = std::exchange(last_, took);
+    // With the least allowance no queue is left to drain, so the way itself has become longer.
+    const bool is_least = allowance_ == kLeastBytes && stretch.bytes <= 2 * kLeastBytes;
+    quickest_ = is_least ? took : std::min(quickest_, took);
     if (!allowance_) return;
-    const bool queued = took > quickest_ + kLongestQueue;
+    // A child that is not named must not fall behind for a round trip that has risen and then stays level.
+    const bool queued = took > (named_ ? quickest_ : previous) + kLongestQueue;
     if (queued && !named_) return;
     allowance_ = std::clamp(queued ? std::min(*allowance_, stretch.bytes) / 2 : *allowance_ / 2 * 3,
                             kLeastBytes, kMostBytes);
@@ -66,6 +70,7 @@ class Throttle {
   bool named_ = false;
   std::optional<std::uint64_t> allowance_;
   std::optional<Stretch> timed_;
+  Duration last_{};
   Duration quickest_ = std::chrono::hours(1);
 };
 

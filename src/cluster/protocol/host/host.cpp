@@ -310,7 +310,7 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
   }
   if (is_checkpointer() || member() != nullptr)
     report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), clock.now());
-  const std::optional<std::uint64_t> applied = report.progress.applied;
+  const Progress own = report.progress;
   // A guest's shortage must not abort a load.
   if (is_checkpointer() || member() != nullptr) report.readiness = readiness_;
   if (is_checkpointer()) report.readiness.ready = 0;
@@ -322,8 +322,13 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
   report.readiness.merge(children_.readiness());
   report.stored_files = stored_files_;
   report.progress.merge(children_.progress());
-  if (const Member* self = member(); self != nullptr && ledger_)
-    lag_meter_.measure(*ledger_, head, children_, LagMeter::Own{*self, own_claim_, applied}, clock, report);
+  if (const Member* self = member(); self != nullptr && ledger_) {
+    const std::uint64_t unapplied =
+        known_head().value - std::min(known_head(), feed_.applied().position).value;
+    lag_meter_.measure(*ledger_, head, children_,
+                       LagMeter::Own{*self, own_claim_, own.applied, own.strained > 0, unapplied}, clock,
+                       report);
+  }
   // Nobody waits for the only member's claim, so it goes with the next records.
   const bool answered =
       sender_.poll_report(clock, std::move(report), !is_only_member() || outbox_.has_unsent());

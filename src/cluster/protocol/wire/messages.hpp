@@ -51,7 +51,7 @@ struct Lag {
   MemberSet late;                ///< Members that take over a second to receive a batch, or then to pass it.
   MemberSet lagging;             ///< Named members that have not kept up lately.
   MemberSet trailing;            ///< Members that take over 0.3 s to receive a batch, or then to apply it.
-  MemberSet losing;              ///< Members that are behind, and lose ground though their links are full.
+  MemberSet losing;  ///< Members that are behind, and lose ground with a full link or busy replica.
 
   static void fields(auto& self, auto& visit) {
     visit(self.healthy, self.late, self.lagging, self.trailing, self.losing);
