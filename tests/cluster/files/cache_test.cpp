@@ -29,6 +29,40 @@ TEST(CachedLogs, GiveOutNoBatchUnlessEveryFileFollowsTheOneBefore) {
   EXPECT_EQ(given, 0);
 }
 
+TEST(OldCaches, AreNoFailureOfTheReplica) {
+  struct Pausing : LoadingReplica {
+    void restore(std::istream& in) override {
+      LoadingReplica::restore(in);
+      in_later_checkpoint = text().ends_with("later\n");
+      while (in_later_checkpoint && pauses) std::this_thread::sleep_for(1ms);
+    }
+    std::atomic<bool> in_later_checkpoint{false};
+    std::atomic<bool> pauses{true};
+  };
+  LoadingRig rig(2);
+  rig.make_the_log_small();
+  rig.start_all();
+  const MemberIndex host = rig.host(1);
+  const std::string loaded = random_lines(3 << 19, 1);
+  ASSERT_TRUE(rig.load(loaded));
+  ASSERT_TRUE(eventually([&] { return !checkpoints_in(rig.config.directory_of(host)).empty(); }));
+  const Incarnation lost = rig[host].agent->status().incarnation;
+  rig.lose_memory(host);
+  Client(rig.config, rig.host(0), {.timeout = 60s}).fence(rig.config.members[host].name, lost);
+  rig.submit("later");
+  rig.trim();
+  rig.lose_power();  // No member can then serve the trimmed batches from memory.
+  for (MemberIndex member = 0; member < host; ++member) rig.start(member);
+
+  rig.make_replica = [] { return std::make_unique<Pausing>(); };
+  rig.start(host);
+  auto& replica = static_cast<Pausing&>(rig.replica(host));
+  EXPECT_TRUE(eventually([&] { return replica.in_later_checkpoint.load(); }));
+  EXPECT_THAT(rig[host].agent->status().detail, testing::Not(testing::HasSubstr("cache")));
+  replica.pauses = false;
+  EXPECT_TRUE(rig.all_hold(loaded + "later\n"));
+}
+
 class HostCaches : public testing::Test {
  protected:
   /// Leaves host 1 with a cached checkpoint and some of the log after it, and stops everything.

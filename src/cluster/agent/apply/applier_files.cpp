@@ -2,6 +2,7 @@
 #include <asio/post.hpp>
 
 #include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/agent/identity/membership.hpp"
 
 namespace gracetree::cluster {
@@ -242,7 +243,15 @@ void Applier::replay_cache(Finished finished) {
     cache_tried_ = true;
   }
   enqueue([this, finished = std::move(finished)] {
-    const bool worked = attempt("use the cache", [this] { replay(); });
+    // Not an attempt(), whose failure is reported and refuses loads. A checkpoint takes the cache's place.
+    bool worked = true;
+    try {
+      replay();
+    } catch (...) {
+      worked = false;
+      if (!stop_.raised()) context_.log.warn("cannot use the cache: {}", current_failure());
+    }
+    call_ = nullptr;
     std::unique_lock lock(mutex_);
     // An old checkpoint may still share chunks with the new one.
     if (!worked && !stop_.raised() && cache_verdict_ != protocol::CacheVerdict::kTooOld) cache_->discard();
