@@ -39,10 +39,11 @@ Timetable::Turn Timetable::book(std::uint64_t slots, Instant time) noexcept {
 }
 
 // A lookout's turn includes a multiple of the stride. A queue of any length is two to four strides long.
+// A queue that is draining gets no new lookouts, so its last sleeper becomes one when its timer fires.
 Duration Timetable::contended_sleep(const Turn& turn, Duration waited, Duration late) const noexcept {
   const std::uint64_t ahead = turn.first - std::min<SlotNumber>(woken_.load(), turn.first);
   const std::uint64_t stride = std::bit_floor(ahead / 2 | 1);
-  if ((turn.end - 1) / stride * stride >= turn.first)
+  if ((turn.end - 1) / stride * stride >= turn.first || (waited > 0ns && !booked_from(turn.end)))
     return std::min(kLookoutSleep + kMostStretch * late, kRound);
   const Duration expected = std::max({std::min(length_of(ahead), kRound), turn.last_wait, waited});
   return kLookoutSleep + 2 * std::min(expected, kSlowestRound);
@@ -60,10 +61,16 @@ void Timetable::await(const Turn& turn, Contention& contention) noexcept {
   };
   Instant deadline =
       std::clamp(start_of(own), time, time + std::min(ahead() + kMostEarly, 2 * kRound)) + kGrace;
-  // The bookings of the departed are not worth a wait.
-  if (!attended(time)) deadline = time;
-  if (contention.at(time)) deadline = time + contended_sleep(turn, 0ns, 0ns);
   std::optional<Instant> suspect;  // the last attendance, if that was stale at the last look
+  // The bookings of the departed are not worth a wait, or on a contended core only a lookout's.
+  if (!contention.at(time)) {
+    if (!attended(time)) deadline = time;
+  } else if (attended(time)) {
+    deadline = time + contended_sleep(turn, 0ns, 0ns);
+  } else {
+    suspect = attended_.load(kRelaxed);
+    deadline = time + kLookoutSleep;
+  }
   int stretch = 1;
   for (std::uint32_t seen = futex_of(own); !is_woken(own); seen = futex_of(own), time = now()) {
     if (time < deadline) {

@@ -329,6 +329,29 @@ TEST(Timetable, PassesOverADeadReaderOnAContendedCore) {
   EXPECT_LT(host::now() - time, kPatience);
 }
 
+TEST(Timetable, ANewcomerDoesNotSleepBehindADeadQueueOnAContendedCore) {
+  const auto timetable = std::make_unique<Timetable>();
+  host::Contention contention{};
+  contention.confirm(host::now() + 10 * kPatience);
+  const Instant time = host::now();
+  timetable->book(4001, time - 1s);
+  Timetable::Turn turn = timetable->book(1, time);
+  turn.last_wait = kPatience;
+  const host::Duration usual = timetable->contended_sleep(turn, 0ns, 0ns);
+  ASSERT_GT(usual, 9s);
+  timetable->await(turn, contention);
+  EXPECT_LT(host::now() - time, usual);
+}
+
+TEST(Timetable, TheLastSleeperOfADrainingQueueBecomesALookout) {
+  const auto timetable = std::make_unique<Timetable>();
+  timetable->book(4001, Instant{});
+  const Timetable::Turn turn = timetable->book(1, Instant{});
+  EXPECT_LE(timetable->contended_sleep(turn, 2s, 0ns), 10ms);
+  timetable->book(1, Instant{});
+  EXPECT_GT(timetable->contended_sleep(turn, 2s, 0ns), 2s);
+}
+
 TEST(Contention, BeginsWhenWaitsFillAnEighthOfTheTimeAndEndsWithinASecond) {
   host::Contention contention{};
   Instant time{1h};
