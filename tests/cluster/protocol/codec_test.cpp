@@ -66,6 +66,26 @@ TEST(ProtocolCodec, APackedCacheGivesBackEveryFrameAndKeepsOnlyTheNewestAlive) {
   EXPECT_GT(cache.base().batches, 100U);
 }
 
+TEST(ProtocolCodec, ASharedCacheKeepsSmallFramesAliveAndPacksHugeOnes) {
+  constexpr std::size_t kHuge = 5'000'000;
+  LogCache cache({}, 2 * kHuge);
+  std::vector<Frame> frames;
+  for (std::size_t round = 0; round < 24; ++round) {
+    BatchBody body{.previous = cache.head()};
+    const bool is_huge = round == 1 || round == 2 || round == 20;
+    const std::string update((is_huge ? kHuge : 800'000) + round, static_cast<char>('a' + round));
+    body.runs.emplace_back().append({.update = update});
+    const auto batch = encode_batch(std::move(body));
+    cache.append(*batch);
+    if (!frames.empty()) {
+      EXPECT_EQ(frames.back().use_count(), frames.back()->size() > kHuge ? 1 : 2);
+    }
+    frames.push_back(batch->frame);
+    for (std::uint64_t before = cache.base().batches; before < cache.head().batches; ++before)
+      ASSERT_TRUE(*cache.after(before).frame == *frames[before]);
+  }
+}
+
 TEST(ProtocolCodec, RefusesOtherVersionsAndAnythingOversized) {
   std::string newer = fuzz::sample_frames().front();
   ++newer[0];

@@ -37,6 +37,8 @@ class ByteQueue {
     }
   }
 
+  void free_spare_blocks() { blocks_.resize((end_ + kBlockBytes - 1) / kBlockBytes - first_block_); }
+
   /// None of these bytes may have been dropped.
   [[nodiscard]] std::string copy(std::uint64_t begin, std::uint64_t size) const {
     std::string bytes;

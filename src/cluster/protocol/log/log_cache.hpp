@@ -19,6 +19,7 @@ class LogCache {
   };
 
   /// The root packs all but the newest frame, since it makes and drops many large strings between any two.
+  /// A host packs only huge frames, so that they use the memory of the small ones that they pushed out.
   enum class Storage : std::uint8_t { kShared, kPacked };
 
   LogCache(const LogPoint& start, std::uint64_t capacity, Storage storage = Storage::kShared)
@@ -53,7 +54,8 @@ class LogCache {
 
   void append(const Batch& batch) {
     ensure(batch.previous == head(), "a batch extends the log that it is added to");
-    if (storage_ == Storage::kPacked && !entries_.empty()) {
+    if (!entries_.empty() &&
+        (storage_ == Storage::kPacked || entries_.back().frame->size() >= kHugeFrameBytes)) {
       Held& last = entries_.back();
       last.packed_bytes = last.frame->size();
       packed_.append(*std::exchange(last.frame, nullptr));
@@ -64,9 +66,12 @@ class LogCache {
       entries_.pop_front();
     }
     packed_.drop_before(entries_.front().packed_at);
+    if (storage_ == Storage::kShared) packed_.free_spare_blocks();
   }
 
  private:
+  static constexpr std::size_t kHugeFrameBytes = 4 << 20;
+
   struct Held {
     LogPoint point;
     Frame frame;  ///< Null once it is packed.
