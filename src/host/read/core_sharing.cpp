@@ -37,6 +37,7 @@ constexpr Duration kTimeToBlockSignals = 12us;
 constexpr Duration kHurryLasts = 3ms;
 constexpr Duration kNap = 30us;
 constexpr Duration kOfferEvery = 200us;
+constexpr Duration kWaitAmongFew = 4ms;  // for a turn on a contended core
 
 // The thread's own policy, while it has the long slice in its place.
 thread_local std::optional<Policy> own_policy;
@@ -227,8 +228,10 @@ std::optional<CoreSharing::Pause> CoreSharing::choose_pause(unsigned core) noexc
       return Pause::tick;
   }
   if (hurried(core) && (crowded() || contended())) return Pause::nap;
-  // The kernel charges a yield as a whole slice, which among rivals keeps the reader waiting for seconds.
-  if (wanted() && !contended() && last_look_ - last_offer_ >= kOfferEvery) return Pause::offer;
+  // The kernel charges a yield as a whole slice, which among many rivals is a wait of seconds. A few readers
+  // that never yielded would each take as much of the core as their writer gets.
+  const bool may_yield = !contended() || last_wait_ < kWaitAmongFew;
+  if (wanted() && may_yield && last_look_ - last_offer_ >= kOfferEvery) return Pause::offer;
   return std::nullopt;
 }
 
