@@ -18,7 +18,7 @@ So a wait is about the length of the run times the number of runnable threads, a
 | Question | Choice | Why |
 |---|---|---|
 | When is a core contended? | While woken readers wait for it for over an eighth of the time, past an allowance of 10 ms, and for up to 1 s more | One late handover would let a kernel thread shorten the turns of a lone domain. The count fits the word that was there, so the format is unchanged |
-| How long is a turn there? | 0.5 ms, with no yield | A writer has its chance at the end of each |
+| How long is a turn there? | 0.5 ms, with no yield unless the last wait for a turn was under 4 ms | A writer has its chance at the end of each, but [needs more among a few readers](bugs/readers-crowd-out-a-one-core-agent.md) |
 | Who watches the queue? | Up to four lookouts, every 10 ms. The rest sleep for twice their expected wait | It bounds the runnable readers, however long the queue. A slot's number says who is a lookout, so there is no post to hand over or to lose |
 | When does a reader move? | Only to a queue of half the length | A queue with gaps of 100 ms looked abandoned, so nearly every turn ended in a move. A thread that moves stays runnable until its new core has run it |
 
@@ -66,6 +66,21 @@ the earlier range. By day p99 was higher in all three pairs, so these runs canno
 
 On four cores of a busy machine, a lone domain booked 8 to 21% more turns, with its start included, and read as fast. By night, with writers among the readers, two runs of three booked 2.4 and 3.4 times as many,
 and the third no more than before. Their reads were 2 to 6% lower.
+
+## What short turns cost
+
+With 4,096 readers, reads against no synchronisation fell from 96% to 89%. That method takes every reader out of the timetable for half of the time, so the cores really are contended.
+A build whose only difference was long turns took turns with the shipped one, on a busy machine:
+
+| | Short turns | Long turns |
+|---|---|---|
+| 256 readers on four cores, against none | 88, 90, 90% | 92, 94, 94% |
+| Their frees' p99, ms | 1.1, 0.7, 1.1 | 3.3, 3.1, 2.3 |
+| 584 readers on eight crowded cores, against none | 76, 92, 78% | 96, 97, 96% |
+| 256 readers alone, M reads/s | 125, 144, 111 | 115, 137, 114 |
+| Beside a spinning program on each core | 144, 73, 107 | 89, 109, 101 |
+
+So short turns explain the fall. They cost a contended core 4 to 20 points of that share, and the plain rates are too noisy to show a difference. They stay, since long ones got healthy readers named.
 
 ## What remains
 

@@ -29,5 +29,5 @@
 
 - In the first row both clusters had commits of 0.4 to 1.8 s in the same 3 s, and etcd lost its quorum, while no reader waited over 0.04 s. That points to the disk, which was not being watched.
 - In the third row both refused at 40.5 s, when a probe's flushes took 0.10 to 0.14 s. Batches grow by a quarter with each commit, which is too slow when commits suddenly take that long.
-- There a host's memory also grew by 18.5 MB, where 18 are allowed. That seed has few large records in the first half of the weighing and six in the second, and each in the cache takes pages of its own.
+- There a host's memory also grew by 18.5 MB, where 18 are allowed. That seed has few large records in the first half of the weighing and six in the second, and each in the cache took pages of its own. [That is fixed](huge-batches-swell-a-hosts-cache.md).
 - With two spinners on each core, most short trials still had refusals.
