@@ -22,7 +22,7 @@ Each cell has the three runs, and times are in ms until in force.
 | 0.6 ms | 74, 74, 75 | 1.33, 1.25, 1.30 | 3.0, 2.5, 4.0 |
 | **Up to 0.4 ms: kept** | 98, 94, 95 | 1.13, 1.11, 1.16 | 2.7, 2.3, 3.4 |
 
-At 0.5.0's pace the agents take 40% less than they did. Each further commit costs them 0.3 to 0.4 ms. In a profile on other cores, about half of their time is the kernel's, most of that in switching, waking and ringing the disk.
+At 0.5.0's pace the agents take 40% less than they did. Each further commit costs them about 0.3 to 0.4 ms. In a profile on other cores, about half of their time is the kernel's, most of that in switching, waking and ringing the disk.
 TLS is 8%, and no function of the product's has over 2%. The short gap stays, since the main job is judged by its latency.
 
 ## What is left of the median
@@ -91,7 +91,7 @@ The table's waits are of the other half. Two cores leave too little slack under 
 | A gap of 1 ms | 7.1, 8.6, 7.7 | 1,270, 1,385, 1,299 |
 | The host's loop on a thread of its own, for 14% more of a core | 6.9, 6.4, 7.0 | |
 
-So the [earlier 24 ms](pulses.md#result) of pulses, and 13 ms in a reload, came with a noisy hypervisor. The applier is busy for 98 to 99% of the time at the highest rate.
+So on a quiet machine, pulses and reloads meet their aim of 10 ms. [The earlier misses](pulses.md#result) were in noisier runs. The applier is busy for 98 to 99% of the time at the highest rate.
 [Other ways to fetch](../experiments/path_variants/prefetches.patch) took turns within runs of a replica alone, with Zipf keys and 9 or 18 million rules. Figures are median ns a replacement.
 
 | Change | Without | With |
@@ -109,3 +109,28 @@ Decoding on another thread was not built. It is an eighth of the time, and the a
 ## Three coordinators
 
 Nothing was built. A reading of the wave found no timer between a commit and the writer's news of it, so [the earlier sum](waiting-for-a-core.md#three-coordinators) stands.
+
+## Result
+
+0.5.0 and a50f694, with no switch or trace, took turns three times on another such machine. The floor ran after each run of a50f694. No answer was wrong. Pairs are p50 / p99.
+
+| | 0.5.0 | a50f694 |
+|---|---|---|
+| Seconds that the hypervisor kept cores waiting | 353, 2.0, 22 | 130, 21, 252 |
+| 50,000 a second for 6 s | 5.5 / 11.3, 5.8 / 11.3, 5.8 / 11.1 | 1.36 / 6.6, 1.13 / 2.3, 20 / 74 |
+| Its floor | | 0.48 / 1.9, 2.2 / 20, 16 / 55 |
+| Its agents, % of a core | 59, 58, 61 | 87, 88, 57 |
+| M reads/s before, during and after it | 568, 556, 532; 565, 542, 544; 592, 560, 552 | 574, 516, 528; 566, 558, 549; 565, 388, 380 |
+| 200 a second for 5 s | 3.5 / 7.7, 3.6 / 8.7, 3.5 / 8.0 | 1.18 / 4.2, 1.02 / 3.0, 14 / 42 |
+| Its floor | | 0.67 / 2.2, 1.8 / 16, 6.5 / 38 |
+| Seconds of a reload | 48.9, 26.3, 25.8 | 38.3, 27.2, 39.8 |
+| 50,000 a second in it and for 5 s more: p99; the longest | 1,640, 130, 165; 2,007, 190, 319. The first refused 25,151 | 96, 24, 51; 256, 52, 80 |
+| Shared memory before it and at its peak, GB | 25.8; 51.5 | 14.98; 29.95 |
+| Pulses for 5 s, from 7 s after the reload | 146 / 344, 21 / 192, 19 / 126 | 3.8 / 11.2, 3.1 / 10.6, 17 / 68 |
+| Thousands taken of 1,500 a second, for 6 s and for 30 | 311, 818, 968 | 1,345, 1,298, 1,030 |
+| Their p99 | 1,580, 113, 104 | 71, 64, 120 |
+| A million rules: a writer that waits; bare flushes | 244, 247, 246; 3,448, 4,964, 4,063 | 1,754, 1,612, 1,318; 5,224, 4,798, 3,996 |
+| Four hosts at 50,000 a second | 11.3 / 22, 8.0 / 14, 14.9 / 32 | 5.1 / 9.3, 5.5 / 10.6, 11.8 / 25 |
+
+**These runs meet none of the aims for time,** and none of a50f694's was as quiet as the three above. The floor, which has no agent, slowed as much as the product did. So the hypervisor is the likely cause of the worse figures,
+but the runs cannot rule out a loss since a752c02. The quietest reload took 27.2 s beside 0.5.0's 26.3, and is the only sign that the cuts worked at full size. The highest rate shows no gain.
