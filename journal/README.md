@@ -143,6 +143,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [The new path and `reclaim = "host"` on 110 machines](fleet-with-the-new-path.md)
 - [Growing, failing and profiling a fleet, on 11 to 110 machines](fleet-second-profile.md)
 - [The fleet on 500 machines](fleet-on-500-machines.md)
+- [The fleet beside 0.5.0, and on 500 machines again](fleet-beside-0-5.md)
 
 ## Checking
 

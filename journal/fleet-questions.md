@@ -58,3 +58,5 @@ The wide root is withdrawn, a takeover is quicker in the simulator, and a slowin
 | How does the final code compare with 0.5.0 and the floor? | 110 | Both, in turn, three times each |
 | With hosts away, and then the root and a relay killed, is none refused, and what do the healthy hosts wait? | 110, and once that has passed 1,000 | The same run's calm phase |
 | How far is it from the floor at that size? | 1,000 | The floor, in turn |
+
+Again no more than 500 machines could be had. The takeovers of the two builds were compared with no distance, and only the new one ran with it.

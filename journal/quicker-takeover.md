@@ -52,3 +52,5 @@ request did not arrive for over 0.4 s. That and one of 2.5 s refused changes. We
 
 Raft's rules still decide who wins. With an early build of it, none of 159 pauses took over 1 s, and the worst took 981 ms. But their logs show no split vote, so that is no proof of a gain.
 `Etcd.ATieIsBrokenOnceAndALeaderIsLeftAlone` shows the mechanism, on etcd 3.4 and 3.5.
+
+[On separate machines](fleet-beside-0-5.md#hosts-away), nine more takeovers across sites cost 0.73 to 0.95 s. The one at 500 machines cost 0.84.

@@ -12,3 +12,5 @@ On real processes, a host was cut off for 2.5 s and came back on a 2 Mbit/s link
 One of those four had a later silence. A parent now also [bounds that queue sooner](../pace-of-the-lead.md).
 
 **Test** `ProtocolAway.OfTwoSilentHostsOnlyTheOneThatReturnsOnASlowLinkIsNamedSlow`.
+
+**Still open on real links.** With 0dbd8b96, [two later runs](../fleet-beside-0-5.md#hosts-away) capped a relay at 2 Mbit/s, and it got no report of any kind. The cause is not known, and 61f3ed86 was not tried there.
