@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
+find_package(OpenSSL REQUIRED)
 
 # main(), which runs whichever commands are linked beside it.
 add_library(gracetree_command_line OBJECT main.cpp)
@@ -17,7 +18,7 @@ target_link_libraries(gracetree_commands PUBLIC CLI11::CLI11 gracetree_service g
 add_executable(gracetree_cli remote/absent.cpp)
 add_executable(gracetree-remote remote/present.cpp)
 set_target_properties(gracetree_cli PROPERTIES OUTPUT_NAME gracetree)
-target_link_libraries(gracetree-remote PRIVATE gracetree_remote)
+target_link_libraries(gracetree-remote PRIVATE gracetree_remote OpenSSL::Crypto)
 foreach(program gracetree_cli gracetree-remote)
   gracetree_configure(${program})
   target_link_libraries(${program} PRIVATE gracetree_command_line gracetree_commands)
