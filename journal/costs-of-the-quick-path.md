@@ -134,3 +134,30 @@ Nothing was built. A reading of the wave found no timer between a commit and the
 
 **These runs meet none of the aims for time,** and none of a50f694's was as quiet as the three above. The floor, which has no agent, slowed as much as the product did. So the hypervisor is the likely cause of the worse figures,
 but the runs cannot rule out a loss since a752c02. The quietest reload took 27.2 s beside 0.5.0's 26.3, and is the only sign that the cuts worked at full size. The highest rate shows no gain.
+
+## Again at 2a51286
+
+0.5.0 and 2a51286 took turns three times, with the same driver and a shorter plan: 2 s of rest after the first load and 2 s of changes after the reload, where each was 5, the highest rate for 6 s, and no million-rule rows.
+No answer was wrong, and changes were refused only at the highest rate. In the manual these replace [the runs at 653b7cd](durable-job-at-0-6.md) and most of those above.
+
+| | 0.5.0 | 2a51286 |
+|---|---|---|
+| Seconds that the hypervisor kept cores waiting (`vcpu_wait_s`) | 111, 157, 4.2 | 226, 106, 0.72 |
+| Seconds of the whole run | 115, 95, 79 | 125, 113, 104, with the floor |
+| 50,000 a second for 6 s | 36 / 146, 7.28 / 26.7, 5.84 / 14.7 | 6.08 / 29.5, 1.28 / 7.73, 1.18 / 3.76 |
+| Its floor | | 0.61 / 13, 10 / 35.3, 0.49 / 1.47 |
+| Its agents, % of a core | 87, 59, 61 | 71, 88, 89 |
+| M reads/s before, during and after it | 424, 422, 393; 546, 496, 419; 574, 524, 528 | 487, 474, 479; 546, 525, 544; 618, 564, 560 |
+| 200 a second for 5 s | 18.6 / 52.7, 7.73 / 29.5, 3.99 / 16.5 | 8.2 / 30.1, 1.05 / 5.28, 0.985 / 2.42 |
+| Its floor | | 0.84 / 15.2, 7.13 / 31.3, 0.585 / 1.33 |
+| Seconds of a reload | 31.2, 40.9, 26.4 | 46.7, 30.3, 26.1 |
+| 50,000 a second in it and for 2 s more | 13.8 / 214, 27.2 / 338, 11.1 / 120 | 18.3 / 68.3, 4.5 / 43.1, 1.23 / 4.69 |
+| The longest of those | 306, 485, 277 | 104, 125, 17 |
+| Shared memory before it and at its peak, GB | 25.8; 51.5 | 14.98; 29.95 |
+| Pulses for 5 s, from 4 s after the reload | 25.8 / 148, 56.8 / 160, 14.9 / 116 | 25.6 / 69, 37.8 / 112, 3.38 / 10.1 |
+| Thousands taken of 1,500 a second, for 6 s | 699, 470, 819 | 883, 672, 1,372 |
+| Their times | 90 / 288, 209 / 833, 76 / 849 | 71 / 146, 98 / 272, 45 / 56 |
+
+**Only the third pair was quiet,** so the medians of time come from disturbed runs. The quiet run met the aims for a reload and for 200 a second.
+It missed those for 50,000 a second, at 2.4 and 2.6 times the floor, for pulses, by 0.1 ms, and for the highest rate. One run does not establish that an aim is met.
+The floor's median p99 is above the product's, which is noise and no gain: the floor ran at another moment. The share of reads is the rate during the changes over the mean of those before and after.
