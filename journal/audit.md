@@ -380,6 +380,15 @@ The logs suggested that those large records went through etcd, since a standby t
 
 Three runs at once used at most 5.3 GB of memory and 2.8 GB of disk among the planted bugs. `operators-behind` and `operators-away` together used 7.5 GB of memory. `overload-*` and the suites were not measured.
 
+### The whole audit
+
+`make audit` ran on 2a51286, alone on 32 cores, for 25 minutes. All 24 long suites held, with seed 247268. Of the 173 runs and planted bugs, with seed 585449, one failed:
+[a remote command crashed as it exited](bugs/remote-command-crashes-as-it-exits.md), after giving the right answer.
+
+With that fixed, all 173 passed on 6162d54, with the same seed. The suites were not run again, since the fix changes only how `gracetree-remote` exits.
+
+A second, separately written checker recorded 156,374 accepted changes, 352 of them over 1 MiB, through 202 faults. All its checks held. It ran before the last changes to flow control.
+
 ### What the harnesses share
 
 The audit and the cases share `auditor/faults.py`, `network.py` and `model.py`. The fleet starts and signals its processes through the runner's `ChildProcess`.
