@@ -232,7 +232,7 @@ void Sections::end_busy(Stay stay) noexcept {
   } else if (state_.load(kRelaxed) != SectionState::kOut) {
     leave_tree();
   }
-  watch_.countdown = 0;  // so that each safe point repairs
+  watch_.countdown = 0;  // so that each safe point repairs, and brings a qsbr thread online
 }
 
 void Sections::set_mode(Mode mode) noexcept {

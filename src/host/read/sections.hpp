@@ -188,6 +188,7 @@ inline void Sections::go_idle() noexcept {
     return set_mode(Mode::idle);
   watch_.guards = 0;
   state_.store(SectionState::kReady, kRelease);  // pairs with the load in a Descent
+  watch_.countdown = 0;                          // as in end_busy()
   sharing_.depart();
   actor_.mode.store(mode_ = Mode::idle, kRelease);
 }
