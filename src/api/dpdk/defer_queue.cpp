@@ -42,13 +42,11 @@ struct alignas(64) rte_rcu_qsbr_dq {
   }
   unsigned available() const noexcept { return static_cast<unsigned>(capacity_) - pending(); }
 
+  // Frees only where DPDK would, since the caller may hold a lock that the free function takes.
   bool enqueue(const void* element) noexcept {
     const std::uint64_t token = rte_rcu_qsbr_start(given_.v);
     if (pending() > given_.trigger_reclaim_limit) reclaim(given_.max_reclaim_size);
-    while (!push(token, element)) {
-      if (reclaim(1) == 0) return push(token, element);
-    }
-    return true;
+    return push(token, element);
   }
 
   unsigned reclaim(unsigned most) noexcept {
