@@ -5,7 +5,12 @@
 
 namespace gracetree::classifier {
 
-// Throws the InputError for a table that does not exist.
+class NoTable : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+// Throws NoTable.
 [[noreturn]] void refuse_table(std::string_view name);
 // Throws that, or std::invalid_argument if the member has no table for lookups.
 Table open_hosts_table(const cluster::Member& member, std::string_view name);
