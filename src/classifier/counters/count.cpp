@@ -1,8 +1,7 @@
-// Adds to counters, and reads them.
+// Adds to counters.
 #include "classifier/counters/core_add.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/table/layout.hpp"
-#include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -82,25 +81,11 @@ void count_hits(const CounterSet& set, const Domain& domain, TableId table, std:
   }
 }
 
-// Nothing if the home is not the table's, or lies in a page that has been freed.
-std::optional<RuleCount> read_home(const Domain& domain, const CounterSet& set, const CounterHome& home,
-                                   TableId table) {
-  for (;;) {
-    const std::uint64_t changes = home.changes;
-    const CounterPlace owner = home.owner;
-    const CounterName name = home.name.load();
-    if (!owner || name.table != table || !owner.is_for(name.hash())) return std::nullopt;
-    const auto [packets, bytes] =
-        home.cell.load() + (owner.is_column() ? set.sum_of_column(domain, owner.number()) : home.rest.load());
-    if (home.owner == owner && home.changes == changes) return RuleCount{name.key, packets, bytes};
-  }
-}
-
 }  // namespace
 
 void Table::count(std::span<const Rule* const> answers,
                   std::span<const std::uint32_t> lengths) const noexcept {
-  // Acquire: pairs with the store in CounterKeeper::add().
+  // Acquire: pairs with the store in CounterKeeper::show_to().
   const std::uint64_t offset = header_->counters.load(std::memory_order_acquire);
   if (offset == 0) return;
   const auto& set = *reinterpret_cast<const CounterSet*>(domain_.base() + offset);
@@ -110,20 +95,6 @@ void Table::count(std::span<const Rule* const> answers,
     if (const std::span hits = gather(burst, &lengths[first], room.data()); !hits.empty())
       count_hits(set, domain_, id_, hits);
   }
-}
-
-std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
-  std::vector<RuleCount> counts;
-  const CounterSet* const set = CounterSet::find(domain);
-  if (set == nullptr) return counts;
-  set->for_each_home(domain, [&](const CounterHome& home, std::uint32_t /*number*/) {
-    if (const auto count = read_home(domain, *set, home, table)) counts.push_back(*count);
-  });
-  // A rule that was deleted and inserted again meanwhile may have been seen in two homes.
-  std::ranges::sort(counts, {}, &RuleCount::key);
-  const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
-  counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
-  return counts;
 }
 
 }  // namespace gracetree::classifier

@@ -15,7 +15,7 @@ constexpr std::size_t kPagesKept = 1;
 
 void set_owner(CounterHome& home, CounterPlace owner) {
   home.owner = owner;
-  ++home.changes;
+  home.stamp = home.stamp.load().raised();
 }
 
 }  // namespace
@@ -66,16 +66,13 @@ void CounterKeeper::take_stock(CounterSet& set) {
   }
 }
 
-void CounterKeeper::add(const Table& table, const RuleKey& key) {
+void CounterKeeper::add(const CounterName& name, std::uint64_t first_revision) {
   const auto refuse = [this] {
     was_short_ = true;
     throw Error("cannot take memory for a counter");
   };
   if (!open() && (make_page(domain_, domain_.root(CounterSet::kRoot)) != Status::ok || !open())) refuse();
   CounterSet& set = stock_->set;
-  if (host::Word& known = TableAccess::header(table).counters; known == 0)
-    known = static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&set) - domain_.base());
-  const CounterName name{table.id(), key};
   if (set.index.find(name.hash())) return;
   const std::optional<std::uint32_t> number = stock_->homes.take(CounterSet::kHomePages);
   if (!number) return refuse();
@@ -83,9 +80,30 @@ void CounterKeeper::add(const Table& table, const RuleKey& key) {
   CounterHome& made = home(*number);
   made.rest.store({0 - ++made.cell.packets, 0 - ++made.cell.bytes});
   made.name.store(name);
+  made.stamp = made.stamp.load().begun_at(first_revision);
   set_owner(made, CounterPlace::home(name.hash(), *number));
   set.index.set(name.hash(), made.owner);
   stock_->without_column.insert(*number);
+}
+
+// A counter that began no later than the live table's revision is the live table's, whatever this member
+// knows.
+void CounterKeeper::restore(const CounterName& name, std::uint64_t first_revision,
+                            std::uint64_t live_revision) {
+  if (const auto number = open() ? home_of(name) : std::nullopt; number && first_revision != 0) {
+    const CounterStamp own = home(*number).stamp, given = own.begun_at(first_revision);
+    if (own.first_revision() != 0 ? own == given : first_revision <= live_revision) {
+      home(*number).stamp = given;
+    } else {
+      remove(name, *number);
+    }
+  }
+  add(name, first_revision);
+}
+
+void CounterKeeper::show_to(const Table& table) {
+  if (host::Word& known = TableAccess::header(table).counters; known == 0 && open())
+    known = static_cast<std::uint64_t>(reinterpret_cast<std::byte*>(&stock_->set) - domain_.base());
 }
 
 // The column begins with the home's rest, so the store of the owner leaves the count as it is.
@@ -158,12 +176,15 @@ void CounterKeeper::pack() {
   stock_->homes.free_empty_pages(0);
 }
 
-void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& name) {
+std::optional<std::uint32_t> CounterKeeper::home_of(const CounterName& name) const {
+  const CounterPlace place = stock_->set.index.find(name.hash());
+  if (!place) return std::nullopt;
+  return place.is_column() ? stock_->home_of_column.at(place.number()) : place.number();
+}
+
+void CounterKeeper::remove(const CounterName& name, std::uint32_t number) {
   Stock& stock = *stock_;
   const CounterPlace place = stock.set.index.find(name.hash());
-  if (!place) return;
-  if (const Rule* rule = table.find(name.key); rule != nullptr && has_counter(details_of(*rule))) return;
-  const std::uint32_t number = place.is_column() ? stock.home_of_column.at(place.number()) : place.number();
   if (const CounterPlace owner = home(number).owner; owner.is_column())
     stock.home_of_column.erase(owner.number());
   stock.set.index.set(name.hash(), {});
@@ -174,15 +195,26 @@ void CounterKeeper::remove_unless_wanted(const Table& table, const CounterName& 
   if (number >= CounterSet::kHomesInPage) stock.last_removal = domain_.start_grace_period();
 }
 
-void CounterKeeper::review(const Table& table, const RuleKey& key) {
-  if (open()) remove_unless_wanted(table, {table.id(), key});
+void CounterKeeper::review(const CounterName& name, const IsCounted& is_counted) {
+  if (!open()) return;
+  if (const auto number = home_of(name); number && !is_counted(name.key)) remove(name, *number);
 }
 
-void CounterKeeper::sweep(TableId id, const Table& table) {
+void CounterKeeper::sweep(TableId id, const IsCounted& is_counted) {
   if (!open()) return;
   stock_->set.for_each_home(domain_, [&](const CounterHome& home, std::uint32_t /*number*/) {
-    if (const CounterName name = home.name.load(); name.table == id) remove_unless_wanted(table, name);
+    if (const CounterName name = home.name.load(); name.table == id) review(name, is_counted);
   });
+}
+
+FirstRevisions CounterKeeper::first_revisions() {
+  FirstRevisions known;
+  if (!open()) return known;
+  stock_->set.for_each_home(domain_, [&](const CounterHome& home, std::uint32_t /*number*/) {
+    if (const std::uint64_t revision = home.stamp.load().first_revision())
+      known.emplace(home.name.load().hash(), revision);
+  });
+  return known;
 }
 
 }  // namespace gracetree::classifier

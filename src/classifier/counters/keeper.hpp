@@ -6,8 +6,10 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <unordered_map>
 
+#include "classifier/cluster/records/table_list.hpp"
 #include "classifier/counters/layout.hpp"
 #include "classifier/counters/pages.hpp"
 
@@ -21,14 +23,23 @@ std::uint64_t room_for_columns(const Domain& domain);
 
 class CounterKeeper {
  public:
+  // Whether a table has a rule with the key that wants a counter.
+  using IsCounted = std::function<bool(const RuleKey&)>;
+
   explicit CounterKeeper(Domain domain) : domain_(std::move(domain)) {}
 
-  // Unless the key has a counter. Throws Error if memory is short.
-  void add(const Table& table, const RuleKey& key);
-  // Removes the key's counter, unless the table has a rule that wants it.
-  void review(const Table& table, const RuleKey& key);
-  // The same for every counter under the id. `table` may have been deleted.
-  void sweep(TableId id, const Table& table);
+  // Unless the name has a counter. Throws Error if memory is short.
+  void add(const CounterName& name, std::uint64_t first_revision);
+  // The same for a counter of a snapshot, which replaces any other with its name. The table is still at
+  // `live_revision`.
+  void restore(const CounterName& name, std::uint64_t first_revision, std::uint64_t live_revision);
+  // Lets the table's readers count, once a counter has been added.
+  void show_to(const Table& table);
+  // Removes the name's counter, unless it is wanted.
+  void review(const CounterName& name, const IsCounted& is_counted);
+  // The same for every counter of the table.
+  void sweep(TableId id, const IsCounted& is_counted);
+  FirstRevisions first_revisions();
   // Says how many counters the room counts, which limits the pages of columns. Then as tend().
   void allow(std::uint64_t counters);
   // Does what readers no longer hold up: frees pages, and gives columns to the counters that have none.
@@ -64,7 +75,8 @@ class CounterKeeper {
   bool give_column(std::uint32_t number);
   void unlink_column(std::uint32_t column);
   void free_column(std::uint32_t column);
-  void remove_unless_wanted(const Table& table, const CounterName& name);
+  std::optional<std::uint32_t> home_of(const CounterName& name) const;
+  void remove(const CounterName& name, std::uint32_t number);
 
   const Domain domain_;
   std::optional<Stock> stock_;

@@ -1,9 +1,13 @@
-// A host's counters, as they lie in its heap. Readers add to cells, and the agent writes all the rest.
+// A member's counters, as they lie in its heap. Readers add to cells, and the agent writes all the rest.
 //
 // A counter is found by a hash of its table and its rule's key, so the rule's block says only that there is
 // one, and every version with that key shares it. Each counter has a home, whose size is the same on every
 // host. As a rule it also has a column, with a cell for each core. A counter with no column is as exact, but
 // all cores add to its home. So no change waits for a column, or for the memory of one.
+//
+// A name may pass to a later counter, so a counter is known by its name and the table's revision at which it
+// began. Coordinators keep homes too, in which nothing is counted, so that checkpoints can give that
+// revision.
 //
 // Invariants:
 //  - A count is the home's cell, plus the column's cells if the home has a column, or else the home's rest.
@@ -30,7 +34,6 @@ struct CounterName {
                          multiply_fold(words[1] ^ 0xA076'1D64'78BD'E42F, words[2] ^ 0xE703'7ED1'A0B4'28DB)) |
            1;
   }
-  std::array<std::uint64_t, 2> tally_key() const { return {key.number, hash()}; }
 };
 
 // Where a counter is added to: the number of a home or of a column, under the top 44 bits of the name's hash.
@@ -132,10 +135,32 @@ struct CounterCell {
   host::Word packets, bytes;
 };
 
+// A counter's first revision, and a count of the stores to its home's owner. Bits: whether the revision is
+// known 63, the revision 62..16, the count 15..0.
+class CounterStamp {
+ public:
+  CounterStamp() = default;
+
+  // 0 for a counter that release 0.6 made.
+  std::uint64_t first_revision() const { return bits_ >= kKnown ? (bits_ - kKnown) / kCounts : 0; }
+  CounterStamp begun_at(std::uint64_t revision) const {
+    return CounterStamp(kKnown | revision * kCounts | bits_ % kCounts);
+  }
+  CounterStamp raised() const { return CounterStamp(bits_ - bits_ % kCounts + (bits_ + 1) % kCounts); }
+  bool operator==(const CounterStamp&) const = default;
+
+ private:
+  static constexpr std::uint64_t kKnown = std::uint64_t{1} << 63, kCounts = 1 << 16;
+
+  explicit CounterStamp(std::uint64_t bits) : bits_(bits) {}
+
+  std::uint64_t bits_ = 0;
+};
+
 struct CounterHome {
   CounterCell cell;
   std::atomic<CounterPlace> owner;  // this home or its column, or nothing if the home is free
-  host::Word changes;               // Raised after each store to `owner`, for local_counts().
+  std::atomic<CounterStamp> stamp;  // Raised after each store to `owner`, for read_counters().
   CounterCell rest;
   host::Racy<CounterName> name;
 };

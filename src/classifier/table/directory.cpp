@@ -62,13 +62,25 @@ std::uint64_t TableDirectory::footprint(std::uint32_t slots) {
   return slots == 0 ? 0 : (spans(slots, kSlotBytes) + spans(slots + 1, kUnlinkLogBytes)) * kExtentUnitBytes;
 }
 
+TableSlot::Occupant TableDirectory::shown_in(const TableSlot& slot) const {
+  const TableSlot::Occupant table = slot.occupant();
+  // A table that could not be filled loses its id before it ceases to be the unfinished one.
+  return table.id != unfinished && table.id == slot.id ? table : TableSlot::Occupant{};
+}
+
 TableSlot* TableDirectory::slot_named(std::string_view name) {
-  for (TableSlot& slot : slots) {
-    if (const TableSlot::Occupant table = slot.occupant();
-        table.id != kMainTable && table.name.view() == name)
-      return &slot;
+  for (;;) {
+    const TableId before = unfinished;
+    TableSlot* found = nullptr;
+    for (TableId latest = kMainTable; TableSlot & slot : slots) {
+      if (const auto table = shown_in(slot); table.id > latest && table.name.view() == name) {
+        latest = table.id;
+        found = &slot;
+      }
+    }
+    // The name may have passed to a slot that the search had left behind.
+    if (found != nullptr || unfinished == before) return found;
   }
-  return nullptr;
 }
 
 TableSlot* TableDirectory::slot_of(TableId id) {
@@ -82,11 +94,11 @@ std::optional<Table> Table::open(const Domain& domain, std::string_view name) {
   std::optional<Table> table = open(domain);
   if (!table || name == kMainTableName) return table;
   TableDirectory* const directory = TableDirectory::find(domain);
-  const TableSlot* const slot = directory != nullptr ? directory->slot_named(name) : nullptr;
-  if (slot == nullptr) return std::nullopt;
-  const TableSlot::Occupant occupant = slot->occupant();
-  if (occupant.name.view() != name) return std::nullopt;
-  return TableAccess::in_slot(*std::move(table), *slot, occupant.id);
+  while (const TableSlot* const slot = directory != nullptr ? directory->slot_named(name) : nullptr) {
+    if (const TableSlot::Occupant occupant = directory->shown_in(*slot); occupant.name.view() == name)
+      return TableAccess::in_slot(*std::move(table), *slot, occupant.id);
+  }
+  return std::nullopt;
 }
 
 Table TableAccess::in_slot(Table main, const TableSlot& slot, TableId id) {

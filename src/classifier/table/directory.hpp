@@ -66,15 +66,20 @@ struct TableDirectory {
   // change.
   static std::uint64_t footprint(std::uint32_t slots);
 
-  // Null if there is none. The id kMainTable gives the first free slot.
+  // The slot's table, unless that is still being restored.
+  TableSlot::Occupant shown_in(const TableSlot& slot) const;
+  // Null if there is none. At the end of a restore two tables may have the name, and the later one counts.
   TableSlot* slot_named(std::string_view name);
+  // Null if there is none. The id kMainTable gives the first free slot.
   TableSlot* slot_of(TableId id);
 
   std::atomic<TableId> last_id;
   std::atomic<std::uint32_t> peak;  // the most tables that there have been at once
   // The position of the last creation or deletion that passed its conditions. Its steps can all be repeated.
   std::atomic<std::uint64_t> decided_at;
-  std::array<TableSlot, kMaxNamedTables> slots;
+  std::array<TableSlot, kMaxNamedTables + 1> slots;  // A restored table is built beside its namesake.
+  // The table that a restore has created and has yet to fill, or kMainTable. It is set before the slot's id.
+  std::atomic<TableId> unfinished;
 };
 
 }  // namespace gracetree::classifier

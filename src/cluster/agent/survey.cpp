@@ -50,6 +50,10 @@ Surveyor::Surveyor(Context& context, Domain domain, const Replica& replica)
     if (ledger == nullptr)
       throw Error(context_.member().name + " has not caught up with the log, so it does not know the hosts");
     std::map<MemberId, std::string> names;
+    // A host that has left keeps its counts.
+    for (const auto& [id, host] : ledger->roster().hosts()) {
+      if (host.has_joined) names[id] = host.name;
+    }
     for (const protocol::Member& host : ledger->members()) names[host.identity.address] = host.identity.name;
     give(names);
   };

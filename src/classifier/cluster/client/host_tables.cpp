@@ -1,6 +1,6 @@
 #include "classifier/cluster/client/host_tables.hpp"
 
-#include "classifier/counters/layout.hpp"
+#include "classifier/counters/tallies.hpp"
 #include "classifier/text/fields.hpp"
 
 namespace gracetree::classifier {
@@ -24,14 +24,7 @@ MemberNames names_in(const cluster::Config& config) {
 
 RuleCounts add_up_counters(cluster::Client& client, const Table& table) {
   const cluster::Tallies tallies = client.add_up(table.id());
-  RuleCounts counts{local_counts(table.domain(), table.id()), tallies.missing};
-  for (RuleCount& rule : counts.rules) {
-    const auto key = CounterName{table.id(), rule.key}.tally_key();
-    const auto sum = std::ranges::lower_bound(tallies.sums, key, {}, &cluster::Tally::key);
-    const bool found = sum != tallies.sums.end() && sum->key == key;
-    rule = found ? RuleCount{rule.key, sum->amounts[0], sum->amounts[1]} : RuleCount{rule.key};
-  }
-  return counts;
+  return {counts_in(tallies.sums, table.domain(), table.id()), tallies.missing};
 }
 
 }  // namespace gracetree::classifier

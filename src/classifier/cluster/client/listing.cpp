@@ -103,7 +103,7 @@ class Lister {
       }
     }
     RuleClient::Listing listing = std::move(copies).in_order(revision);
-    if (restoring && listing.rules.empty())
+    if (restoring && revision == 0)
       throw cluster::Error(
           "this host has no rules while it restores a checkpoint; list those of another host");
     return listing;

@@ -9,7 +9,9 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr int kFormat = 64;  // where an image has its own
+// These stand where an image has its own format.
+constexpr int kFormatWithoutCounters = 64;
+constexpr int kFormat = 65;
 constexpr int kLengthBytes = 3;
 
 void encode(Encoder& out, const SessionList& list) {
@@ -36,15 +38,29 @@ SessionList decode_sessions(Decoder& in) {
   return list;
 }
 
+FirstRevisions decode_counters(Decoder& in) {
+  FirstRevisions counters;
+  for (std::uint32_t left = in.number(); left > 0; --left) {
+    const auto hash = in.number<std::uint64_t>();
+    counters.emplace_hint(counters.end(), hash, in.number<std::uint64_t>());
+  }
+  return counters;
+}
+
 }  // namespace
 
 void TableList::write(std::ostream& out) const {
-  if (last_id == kMainTable && ended_sessions.by_owner.empty()) return;
+  if (last_id == kMainTable && ended_sessions.by_owner.empty() && counters.empty()) return;
   std::string body;
   Encoder encoder(body);
   encoder.number(last_id);
   encoder.number(peak);
   encode(encoder, ended_sessions);
+  encoder.number(counters.size());
+  for (const auto& [hash, revision] : counters) {
+    encoder.number(hash);
+    encoder.number(revision);
+  }
   for (const auto& [id, name] : names) {
     encoder.number(id);
     encoder.text(name);
@@ -55,7 +71,8 @@ void TableList::write(std::ostream& out) const {
 }
 
 TableList TableList::read(std::istream& in) {
-  if (in.peek() != kFormat) return {};
+  const int format = in.peek();
+  if (format != kFormat && format != kFormatWithoutCounters) return {};
   in.ignore();
   std::size_t length = 0;
   for (int byte = 0; byte < kLengthBytes; ++byte)
@@ -65,6 +82,7 @@ TableList TableList::read(std::istream& in) {
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
   list.ended_sessions = decode_sessions(decoder);
+  if (format == kFormat) list.counters = decode_counters(decoder);
   while (!decoder.done()) {
     const TableId id = decoder.number();
     const std::string& name = list.names[id] = decoder.text();

@@ -1,5 +1,6 @@
-// What a snapshot starts with once the cluster has had a named table, or has ended a session. The image of
-// `main` follows, and then those of the listed tables. Any other snapshot is just the image of `main`.
+// What a snapshot starts with if the cluster has counters, has had a named table, or has ended a session. The
+// image of `main` follows, and then those of the listed tables. Any other snapshot is just the image of
+// `main`.
 #pragma once
 
 #include <iosfwd>
@@ -19,12 +20,16 @@ struct SessionList {
   std::map<std::string, std::set<std::uint64_t>> by_owner = {};
 };
 
+// The revision of its table at which each counter began, by CounterName::hash(). Any other is unknown.
+using FirstRevisions = std::map<std::uint64_t, std::uint64_t>;
+
 struct TableList {
   // As in TableDirectory.
   TableId last_id = kMainTable;
   std::uint32_t peak = 0;
   std::map<TableId, std::string> names = {};
   SessionList ended_sessions = {};
+  FirstRevisions counters = {};
 
   void write(std::ostream& out) const;
   // Throws FormatError.

@@ -2,6 +2,7 @@
 #include "classifier/cluster/replica/expiry_lookout.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
+#include "classifier/counters/tallies.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -135,12 +136,7 @@ class DomainReplica final : public cluster::Replica {
   }
 
   std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {
-    std::vector<cluster::Tally> tallies;
-    for (const auto& [key, packets, bytes] : local_counts(tables_.domain(), subject)) {
-      if (packets != 0) tallies.push_back({CounterName{subject, key}.tally_key(), {packets, bytes}});
-    }
-    std::ranges::sort(tallies, {}, &cluster::Tally::key);
-    return tallies;
+    return local_tallies(tables_.domain(), subject);
   }
 
  private:

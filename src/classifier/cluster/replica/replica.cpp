@@ -69,6 +69,12 @@ bool TableReplica::may_have(std::uint32_t counters) const {
   return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
 
+// A coordinator of release 0.6 kept no counters, so one that seems new here may be older.
+void TableReplica::add_counter(const RuleKey& key, std::uint64_t revision) {
+  commons_.counters.add({id_, key}, is_counted_(key) ? 0 : revision);
+  if (for_lookups_) commons_.counters.show_to(*for_lookups_);
+}
+
 void TableReplica::begin_batch(const std::function<void()>& before_waiting) {
   sizes_.get();
   if (counters_charged_ != 0) allow_counters();
@@ -94,8 +100,7 @@ void TableReplica::give_back(Position failed) {
 }
 
 void TableReplica::drop_uncounted() {
-  if (!for_lookups_) return;
-  drop_compiled_forms(*for_lookups_);
+  if (for_lookups_) drop_compiled_forms(*for_lookups_);
   commons_.counters.pack();
 }
 
@@ -192,16 +197,16 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
       commons_.options.before_edit(record.position, step.before, step.after.rule);
   }
   const bool had_counters = counters_charged_ != 0;
-  if (after.counters != 0 && for_lookups_) {
-    for (const RuleKey& key : counted_after(change.steps)) commons_.counters.add(*for_lookups_, key);
-  }
   const std::uint64_t revision = verdict.value + 1;
+  if (after.counters != 0) {
+    for (const RuleKey& key : counted_after(change.steps)) add_counter(key, revision);
+  }
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();
   charge(shared_.footprint(change.totals), after.counters);
-  if (had_counters && for_lookups_) {
-    for (const Step& step : change.steps) commons_.counters.review(*for_lookups_, step.before.key);
+  if (had_counters) {
+    for (const Step& step : change.steps) commons_.counters.review({id_, step.before.key}, is_counted_);
   }
   if (had_counters || after.counters != 0) allow_counters();
   if (deadlines_) deadlines_->note(change.steps, after.deadlines);

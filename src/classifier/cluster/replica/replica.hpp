@@ -74,7 +74,7 @@ class TableReplica {
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
   // room that leaves the build.
-  void restore(ImageReader& image, std::optional<cluster::Position> gate);
+  void restore(ImageReader& image, const FirstRevisions& counters, std::optional<cluster::Position> gate);
   // Empties the table, if that makes room for the restore of another.
   void give_way();
   void erase(const Disposal& disposal);
@@ -114,6 +114,8 @@ class TableReplica {
   // The conditions, with the room that the other tables leave.
   Conditions share_of(Conditions conditions) const;
   bool may_have(std::uint32_t counters) const;
+  // Comes before the change that gives this revision.
+  void add_counter(const RuleKey& key, std::uint64_t revision);
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
   // The rule that an expiry's key names.
@@ -132,7 +134,7 @@ class TableReplica {
                            const Stage& next) const;
   std::optional<Conditions> conditions_of(std::string_view header) const;
   void switch_to(Stage& stage, const Conditions& conditions, cluster::Position position);
-  void publish(StagedRules& rules, std::span<const RuleKey> counted, const Terms& terms);
+  void publish(StagedRules& rules, const Terms& terms);
   void sweep_counters();
   void allow_counters();
   std::shared_ptr<Stage> current_stage() const;
@@ -147,6 +149,7 @@ class TableReplica {
   const std::optional<Table> for_lookups_;
   KeptSizes sizes_{*store_, shared_};
   Judge judge_{*store_};
+  const CounterKeeper::IsCounted is_counted_ = std::bind_front(&RuleStore::is_counted, store_.get());
   std::optional<Deadlines> deadlines_;
   // This table's part of the common sums.
   std::atomic<std::uint64_t> bytes_charged_ = 0;

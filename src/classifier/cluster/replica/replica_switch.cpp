@@ -21,13 +21,13 @@ void TableReplica::snapshot(std::ostream& out) {
   write_image(out, image_header(), [this](const RuleVisitor& visit) { store_->read_in_order(visit); });
 }
 
-void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
+void TableReplica::restore(ImageReader& image, const FirstRevisions& counters, std::optional<Position> gate) {
   abandon_stage();
   if (commons_.options.compact) image.gather_deadlines();
   shared_.bytes_beside = bytes_of_others();
   // The room has nothing for a named table that was never changed, nor for a second copy of every table.
-  const std::uint64_t revision = image.totals().revision;
-  if (revision == totals().revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
+  const std::uint64_t revision = image.totals().revision, live_revision = totals().revision;
+  if (revision == live_revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
     // Only decoding counts the notes, by which later changes are judged.
     for (ImagePiece piece = image.next(); !piece.blocks.empty(); piece = image.next()) piece.decode();
   } else {
@@ -43,7 +43,13 @@ void TableReplica::restore(ImageReader& image, std::optional<Position> gate) {
     Terms terms =
         gate ? terms_at(*gate, *gate) : Terms{.disposal = {.gate = commons_.domain.gate()}, .mark = 0};
     terms.revision = image.totals().revision;
-    publish(*next, image.notes().counted, terms);
+    for (const RuleKey& key : image.notes().counted) {
+      const CounterName name{id_, key};
+      const auto first = counters.find(name.hash());
+      commons_.counters.restore(name, first != counters.end() ? first->second : 0, live_revision);
+      if (for_lookups_) commons_.counters.show_to(*for_lookups_);
+    }
+    publish(*next, terms);
   }
   std::optional<BlockSizes> sizes = image.sizes();
   if (sizes) sizes->notes = image.notes().counts;
@@ -66,9 +72,8 @@ void TableReplica::erase(const Disposal& disposal) {
   sweep_counters();
 }
 
-// No section is needed: rules are packed only between batches, for a load that is being built.
 void TableReplica::sweep_counters() {
-  if (for_lookups_) commons_.counters.sweep(id_, *for_lookups_);
+  commons_.counters.sweep(id_, is_counted_);
   allow_counters();
 }
 
@@ -176,16 +181,15 @@ void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Positio
   sizes.notes = stage.notes;
   sizes.set_undeclared_allowance(
       undeclared_allowance_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
-  sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, store_->totals().revision + 1);
-  publish(*stage.rules, stage.counted, terms_at(position, position));
+  const std::uint64_t revision = store_->totals().revision + 1;
+  for (const RuleKey& key : stage.counted) add_counter(key, revision);
+  sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, revision);
+  publish(*stage.rules, terms_at(position, position));
   sizes_.commit();
   tell_observer(position, store_->totals().revision);
 }
 
-void TableReplica::publish(StagedRules& rules, std::span<const RuleKey> counted, const Terms& terms) {
-  if (for_lookups_) {
-    for (const RuleKey& key : counted) commons_.counters.add(*for_lookups_, key);
-  }
+void TableReplica::publish(StagedRules& rules, const Terms& terms) {
   const std::uint32_t largest_block = rules.sizes().largest();
   raise_largest_block(largest_block);
   rules.publish(terms);

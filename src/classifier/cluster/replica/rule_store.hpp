@@ -76,6 +76,8 @@ class RuleStore {
   virtual ~RuleStore() = default;
 
   virtual Totals totals() const = 0;
+  // Whether the table has a rule with the key, and that rule a counter.
+  virtual bool is_counted(const RuleKey& key) = 0;
   virtual void read_in_order(const RuleVisitor& visit) = 0;
   // The rules as they are now, for one reading on any thread while the table changes. Empty if the store
   // cannot do that.

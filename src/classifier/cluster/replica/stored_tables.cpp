@@ -80,7 +80,7 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
   for (const TableSlot& slot : directory->slots) {
-    const auto [id, name] = slot.occupant();
+    const auto [id, name] = directory->shown_in(slot);
     if (id == kMainTable) continue;
     SlotBlock& block = block_of(domain, slot);
     const Totals own =
@@ -88,7 +88,12 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
     tables.push_back({std::string(name.view()), id, own.revision, own.rules,
                       own.revision != 0 ? SharedState::of(block).footprint(own) : 0});
   }
-  std::ranges::sort(tables.begin() + 1, tables.end(), {}, &TableInfo::name);
+  // As in TableDirectory::slot_named(), the later of two namesakes counts.
+  std::sort(tables.begin() + 1, tables.end(), [](const TableInfo& a, const TableInfo& b) {
+    return std::tie(a.name, b.id) < std::tie(b.name, a.id);
+  });
+  const auto are_namesakes = [](const TableInfo& a, const TableInfo& b) { return a.name == b.name; };
+  tables.erase(std::unique(tables.begin(), tables.end(), are_namesakes), tables.end());
   return tables;
 }
 

@@ -11,7 +11,7 @@ struct StoredTable {
   TableId id;
   std::unique_ptr<RuleStore> store;
   SharedState& shared;
-  std::optional<Table> for_lookups;  // nothing if the store is compact, and so has no counters or history
+  std::optional<Table> for_lookups;  // nothing if the store is compact, and so has no counts or history
 };
 
 // For the agent. The first call makes `main` if the domain has none.

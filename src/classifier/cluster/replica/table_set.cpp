@@ -128,7 +128,7 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
 }
 
 TableList TableSet::list() {
-  TableList list{.ended_sessions = ended_sessions_.all()};
+  TableList list{.ended_sessions = ended_sessions_.all(), .counters = commons_.counters.first_revisions()};
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
     list.last_id = directory->last_id;
     list.peak = directory->peak;
@@ -157,22 +157,56 @@ std::function<void(std::ostream&)> TableSet::freeze() {
   };
 }
 
+void TableSet::drop(TableSlot& slot, std::optional<cluster::Position> gate) {
+  // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
+  if (!gate) main_->release(AppliedPosition::unpack(tables_.at(slot.id)->totals().mark).position);
+  erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
+}
+
+void TableSet::drop_unfinished(TableDirectory& directory, std::optional<cluster::Position> gate) {
+  if (directory.unfinished == kMainTable) return;
+  if (TableSlot* const slot = directory.slot_of(directory.unfinished)) drop(*slot, gate);
+  directory.unfinished = kMainTable;
+}
+
 void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {
   ended_sessions_.become(list.ended_sessions);
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
+  drop_unfinished(directory, gate);
+  std::set<const TableSlot*> awaiting_successors;
+  for (const auto& [id, name] : list.names) {
+    if (gate && !tables_.contains(id)) awaiting_successors.insert(directory.slot_named(name));
+  }
   for (TableSlot& slot : directory.slots) {
     const auto [id, name] = slot.occupant();
     const auto listed = list.names.find(id);
-    if (id == kMainTable || (listed != list.names.end() && listed->second == name.view())) continue;
-    // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
-    if (!gate) main_->release(AppliedPosition::unpack(tables_.at(id)->totals().mark).position);
-    erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
+    const bool stays =
+        listed != list.names.end() ? listed->second == name.view() : awaiting_successors.contains(&slot);
+    if (id != kMainTable && !stays) drop(slot, gate);
   }
-  for (const auto& [id, name] : list.names) create(directory, id, name);
   directory.last_id = list.last_id;
   charge_directory(directory.peak = list.peak);
+}
+
+void TableSet::restore_table(TableId id, ImageReader& image, const TableList& list,
+                             std::optional<cluster::Position> gate) {
+  if (tables_.contains(id)) return tables_.at(id)->restore(image, list.counters, gate);
+  TableDirectory& directory = TableDirectory::make(domain());
+  const std::string& name = list.names.at(id);
+  TableSlot* const namesake = directory.slot_named(name);
+  directory.unfinished = id;
+  try {
+    create(directory, id, name);
+    tables_.at(id)->restore(image, list.counters, gate);
+  } catch (...) {
+    drop_unfinished(directory, gate);
+    main_->drop_uncounted();
+    throw;
+  }
+  directory.unfinished = kMainTable;
+  if (namesake != nullptr) drop(*namesake, gate);
 }
 
 void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) {
@@ -182,19 +216,27 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   }
   all();
   commons_.history.forget();
-  become(TableList::read(in), gate);
-  for (auto next = tables_.begin(); next != tables_.end();) {
-    TableReplica& table = *(next++)->second;
+  const TableList list = TableList::read(in);
+  become(list, gate);
+  std::vector ids{kMainTable};
+  for (const auto& [id, name] : list.names) ids.push_back(id);
+  std::exception_ptr shortage;
+  for (const TableId id : ids) {
     using Ending = ImageReader::Ending;
-    ImageReader image(in, LogTime::min(),
-                      next == tables_.end() ? Ending::kWithStream : Ending::kBeforeAnother);
+    ImageReader image(in, LogTime::min(), id == ids.back() ? Ending::kWithStream : Ending::kBeforeAnother);
     try {
-      table.restore(image, gate);
+      restore_table(id, image, list, gate);
     } catch (const HeapFull&) {
-      for (; !gate && next != tables_.end(); ++next) next->second->give_way();
-      throw;
+      if (!gate) {
+        for (auto later = tables_.upper_bound(id); later != tables_.end(); ++later) later->second->give_way();
+        throw;
+      }
+      // A later table may have shrunk, and so make room for the next attempt.
+      shortage = std::current_exception();
+      while (!image.next().blocks.empty()) continue;
     }
   }
+  if (shortage) std::rethrow_exception(shortage);
 }
 
 }  // namespace gracetree::classifier

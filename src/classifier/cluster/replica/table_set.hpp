@@ -43,8 +43,16 @@ class TableSet {
   Rejection judge(const Conditions& conditions) const;
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
-  // Deletes the tables that are not listed, and creates those that are missing.
+
+  // The steps of a restore.
+
+  // Deletes the tables that are not listed. Readers keep one whose name is, until its successor is whole.
   void become(const TableList& list, std::optional<cluster::Position> gate);
+  // A table that this member lacks gets its name only once it has its rules.
+  void restore_table(TableId id, ImageReader& image, const TableList& list,
+                     std::optional<cluster::Position> gate);
+  void drop(TableSlot& slot, std::optional<cluster::Position> gate);
+  void drop_unfinished(TableDirectory& directory, std::optional<cluster::Position> gate);
 
   Commons commons_;
   const std::shared_ptr<TableReplica> main_;

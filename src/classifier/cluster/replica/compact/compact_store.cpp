@@ -205,6 +205,12 @@ std::optional<NewRule> Store::find(const RuleKey& key) const {
   return entry ? std::optional(leaf.copy(*entry, domain_)) : std::nullopt;
 }
 
+bool Store::is_counted(const RuleKey& key) {
+  if (directory_.empty()) settle();
+  const std::optional<NewRule> rule = find(key);
+  return rule && has_counter(rule->details.get());
+}
+
 void Store::for_each_numbered(std::uint32_t number, const std::function<bool(NewRule)>& visit) const {
   if (directory_.empty()) return;
   for (const Leaf* leaf = &directory_.leaf_for(first_key(number));; leaf = after(*leaf)) {

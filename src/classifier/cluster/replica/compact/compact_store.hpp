@@ -20,6 +20,7 @@ class Store final : public RuleStore {
   Store& operator=(const Store&) = delete;
 
   Totals totals() const override { return header_.totals(domain_); }
+  bool is_counted(const RuleKey& key) override;
   void read_in_order(const RuleVisitor& visit) override;
   RuleSource freeze() override;
   std::shared_ptr<StagedRules> stage() override;

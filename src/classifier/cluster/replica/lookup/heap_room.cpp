@@ -70,8 +70,12 @@ void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
 }
 
 bool HeapRoom::keeps_gate_shut(const LoadContext& load) const {
-  return load.is_next() &&
-         Position{table_.domain().gate()} < AppliedPosition::unpack(table_.totals().mark).position;
+  if (!load.is_next()) return false;
+  const std::uint64_t gate = table_.domain().gate();
+  const auto is_past_gate = [gate](const Table& table) {
+    return AppliedPosition::unpack(table.totals().mark).position > Position{gate};
+  };
+  return old_tables_.last.gate > gate || std::ranges::any_of(all_tables(table_), is_past_gate);
 }
 
 void HeapRoom::await(std::uint64_t next, const LoadContext& load) {

@@ -106,6 +106,12 @@ LookupStore::~LookupStore() { thread_writers.erase(id_); }
 
 ThreadWriter& LookupStore::thread_writer() { return thread_writers.try_emplace(id_, table_).first->second; }
 
+// No section is needed: rules are packed only between batches, for a load that is being built.
+bool LookupStore::is_counted(const RuleKey& key) {
+  const Rule* const rule = table_.find(key);
+  return rule != nullptr && has_counter(details_of(*rule));
+}
+
 // No section is needed, and a long one would hold up frees: only the holder of the mutex retires rules.
 void LookupStore::read_in_order(const RuleVisitor& visit) {
   const std::lock_guard editing(edit_mutex_);

@@ -31,6 +31,7 @@ class LookupStore final : public RuleStore {
   LookupStore& operator=(const LookupStore&) = delete;
 
   Totals totals() const override { return table_.totals(); }
+  bool is_counted(const RuleKey& key) override;
   void read_in_order(const RuleVisitor& visit) override;
   std::shared_ptr<StagedRules> stage() override;
   bool make_room_for_snapshot(std::uint64_t footprint) override;

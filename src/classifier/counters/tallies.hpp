@@ -1,0 +1,16 @@
+// Counts as hosts add them up. A host that is behind or ahead may have another counter under a name, so a
+// tally's key is the hash of the name and the counter's first revision.
+#pragma once
+
+#include "gracetree/classifier/cluster.hpp"
+
+namespace gracetree::classifier {
+
+// This host's tallies, in order of key.
+std::vector<cluster::Tally> local_tallies(const Domain& domain, TableId table);
+
+// For each counter that this host has for the table, its part of the hosts' sums. In order of the rules'
+// keys.
+std::vector<RuleCount> counts_in(std::span<const cluster::Tally> sums, const Domain& domain, TableId table);
+
+}  // namespace gracetree::classifier
