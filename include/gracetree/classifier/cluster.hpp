@@ -61,6 +61,7 @@ struct ChangeReceipt {
   cluster::Position position{};  // for cluster::Client::wait_in_force
   std::uint64_t discarded = 0;   // by a rollback: the changes made since the last load or rollback
   std::string reason;            // unless it was applied, a sentence for an operator
+  std::uint64_t expired = 0;     // by a load or its preview: the lines that had expired when it began
 
   explicit operator bool() const { return effect == Effect::kApplied; }
 };
@@ -77,15 +78,19 @@ struct LoadOptions {
   std::optional<std::uint64_t> if_revision{};
   std::uint32_t rule_bytes = kMinRuleBytes;  // each rule's block; a rollback keeps the sizes that it finds
   std::function<void(const cluster::LoadProgress&)> progress{};
+  std::function<void()> confirm{};  // as in cluster::LoadOptions
+  bool allow_empty = true;          // If not, lines that would leave the table with no rule throw InputError.
 };
 
-// What a load would do to the table at one revision. Rules are paired by their matches.
+// What a load would do to the table at one revision. Rules are paired by their matches, and lines
+// that have expired are left out.
 struct LoadPreview {
   std::uint64_t revision = 0;
   std::uint64_t inserted = 0;
   std::uint64_t deleted = 0;
   std::uint64_t changed = 0;  // rules that stay, with another action
   std::uint64_t renumbered = 0;
+  std::uint64_t amended = 0;  // rules that stay, with another deadline, counter, comment or version
 };
 
 // The table `main`, and how full all the tables are together. Hosts that have applied the same records agree.
@@ -122,7 +127,7 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table);
 
 struct RuleCounts {
   std::vector<RuleCount> rules;            // in order of key
-  std::vector<std::string> missing_hosts;  // members that did not answer
+  std::vector<std::string> missing_hosts;  // hosts that did not answer
 };
 
 class RuleWatch;
@@ -203,6 +208,8 @@ class RuleClient {
 
   // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;
+  // Whether the host had caught up when the client was made. If not, the name may be a later table's by then.
+  bool has_latest_table() const;
   // For wait_in_force(), synchronize() and status().
   cluster::Client& cluster();
 

@@ -22,6 +22,11 @@ const PackedDetails& or_none(const PackedDetails* details) {
   return details != nullptr ? *details : kNoDetails;
 }
 
+bool states_an_absence(const PackedDetails& details) {
+  return details.expiry == Expiry::kNone || details.counter == Counter::kOff ||
+         (details.states_comment && details.comment_bytes == 0);
+}
+
 }  // namespace
 
 Details DetailsNode::make(const Match& name, PackedDetails head, std::span<const Range> lists,
@@ -153,6 +158,12 @@ void fix_deadline(const Match& match, Details& details, LogTime now) {
                        .time_since_epoch()
                        .count();
   details = DetailsNode::make(match, head, details->lists(), details->comment());
+}
+
+Details as_loaded(const Match& match, Details details, LogTime now) {
+  fix_deadline(match, details, now);
+  if (details && states_an_absence(*details)) return merged(nullptr, match, details.get());
+  return details;
 }
 
 Details overriding(const Match& match, const PackedDetails* details) {

@@ -46,6 +46,12 @@ inline Details without_notes(const Match& match, const Details& details) {
 // Turns `expires-in` into a deadline, counted from `now`.
 void fix_deadline(const Match& match, Details& details, LogTime now);
 
+// The details that a line gives its rule, in a load that is logged at `now`.
+Details as_loaded(const Match& match, Details details, LogTime now);
+
+inline bool has_expired(const PackedDetails* details, LogTime now) {
+  return details != nullptr && details->deadline() <= now;
+}
 inline bool has_counter(const PackedDetails* details) {
   return details != nullptr && details->counter == PackedDetails::Counter::kOn;
 }

@@ -6,7 +6,7 @@
 namespace gracetree::classifier {
 
 void refuse_table(std::string_view name) {
-  throw InputError(fmt::format("there is no table {}; see `gracetree tables list`", quoted(name)));
+  throw NoTable(fmt::format("there is no table {}; see `gracetree tables list`", quoted(name)));
 }
 
 Table open_hosts_table(const cluster::Member& member, std::string_view name) {

@@ -69,11 +69,6 @@ void decode_rule(Decoder& in, Context& last, ImageRule& rule) {
   rule.bytes = last.bytes;
 }
 
-bool states_an_absence(const PackedDetails& details) {
-  return details.expiry == PackedDetails::Expiry::kNone || details.counter == PackedDetails::Counter::kOff ||
-         (details.states_comment && details.comment_bytes == 0);
-}
-
 // Rules with one number share a block, so the order of blocks can be checked from their headers.
 bool starts_block(const RuleKey& key, std::uint32_t number_before, std::uint64_t rules_in_block) {
   const Match& match = key.match;
@@ -187,14 +182,12 @@ void write_image(std::ostream& out, const Totals& totals,
 
 void ImageNotes::take(std::vector<ImageRule>& rules) {
   for (auto& [line, bytes] : rules) {
-    if (!line.details.has_notes()) continue;
-    fix_deadline(line.key.match, line.details, time);
-    if (states_an_absence(*line.details)) line.details = merged(nullptr, line.key.match, line.details.get());
+    if (line.details.has_notes()) line.details = as_loaded(line.key.match, std::move(line.details), time);
   }
   const std::lock_guard lock(mutex);
   std::erase_if(rules, [this](const ImageRule& rule) {
     const PackedDetails* const details = rule.line.details.get();
-    if (expires(details) && details->deadline() <= time) {
+    if (has_expired(details, time)) {
       expired_bytes += Domain::rounded_bytes(rule.bytes);
       return true;
     }

@@ -134,6 +134,7 @@ std::uint64_t TableReplica::take_stock() {
 Verdict TableReplica::decide_change(const cluster::Record& record, const Conditions& conditions,
                                     std::span<RuleEdit> edits) {
   if (has_taken_effect(record)) return remember(record, ChangeKind::kEdits, take_stock());
+  if (edits.empty()) shared_.caught_up_at = record.time;
   const auto has_notes = [](const RuleEdit& edit) { return needs_cluster(edit.details.get()); };
   if ((conditions.retired_reserve || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
     sizes_.begin_counting();

@@ -98,6 +98,8 @@ struct SharedState {
   // Only of `main`: the footprint of all the others. Writers read it for each change, so it shares no cache
   // line with what the applier writes for each.
   alignas(64) std::atomic<std::uint64_t> named_bytes;
+  // The time of the last change with no edits, from which a client learns the root's clock.
+  alignas(64) std::atomic<LogTime> caught_up_at;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -1,0 +1,82 @@
+#include "classifier/cluster/client/load_forecast.hpp"
+
+#include <fmt/format.h>
+
+#include "classifier/cluster/replica/loaded_lines.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// A rule or a line, and its place in its list.
+struct Placed {
+  RuleKey key;
+  std::uint32_t place;
+};
+
+void sort_by_match(std::vector<Placed>& rules) {
+  std::ranges::sort(rules, {}, [](const Placed& rule) { return std::tie(rule.key.match, rule.key.number); });
+}
+
+}  // namespace
+
+LogTime time_of_catch_up(const Table& table) { return SharedState::of(table).caught_up_at; }
+
+LineCounts count_lines(std::span<const RuleLine> lines, LogTime now, bool allow_empty) {
+  LineCounts counts;
+  for (const RuleLine& line : lines) {
+    if (has_expired(line.details.get(), now)) {
+      ++counts.expired;
+    } else if (has_counter(line.details.get())) {
+      ++counts.counters;
+    }
+  }
+  if (counts.expired == lines.size() && !allow_empty) {
+    throw InputError(fmt::format(
+        "{}, so loading it would empty the table; if you mean that, add --allow-empty or set allow_empty",
+        lines.empty() ? "the file has no rules" : "every rule of the file has expired"));
+  }
+  return counts;
+}
+
+std::uint32_t counters_left_for(const Table& table) {
+  std::size_t left = kMaxCounters;
+  for (const TableInfo& other : list_tables(table.domain())) {
+    if (other.id != table.id()) left -= std::min(left, local_counts(table.domain(), other.id).size());
+  }
+  return static_cast<std::uint32_t>(left);
+}
+
+LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now) {
+  std::vector<Placed> live, next;
+  live.reserve(listing.rules.size());
+  next.reserve(lines.size());
+  for (std::uint32_t i = 0; i < listing.rules.size(); ++i) live.push_back({listing.rules[i].key, i});
+  for (std::uint32_t i = 0; i < lines.size(); ++i) {
+    if (!has_expired(lines[i].details.get(), now)) next.push_back({lines[i].key, i});
+  }
+  sort_by_match(live);
+  sort_by_match(next);
+  LoadPreview preview{listing.revision};
+  auto partner = live.begin();
+  for (const auto& [key, place] : next) {
+    while (partner != live.end() && partner->key.match < key.match) ++partner;
+    if (partner == live.end() || partner->key.match != key.match) {
+      ++preview.inserted;
+      continue;
+    }
+    const Rule& old = listing.rules[partner->place];
+    const Rule loaded = resolve_line(lines[place], &old);
+    const bool has_other_notes =
+        as_loaded(key.match, lines[place].details, now) != listing.line(partner->place).details;
+    preview.changed += loaded.action != old.action ? 1 : 0;
+    preview.renumbered += key.number != old.key.number ? 1 : 0;
+    preview.amended +=
+        has_other_notes || (loaded.action == old.action && loaded.version != old.version) ? 1 : 0;
+    ++partner;
+  }
+  preview.deleted = live.size() + preview.inserted - next.size();
+  return preview;
+}
+
+}  // namespace gracetree::classifier

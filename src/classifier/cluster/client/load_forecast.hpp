@@ -1,0 +1,25 @@
+// What the replicas would make of a load's lines, if it were logged at a given time.
+#pragma once
+
+#include "gracetree/classifier/cluster.hpp"
+
+namespace gracetree::classifier {
+
+// By the root's clock: when the last RuleClient::catch_up() that this table has seen was logged.
+LogTime time_of_catch_up(const Table& table);
+
+struct LineCounts {
+  std::uint64_t expired = 0;
+  std::uint32_t counters = 0;  // of the other lines
+};
+
+// Throws InputError if no line is left, unless that is allowed.
+LineCounts count_lines(std::span<const RuleLine> lines, LogTime now, bool allow_empty);
+
+// How many counters the table may have beside those of its host's other tables.
+std::uint32_t counters_left_for(const Table& table);
+
+// Pairs lines with rules by their matches, as a load does.
+LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now);
+
+}  // namespace gracetree::classifier
