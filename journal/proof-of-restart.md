@@ -15,13 +15,16 @@ wrong yes frees live memory on other hosts' word; a wrong no only waits for an o
 | The old segment's name is gone | Readers keep an unlinked segment mapped |
 | No process in `/proc/*/maps` has it | Misses other users' processes and other namespaces |
 | A hard link to the segment, to test its lock later | Keeps gigabytes allocated after an operator removes the domain |
+| The segment's lock is missing from `/proc/locks` | The list is no snapshot, and reading it [took 90 s](bugs/proof-by-lock-list-outlasts-tests.md) beside other programs' locks. Releases up to 0.6.0 used it |
+| A lock on a small file beside the segment | A logout that empties `/dev/shm` removes that too, and somebody has to clear it away |
 
 ## Choice
 
 The same machine means the same machine-id and the same random token in the member's folder. On it, the readers are gone if
-the boot id has changed, or if `/proc/locks` no longer lists the old segment's inode. Every mapping of a domain holds an
-open-file-description lock, which the kernel lists for all users and namespaces until the last mapping ends. The agent
-checks that its own segment is listed, so an unreadable list proves nothing.
+the boot id has changed, or if the old segment has no name and nobody holds its lock on the directory that it was in. A directory cannot be
+mapped, so only a descriptor keeps that lock. It lies in the private table of the handle's sentinel thread, where `closefrom` cannot reach it.
+
+A domain of an earlier release has no such lock. But a tmpfs counts its inodes, so if all of them have names, a removed segment is gone.
 
 So a host with an empty disk always needs a fence.
 
@@ -35,11 +38,7 @@ no identity: it refuses the proof if it heard the old incarnation after the new 
 
 A restarted container's fresh `/dev/shm` gave the new segment the old one's device and inode, and the agent took its own lock for the old readers'.
 The kernel gives those numbers out again only once the old file has gone, so their being equal is itself the proof. Two containers can also swap numbers, so
-each mapping locks one byte at an offset made from the domain's id, and the proof looks for that offset.
+each handle locks one byte at an offset made from the domain's id, and the proof looks for that offset.
 
 A fenced incarnation that returns has its reader processes killed. A flag that readers check would cost an instruction in
 every section, and would not stop a reader that is already inside one.
-
-Each read of `/proc/locks` can wait for the kernel's own grace period. On a crowded machine that stopped an agent's event loop
-for up to 9 s, so the reading has its own thread, and [a join waits 5 s for it at most](bugs/slow-lock-list-delays-join.md). One reading at the start would have taken it off the path of a restart, but
-could vouch for an incarnation that began later.

@@ -6,11 +6,10 @@
 
 **Cause.** The only proof of that death is the process's lock, and asking about it takes a descriptor.
 
-**Fix.** Such a handle opens the file by its path for each question, and uses it only if it is the same file.
+**First fix.** Such a handle opened the file by its path for each question. After `chroot` the proof was still lacking.
 
-**Test.** `tests/cases/host/exec-holds-frees-after-closefrom`.
+**Fix.** The handle's sentinel thread [keeps a descriptor](question-closes-the-programs-descriptor.md) that the program cannot close.
 
-**Cost.** A few more system calls for each question, in such a handle only. If the path no longer leads to the file either, as after `chroot`, the
-proof is still lacking: that is the open case `exec-holds-frees-after-closefrom-and-chroot`. A descriptor that the program cannot close
-must lie in a thread's private table. The housekeeper cannot have one, since it runs `on_free`, so each handle would need another thread, and each
-question a wait for it. That was not built.
+**Test.** `tests/cases/host/exec-holds-frees-after-closefrom` and `exec-holds-frees-after-closefrom-and-chroot`.
+
+**Cost.** Each question of such a handle wakes that thread and waits for it.

@@ -6,11 +6,10 @@
 
 **Cause.** Such a handle opens the segment again for each question about a lock. It took whatever file it then found under that number for its own.
 
-**Fix.** It looks at the path before it opens it, and closes the descriptor only if that is still the segment.
+**First fix.** It closed the descriptor only if that was still the segment. Linux cannot check and close in one call, so a program that reused the number between the two still lost its file.
 
-**Test.** `tests/cases/host/question-closes-the-programs-descriptor`.
+**Fix.** The handle's sentinel thread keeps the segment open in a table of descriptors of its own, and answers the question. No descriptor of the program's table is opened or closed.
 
-**On the way.** Linux cannot check and close a descriptor in one call, so a program that closes and reuses the number between those two calls still
-loses its file. Ruling that out would take a thread with its own table of descriptors for each question; it was not built.
+**Test.** `tests/cases/host/question-closes-the-programs-descriptor`, which reuses the number between the check and the `close`.
 
-**Cost.** One descriptor is left open if the segment's name passes to another file between the look and the opening.
+**Cost.** Each question of such a handle wakes that thread and waits for it.

@@ -13,7 +13,7 @@ those wait for a core. A read after a pause also waits for the kernel's grace pe
 **Fix** Only the earlier incarnation's release waits for a whole look. After 5 s the host joins, as it does after any failed proof, and its log and `status` say what
 it is still reading. The look goes on. An exit stops it at the next read. The proof itself is unchanged.
 
-**Test** `tests/cases/members/slow-lock-list-delays-join`, in which the list does not answer until the host has joined;
+**Test** A case, in which the list does not answer until the host has joined;
 `ProofOfRestart.ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow` for the exit; and `ProofOfRestart.AShiftingListThatLacksTheOwnLockIsSoonGivenUp`.
 
-**What stays** Frees are held until the look ends. A client that resends meanwhile is answered `kUnknown`.
+**Since then** [The list is no longer read](proof-by-lock-list-outlasts-tests.md), and these tests have gone with it.

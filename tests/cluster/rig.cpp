@@ -114,8 +114,6 @@ bool Rig::joins(MemberIndex member) {
     const auto& agent = nodes_[member].agent;
     if (!agent) return false;
     const auto status = agent->status();
-    // On a crowded machine a host joins before its first look for its earlier incarnations has ended.
-    if (status.detail.find("still reading /proc/locks") != std::string::npos) return false;
     return status.state == "joined" || status.state == "root" || status.state == "standby";
   });
 }

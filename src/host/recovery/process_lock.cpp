@@ -68,7 +68,7 @@ bool ProcessLock::has_ended(ProcessToken other) const noexcept {
 }
 
 std::optional<bool> ProcessLock::locked(ProcessToken token) const noexcept {
-  return segment_.file().is_locked(offset_of(token));
+  return segment_.is_locked(offset_of(token));
 }
 
 }  // namespace gracetree::host

@@ -58,6 +58,7 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   // A default domain holds no data, and must not keep its process alive with a thread.
   if (purpose != Purpose::default_domain || holdings.header->purpose != purpose)
     sentinel_.emplace(sentinels_, service_cores_);
+  locks_home_ = sentinel_ && holdings.header->home.lock(directory_, holdings.header->id, *sentinel_);
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
   raise(*openings_at_end_, openings);
   file_.lengthen(bytes_, length_after(openings));
@@ -201,6 +202,7 @@ void Segment::take_identity() {
     throw_errno("cannot make the domain's id", errno);
   const FileStamp own = stamp();
   holdings.header->id = id;
+  if (!anonymous()) holdings.header->home.settle(directory_);
   compiler_fence();
   holdings.header->stamp = own;
   holdings.header->tripwire.store(0);

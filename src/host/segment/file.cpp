@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "host/os/cancellation.hpp"
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
@@ -34,8 +33,6 @@ void SegmentFile::reset(int descriptor) noexcept {
 
 FileId SegmentFile::identify(const std::filesystem::path& path) {
   const struct stat status = examine(path);
-  std::error_code unknown;
-  path_ = std::filesystem::absolute(path, unknown);
   return id_.emplace(FileId{status.st_dev, status.st_ino});
 }
 
@@ -45,22 +42,9 @@ int SegmentFile::checked() const noexcept {
   return own ? descriptor_ : -1;
 }
 
-std::optional<bool> SegmentFile::is_locked(off_t offset) const noexcept {
-  if (checked() >= 0) return ask_if_locked(offset);
-  const CancellationHeld held;
-  struct stat status {};
-  if (lstat(path_.c_str(), &status) != 0 || FileId{status.st_dev, status.st_ino} != id_) return std::nullopt;
-  // The program may close this descriptor too, so another file under its number is not the library's to
-  // close.
-  SegmentFile again;
-  again.reset(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
-  again.id_ = id_;
-  return again.ask_if_locked(offset);
-}
-
 // The program may close the descriptor at any time, and its number may pass to another segment. So the answer
 // counts only if the number was this file's both before and after.
-std::optional<bool> SegmentFile::ask_if_locked(off_t offset) const noexcept {
+std::optional<bool> SegmentFile::is_locked(off_t offset) const noexcept {
   struct flock lock = one_byte(offset, F_WRLCK);
   if (fcntl(checked(), F_OFD_GETLK, &lock) != 0 || checked() < 0) return std::nullopt;
   return lock.l_type != F_UNLCK;
@@ -75,6 +59,14 @@ struct stat SegmentFile::examine(const std::filesystem::path& path) const {
   struct stat status {};
   if (fstat(descriptor_, &status) != 0) throw_errno("cannot examine " + path.string(), errno);
   return status;
+}
+
+bool SegmentFile::is_named(const std::filesystem::path& path) const {
+  const struct stat held = examine(path);
+  struct stat named {};
+  if (lstat(path.c_str(), &named) == 0) return named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+  if (errno != ENOENT) throw_errno("cannot examine " + path.string(), errno);
+  return false;
 }
 
 std::optional<Shape> SegmentFile::shape(const std::filesystem::path& path) const {

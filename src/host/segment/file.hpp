@@ -18,12 +18,6 @@ inline constexpr off_t kFirstProcessLock = off_t{1} << 56;
 // Whoever removes the file's name holds this byte, so that the name cannot pass to another file meanwhile.
 inline constexpr off_t kNameLock = (off_t{1} << 62) - 1;
 
-// Each mapping of a segment holds a shared lock on this byte. So /proc/locks shows whether a domain is still
-// mapped anywhere, even if another file has come to have its device and inode.
-constexpr off_t identity_lock_offset(const DomainId& id) {
-  return (off_t{1} << 62) + static_cast<off_t>(id.words[0] >> 3);
-}
-
 // For a lock that others hold only for a step, unless they are paused.
 inline constexpr Duration kLockPatience = 20s;
 
@@ -57,13 +51,14 @@ class SegmentFile {
   FileId identify(const std::filesystem::path& path);
   // The descriptor if it is still this file's, or else -1.
   int checked() const noexcept;
-  // Whether anybody else has the byte locked. Nothing if that cannot be told. If the program has closed the
-  // descriptor, the file is opened again for the question.
+  // Whether anybody else has the byte locked. Nothing if the program has closed the descriptor.
   std::optional<bool> is_locked(off_t offset) const noexcept;
 
   // Names a file that was opened with O_TMPFILE. False, with errno set, if it cannot.
   bool link_as(const std::filesystem::path& path) const;
   struct stat examine(const std::filesystem::path& path) const;
+  // False if the path has come to name another file, or none.
+  bool is_named(const std::filesystem::path& path) const;
   // Nothing if the file does not begin as a segment does.
   std::optional<Shape> shape(const std::filesystem::path& path) const;
   // F_UNLCK if the file is now locked against all others, or else the kind of lock that is in the way.
@@ -77,11 +72,8 @@ class SegmentFile {
   bool has_hole(const std::filesystem::path& path, std::size_t before) const;
 
  private:
-  std::optional<bool> ask_if_locked(off_t offset) const noexcept;
-
   int descriptor_ = -1;
   std::optional<FileId> id_;
-  std::filesystem::path path_;  // absolute. Set with id_
 };
 
 }  // namespace gracetree::host

@@ -6,6 +6,7 @@
 
 #include "gracetree/identity.hpp"
 #include "host/read/timetable.hpp"
+#include "host/segment/home.hpp"
 #include "host/segment/layout.hpp"
 
 namespace gracetree::host {
@@ -54,6 +55,8 @@ struct HoldingsHeader {
   Purpose purpose;  // set before the file has a name
 
   Word reserved_spans;  // advice: Heap::reserve() has committed spans up to here, and none has been given up
+
+  Home home;  // since version 5
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep

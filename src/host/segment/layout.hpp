@@ -12,7 +12,7 @@
 namespace gracetree::host {
 
 inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
-inline constexpr std::uint32_t kSegmentVersion = 4;
+inline constexpr std::uint32_t kSegmentVersion = 5;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
 inline constexpr unsigned kExtraHandles = 32768;  // that may be open, beside one for each processor

@@ -52,11 +52,7 @@ bool hold_name(const SegmentFile& file, const fs::path& path) {
           ": another process has it locked, perhaps one that is stopped; continue or end that process");
     }
   }
-  const struct stat held = file.examine(path);
-  struct stat named {};
-  if (lstat(path.c_str(), &named) == 0) return named.st_dev == held.st_dev && named.st_ino == held.st_ino;
-  if (errno != ENOENT) throw_errno("cannot examine " + path.string(), errno);
-  return false;
+  return file.is_named(path);
 }
 
 bool remove_name(const fs::path& path) {

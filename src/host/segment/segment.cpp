@@ -52,7 +52,8 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 
 Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose,
                  std::optional<Origin> vouched)
-    : service_cores_(host::service_cores(options.housekeeping_cores)),
+    : directory_(path.parent_path()),
+      service_cores_(host::service_cores(options.housekeeping_cores)),
       usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
   if (!usable_) throw_unmapped(sizeof(bool));
   if (madvise(usable_.get(), sizeof(bool), MADV_WIPEONFORK) != 0)
@@ -80,7 +81,30 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
     sleep_for(kUpgradePoll);
   }
   file_id_ = file_.identify(path);
+  if (sentinel_) kept_file_ = sentinel_->keep(path, file_id_);
   record_.emplace(file_id_, base_);
+}
+
+std::optional<bool> Segment::is_locked(off_t offset) const noexcept {
+  if (const std::optional<bool> answer = file_.is_locked(offset)) return answer;
+  struct flock lock = one_byte(offset, F_WRLCK);
+  if (!kept_file_ || !usable() || !sentinel_->control(*kept_file_, F_OFD_GETLK, lock)) return std::nullopt;
+  return lock.l_type != F_UNLCK;
+}
+
+std::optional<FileId> Segment::rely_on_home() const noexcept {
+  Home& home = holdings.header->home;
+  if (shape().version != kSegmentVersion || !locks_home_ || !home.rely()) return std::nullopt;
+  return home.directory();
+}
+
+void Segment::admit_processor() const {
+  if (locks_home_ || holdings.header->home.make_void()) return;
+  throw Error(
+      "a processor of a cluster's member must lock the directory in which its domain was made, and " +
+      directory_.string() +
+      " is another or cannot be locked; mount that directory and not only the file, and let the process "
+      "read it and call close_range");
 }
 
 Segment::Found Segment::open_existing(const std::filesystem::path& path, const Options& options,
@@ -103,16 +127,19 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
   const bool may_upgrade =
       options.create || options.housekeeping || vouched ||
       (shape.version == 3 && purpose == Purpose::default_domain && holdings.header->purpose == purpose);
-  if (shape.version != kSegmentVersion && !may_upgrade) {
+  if (shape.version < kLastLayoutVersion && !may_upgrade) {
     throw Error(path.string() +
                 " was made by an earlier release; it is upgraded when a program that keeps house opens it, "
                 "such as `gracetree watch`");
   }
-  if ((!is_upgraded() && !upgrade(path, vouched)) || !adopt_copy(path, vouched)) return Found::locked;
+  const bool upgrades = !is_upgraded() || (shape.version != kSegmentVersion && may_upgrade);
+  if ((upgrades && !upgrade(path, vouched)) || !adopt_copy(path, vouched)) return Found::locked;
   mark_in_use();
-  // The file may have been removed as abandoned just before the mark.
-  if (file_.examine(path).st_nlink == 0) return Found::removed;
   begin_use(path, purpose);
+  // The file may have been removed just before the mark or the lock on its home.
+  const bool unlinked = file_.examine(path).st_nlink == 0;
+  if (!file_.is_named(path)) return Found::removed;
+  if (unlinked) throw Error(path.string() + " is a mount of a domain that has been removed");
   return Found::opened;
 }
 
@@ -293,9 +320,7 @@ void Segment::initialise(const Shape& shape, const Options& options, std::span<c
 // A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
 void Segment::mark_in_use() const {
   const struct flock lock = whole_file(F_RDLCK);
-  const struct flock own = one_byte(identity_lock_offset(holdings.header->id), F_RDLCK);
-  if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0 ||
-      fcntl(file_.get(), F_OFD_SETLK, &own) != 0)
+  if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)
     throw_errno("cannot mark the segment as in use", errno);
 }
 

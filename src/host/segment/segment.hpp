@@ -76,6 +76,12 @@ class Segment {
   // -1 in an anonymous segment, and once the program has closed it.
   int descriptor() const noexcept { return file_.checked(); }
   const SegmentFile& file() const noexcept { return file_; }
+  // Whether anybody else has that byte of the file locked. Nothing if that cannot be told.
+  std::optional<bool> is_locked(off_t offset) const noexcept;
+  // The domain's home, which from now on shows every processor; see home.hpp. Nothing if it cannot.
+  std::optional<FileId> rely_on_home() const noexcept;
+  // Comes before each processor of this handle. Throws Error if the home would fail to show it.
+  void admit_processor() const;
   bool anonymous() const noexcept { return file_.get() < 0; }
   // Null in an anonymous segment.
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
@@ -121,6 +127,9 @@ class Segment {
   // Between the end of the mapping and the bytes that count openings; see copies.cpp.
   static constexpr std::size_t kHoleBytes = 32 << 20;
 
+  // Later versions have the same records.
+  static constexpr std::uint32_t kLastLayoutVersion = 4;
+
   enum class Found : std::uint8_t { opened, none, removed, locked };
 
   static Mapping reserve(std::size_t bytes, int protection) noexcept;
@@ -145,10 +154,11 @@ class Segment {
 
   // upgrade.cpp and old_copies.cpp
   bool is_upgraded() const noexcept {
-    return front_->openings.load() != 0 && shape().version == kSegmentVersion;
+    return front_->openings.load() != 0 && shape().version >= kLastLayoutVersion;
   }
   bool upgrade(const std::filesystem::path& path, std::optional<Origin> vouched);
   void convert_records(const std::filesystem::path& path, std::optional<Origin> vouched);
+  bool switch_version();
   void notice_version_3_restore(const std::filesystem::path& path) const;
   bool judge_old_segment(const std::filesystem::path& path, std::optional<Origin> vouched) const;
 
@@ -171,13 +181,16 @@ class Segment {
   void take_identity();
   FileStamp stamp() const;
 
+  std::filesystem::path directory_;
   ServiceCores service_cores_;
   MemoryLimits memory_limits_;
   SegmentFile file_;
   FileId file_id_;
   Mapping mapping_;
-  std::optional<Sentinel> sentinel_;  // these two end before the mapping does
+  mutable std::optional<Sentinel> sentinel_;  // these two end before the mapping does
   std::optional<MappingRecord> record_;
+  std::optional<Sentinel::KeptFile> kept_file_;  // stands in for `file_` once the program has closed that
+  bool locks_home_ = false;
   Mapping usable_;
   std::byte* base_ = nullptr;
   std::size_t bytes_ = 0;  // of the mapping

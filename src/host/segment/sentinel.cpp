@@ -1,6 +1,7 @@
 #include "host/segment/sentinel.hpp"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,9 +34,11 @@ Sentinel::Sentinel(std::span<Futex> words, const ServiceCores& cores) : list_(ma
   std::future<bool> result = holding->get_future();
   thread_ = start_service("gracetree-hold", cores, [this, words, holding] {
     Futex* const word = hold_one(words);
+    has_own_table_ = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
     holding->set_value(word != nullptr);
     if (word == nullptr) return;
-    while (closing_ == 0) futex_wait(closing_, 0, 24h);
+    serve();
+    if (has_own_table_) close_range(0, ~0U, 0);  // join() may return before the kernel would close them
     release(*word);
   });
   if (result.get()) return;
@@ -44,8 +47,49 @@ Sentinel::Sentinel(std::span<Futex> words, const ServiceCores& cores) : list_(ma
 }
 
 Sentinel::~Sentinel() {
-  futex_signal(closing_, kEveryone);
+  job_ = nullptr;
+  futex_signal(posted_, kEveryone);
   thread_.join();
+}
+
+template <class Job>
+void Sentinel::run(const Job& job) noexcept {
+  const std::scoped_lock alone(caller_);
+  const std::uint32_t before = done_;
+  job_ = std::cref(job);
+  futex_signal(posted_, kEveryone);
+  while (done_ == before) futex_wait(done_, before, 24h);
+}
+
+void Sentinel::serve() noexcept {
+  for (std::uint32_t served = 0;; ++served) {
+    while (posted_ == served) futex_wait(posted_, served, 24h);
+    if (!job_) return;
+    job_();
+    futex_signal(done_, kEveryone);
+  }
+}
+
+// A wrapper of open(), such as a sanitizer's, would take the number for one of the process's table.
+std::optional<Sentinel::KeptFile> Sentinel::keep(const std::filesystem::path& path,
+                                                 FileId expected) noexcept {
+  if (!has_own_table_) return std::nullopt;
+  std::optional<KeptFile> kept;
+  run([&] {
+    const auto file =
+        static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY));
+    struct stat status {};
+    if (syscall(SYS_newfstatat, file, "", &status, AT_EMPTY_PATH) == 0 &&
+        FileId{status.st_dev, status.st_ino} == expected)
+      kept = KeptFile{file};
+  });
+  return kept;
+}
+
+bool Sentinel::control(KeptFile file, int command, struct flock& lock) noexcept {
+  bool succeeded = false;
+  run([&] { succeeded = fcntl(static_cast<int>(file), command, &lock) == 0; });
+  return succeeded;
 }
 
 // The list stays empty, and the word is its pending operation, which needs no link beside the word.

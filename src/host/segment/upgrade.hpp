@@ -5,6 +5,7 @@
 // cores' records. So an upgrade lengthens the file, fills in the new records and then writes the version.
 // Until that store it has done nothing that the old release could not have done itself, and can be killed and
 // repeated. After it no old program opens the file, and the old header's room is cleared for the sentinels.
+// Version 5 has the records of version 4, and only keeps out the programs that do not lock the domain's home.
 #pragma once
 
 #include "host/segment/segment.hpp"

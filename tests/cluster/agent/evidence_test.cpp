@@ -1,10 +1,8 @@
 // What a restarted host takes as proof that its earlier readers are gone.
 #include "cluster/agent/fencing/evidence.hpp"
 
-#include <fmt/format.h>
-
-#include "cluster/agent/fencing/lock_list.hpp"
 #include "cluster/support.hpp"
+#include "gracetree/processor.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -91,9 +89,6 @@ TEST(ProofOfRestart, ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow) {
   earlier.segment = Evidence::gather(neighbour, 1).segment;
   EXPECT_FALSE(proves_gone(own, earlier));
   old.reset();
-  const std::stop_source stop;
-  stop.request_stop();
-  EXPECT_EQ(own.doubt(earlier, {}, stop.get_token()), "the agent is stopping");
   EXPECT_TRUE(proves_gone(own, earlier));
 }
 
@@ -124,106 +119,61 @@ TEST(ProofOfRestart, ADomainThatHasANameMustBeClosedWhateverThatNameIsNow) {
               testing::Optional(testing::HasSubstr("a mount that this agent does not see")));
 }
 
-/// As the kernel serves /proc/locks: each read goes on at a count of entries. `meddle` runs before each.
-class LockList {
- public:
-  explicit LockList(std::size_t others) {
-    locks.emplace_back("own");
-    for (std::size_t i = 0; i < others; ++i) locks.push_back("other" + std::to_string(i));
+/// An earlier domain in a folder that is then emptied, as /dev/shm is at a logout.
+class RemovedDomain : public testing::Test {
+ protected:
+  static Domain open(const char* name, const ScratchFolder& folder) {
+    return Domain::open(name, {.heap_bytes = 16 << 20, .directory = folder.path()});
+  }
+  /// As in a container into which only the file is mounted.
+  [[nodiscard]] Domain open_from_elsewhere() const {
+    fs::create_hard_link(place.path() / "gracetree.old", elsewhere.path() / "gracetree.old");
+    return open("old", elsewhere);
+  }
+  [[nodiscard]] Evidence remove() const {
+    auto earlier = Evidence::parse(Evidence::gather(*old, 1).text());
+    for (const auto& name : list_directory(place.path())) fs::remove_all(place.path() / name);
+    return earlier;
   }
 
-  bool lacks(const std::string& sought) {
-    return is_unlocked(
-        sought, "own",
-        [this] {
-          return [this, index = std::size_t{0}, page = std::size_t{4096},
-                  buffer = std::string()](std::size_t bytes) mutable {
-            if (meddle) meddle();
-            for (std::size_t filled = 0; buffer.size() < bytes && index < locks.size(); ++index) {
-              const std::string entry = entry_at(index);
-              while (filled == 0 && entry.size() >= page) page *= 2;
-              if ((filled += entry.size()) >= page) break;
-              buffer += entry;
-            }
-            std::string given = buffer.substr(0, bytes);
-            buffer.erase(0, bytes);
-            return given;
-          };
-        },
-        0ms);
-  }
-
-  [[nodiscard]] std::string entry_at(std::size_t index) const {
-    std::string entry = fmt::format("{}: OFDLCK ADVISORY  READ -1 00:1a:7 {} EOF\n", index + 1, locks[index]);
-    for (std::size_t i = 0; locks[index] == "wanted" && i < waiters; ++i)
-      entry +=
-          fmt::format("{}: {:{}}-> FLOCK  ADVISORY  WRITE {} 00:1a:9 0 EOF\n", index + 1, "", i, 1000 + i);
-    return entry;
-  }
-
-  std::size_t waiters = 0;  ///< For the lock "wanted".
-  std::vector<std::string> locks;
-  std::function<void()> meddle;
+  const ScratchFolder place;
+  const ScratchFolder elsewhere;
+  const Domain domain = open("own", place);
+  const Evidence own = Evidence::gather(domain, 1);
+  std::optional<Domain> old = open("old", place);
 };
 
-TEST(ProofOfRestart, ALockIsFoundWhereverItStandsInTheList) {
-  for (std::size_t others = 0; others < 200; ++others) {
-    LockList list(others);
-    EXPECT_TRUE(list.lacks("sought")) << others;
-    list.locks.emplace_back("sought");
-    EXPECT_FALSE(list.lacks("sought")) << others;
-  }
-  LockList list(200);
-  for (std::size_t i = 0; i < 200; ++i) EXPECT_FALSE(list.lacks("other" + std::to_string(i))) << i;
+TEST_F(RemovedDomain, IsGoneAsSoonAsItsLastHandleIs) {
+  std::optional<Domain> reader = open("old", place);
+  const auto earlier = remove();
+  old.reset();
+  EXPECT_FALSE(proves_gone(own, earlier));
+  reader.reset();
+  EXPECT_TRUE(proves_gone(own, earlier));
 }
 
-TEST(ProofOfRestart, AShiftingListThatLacksTheOwnLockIsSoonGivenUp) {
-  const auto reads_with_first = [](const char* first) {
-    LockList list(400);
-    list.locks.front() = first;
-    int reads = 0;
-    list.meddle = [&] { list.locks.insert(list.locks.begin(), "new" + std::to_string(++reads)); };
-    EXPECT_FALSE(list.lacks("sought"));
-    return reads;
-  };
-  EXPECT_LT(8 * reads_with_first("another"), reads_with_first("own"));
+TEST_F(RemovedDomain, RefusesAProcessorThatTheProofWouldMiss) {
+  const Domain observer = open_from_elsewhere();
+  const auto earlier = remove();
+  EXPECT_THAT([&] { Processor(observer, "reader"); },
+              testing::ThrowsMessage<gracetree::Error>(testing::HasSubstr("mount that directory")));
+  old.reset();
+  EXPECT_TRUE(proves_gone(own, earlier));
 }
 
-TEST(ProofOfRestart, ALockWithManyWaitersNeitherBarsTheProofNorHidesTheNext) {
-  for (const std::size_t waiters : {3, 8, 12, 20, 32, 48, 64, 200}) {
-    for (std::ptrdiff_t place = 0; place <= 121; place += 11) {
-      LockList list(120);
-      list.waiters = waiters;
-      list.locks.insert(list.locks.begin() + place, "wanted");
-      EXPECT_TRUE(list.lacks("sought")) << waiters << " at " << place;
-      list.locks.insert(list.locks.begin() + place + 1, "sought");
-      EXPECT_FALSE(list.lacks("sought")) << waiters << " at " << place;
-    }
-  }
+TEST_F(RemovedDomain, IsNeverProvedGoneIfSuchAProcessorCameBeforeTheAgent) {
+  const Domain other = open_from_elsewhere();
+  const Processor reader(other, "reader");
+  const auto earlier = remove();
+  old.reset();
+  EXPECT_FALSE(proves_gone(own, earlier));
 }
 
-TEST(ProofOfRestart, LocksThatComeAndGoHideNoOther) {
-  LockList list(500);
-  list.locks.emplace_back("sought");
-  const auto crowded = list.locks;
-  for (unsigned period = 2; period < 20; ++period) {
-    list.meddle = [&, reads = 0U]() mutable {
-      list.locks = ++reads % period == 0 ? std::vector<std::string>{"own", "sought"} : crowded;
-    };
-    EXPECT_FALSE(list.lacks("sought")) << period;
-  }
-}
-
-TEST(ProofOfRestart, AFewLocksThatComeAndGoDoNotPutTheProofOff) {
-  LockList list(500);
-  list.meddle = [&, reads = 0U]() mutable {
-    if (++reads % 2 == 0) {
-      list.locks.erase(list.locks.begin() + 1);
-    } else {
-      list.locks.insert(list.locks.begin() + 1, "brief");
-    }
-  };
-  EXPECT_TRUE(list.lacks("sought"));
+TEST_F(RemovedDomain, IsNotProvedGoneByAnotherDirectoryAtItsPath) {
+  const auto earlier = remove();
+  fs::remove(place.path());
+  fs::create_directory(place.path());
+  EXPECT_FALSE(proves_gone(own, earlier));
 }
 
 }  // namespace

@@ -10,12 +10,11 @@
 #include <set>
 #include <sstream>
 
-#include "cluster/agent/fencing/lock_list.hpp"
 #include "cluster/agent/fencing/mappings.hpp"
 #include "cluster/protocol/types.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/os.hpp"
-#include "host/segment/segment.hpp"
+#include "host/segment/attachment.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -128,13 +127,16 @@ Evidence Evidence::gather(const Domain& domain, std::uint64_t folder_token) {
           .identified = identifies_machine(machine_id, id_source()),
           .lock = lock_of(domain.id()),
           .directory = directory,
-          .mount = mount_above(directory)};
+          .mount = mount_above(directory),
+          .home = host::Attachment::of(domain).tracker.segment.rely_on_home()};
 }
 
 Evidence Evidence::parse(const std::string& text) {
   Evidence evidence;
-  std::istringstream(text) >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware >>
-      evidence.lock >> evidence.mount >> evidence.directory;
+  std::istringstream in(text);
+  in >> evidence.machine >> evidence.boot >> evidence.segment >> evidence.hardware >> evidence.lock >>
+      evidence.mount >> evidence.directory;
+  if (host::FileId home; in >> home.device >> home.inode) evidence.home = home;
   if (evidence.hardware == kNone) evidence.hardware.clear();
   return evidence;
 }
@@ -145,6 +147,7 @@ std::string Evidence::text() const {
                      mount);
   const std::string placeless = out.str();
   out << directory;
+  if (home) out << ' ' << home->device << ' ' << home->inode;
   return out.view().size() <= protocol::kMaxTextBytes ? out.str() : placeless;
 }
 
@@ -159,8 +162,7 @@ std::optional<std::string> Evidence::doubt_of_reboots() const {
          "clone";
 }
 
-std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close,
-                                           const std::stop_token& stop) const {
+std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer& close) const {
   if (knows_destroyed(earlier)) return std::nullopt;
   if (earlier.machine != machine || earlier.segment.empty()) return "it had another folder or machine";
   if (earlier.boot != boot) {
@@ -172,15 +174,14 @@ std::optional<std::string> Evidence::doubt(const Evidence& earlier, const Closer
   // earlier file has no name and no mapping.
   if (earlier.segment == segment) return std::nullopt;
   try {
-    return doubt_of_segment(earlier, close, stop);
+    return doubt_of_segment(earlier, close);
   } catch (const std::runtime_error& error) {
     return error.what();
   }
 }
 
-// The name is dealt with first. Otherwise a reader could come just after the look at the mappings.
-std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, const Closer& close,
-                                                      const std::stop_token& stop) const {
+// The name is dealt with first. Otherwise a reader could come just after the look at the locks.
+std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, const Closer& close) const {
   const fs::path place = earlier.mount.empty() ? directory : earlier.directory;
   const bool in_sight = earlier.mount.empty() ? device_of(earlier.segment) == device_of(segment)
                                               : !place.empty() && mount_above(place) == earlier.mount;
@@ -200,13 +201,13 @@ std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, c
     if (found != all.end() && !found->in_use) return std::nullopt;
     return fmt::format("a process still has its domain {} open", name);
   }
-  // A domain is mapped through a file that holds an open-file-description lock. The kernel lists such a lock
-  // until the last mapping ends, whatever its process's user or namespace, and even if the file is unlinked.
-  const auto open = [&stop] { return open_lock_list(stop); };
-  if (earlier.lock.empty() ? is_unlocked(earlier.segment, segment, open)
-                           : is_unlocked(earlier.lock, lock, open))
-    return std::nullopt;
-  return "a process may still have its domain open";
+  if (!earlier.home) {
+    if (lacks_inode(place, earlier.segment)) return std::nullopt;
+    return "its removed domain may have readers that do not lock its directory, as an earlier release's";
+  }
+  if (host::Home::is_locked(place, *earlier.home, std::strtoll(earlier.lock.c_str(), nullptr, 10)))
+    return "a process still has its removed domain open";
+  return std::nullopt;
 }
 
 }  // namespace gracetree::cluster

@@ -1,7 +1,7 @@
 // Proof that an earlier incarnation's readers are gone.
 //
 // A proof needs the same folder, by its token, on the same machine. There the readers are gone if their
-// segment is closed to readers or has no name, and no process has it mapped; or if the machine has rebooted.
+// segment is closed to readers or has no name, and no process has it open; or if the machine has rebooted.
 // Anything else, an empty disk included, proves nothing. A copy of the disk has the token and the machine-id
 // too, and may be given the card's address. So a reboot is told from a clone only by the firmware's UUID, or
 // by the whole cluster being on this kernel. The root also refuses it if it has heard the incarnation since
@@ -12,11 +12,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "gracetree/domain.hpp"
+#include "host/segment/mapping_record.hpp"
 
 namespace gracetree::cluster {
 
@@ -24,7 +24,7 @@ namespace gracetree::cluster {
 struct Evidence {
   std::string machine;
   std::string boot;
-  std::string segment;   ///< Device and inode, as /proc/locks writes them.
+  std::string segment;   ///< Device and inode, as /proc writes them.
   std::string hardware;  ///< See hardware_identity(). Empty if there is none, and in an earlier release's.
   /// Whether the machine-id tells this machine from others. It does not travel.
   bool identified = false;
@@ -35,6 +35,8 @@ struct Evidence {
   /// release's.
   std::filesystem::path directory;
   std::string mount;
+  /// That directory, if every process with a processor locks it: see host/segment/home.hpp.
+  std::optional<host::FileId> home;
   /// Whether every member of the cluster has a loopback address. It does not travel.
   bool on_one_machine = false;
   /// The `lock` of each domain that is known to be destroyed: see note_destroyed(). It does not travel.
@@ -50,9 +52,8 @@ struct Evidence {
 
   /// Why the machine that this was gathered on, just now, cannot vouch that `earlier` has no reader and will
   /// have none. Nothing if it can. The caller's own domain must have had no reader since its last incarnation
-  /// ended. `stop` cuts a look short, which then proves nothing.
-  [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close,
-                                                 const std::stop_token& stop = {}) const;
+  /// ended.
+  [[nodiscard]] std::optional<std::string> doubt(const Evidence& earlier, const Closer& close) const;
   /// Whether that takes a look at another segment, which can be slow.
   [[nodiscard]] bool needs_look(const Evidence& earlier) const {
     return !knows_destroyed(earlier) && earlier.machine == machine && earlier.boot == boot &&
@@ -70,8 +71,8 @@ struct Evidence {
 
  private:
   [[nodiscard]] bool knows_destroyed(const Evidence& earlier) const;
-  [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier, const Closer& close,
-                                                            const std::stop_token& stop) const;
+  [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier,
+                                                            const Closer& close) const;
 };
 
 /// Records, in a member's folder, that this domain's name was removed while no process had it open. That is

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -90,6 +92,24 @@ Mapping mapping_of(const Domain& domain) {
   throw Error("cannot find the domain in /proc/thread-self/maps");
 }
 
+bool has_inode(const std::string& segment, ino_t inode) {
+  return segment.ends_with(fmt::format(":{}", inode));
+}
+
+/// Of the directory, and of what this user can see under it on the same file system.
+std::set<ino_t> named_inodes(const fs::path& directory) {
+  struct stat top {};
+  if (::stat(directory.c_str(), &top) != 0) throw_errno("examine", directory);
+  std::set<ino_t> inodes{top.st_ino};
+  for (const auto& entry :
+       fs::recursive_directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+    struct stat status {};
+    if (::lstat(entry.path().c_str(), &status) == 0 && status.st_dev == top.st_dev)
+      inodes.insert(status.st_ino);
+  }
+  return inodes;
+}
+
 /// One byte of a segment's file, past those that the host library locks.
 struct flock agent_byte() {
   return {
@@ -110,11 +130,22 @@ std::vector<std::string> names_of(const std::string& segment, const fs::path& di
     struct stat status {};
     if (::lstat((directory / file).c_str(), &status) != 0) {
       if (errno != ENOENT) throw_errno("examine", directory / file);
-    } else if (segment.ends_with(fmt::format(":{}", status.st_ino))) {
+    } else if (has_inode(segment, status.st_ino)) {
       names.push_back(file.substr(prefix.size()));
     }
   }
   return names;
+}
+
+// A tmpfs gives out no number twice, so an inode that has a name before and after the count was counted.
+bool lacks_inode(const fs::path& directory, const std::string& segment) {
+  const auto before = named_inodes(directory);
+  struct statfs system {};
+  if (::statfs(directory.c_str(), &system) != 0) throw_errno("examine", directory);
+  const auto others = std::ranges::count_if(named_inodes(directory), [&](ino_t inode) {
+    return before.contains(inode) && !has_inode(segment, inode);
+  });
+  return system.f_type == TMPFS_MAGIC && std::cmp_equal(others, system.f_files - system.f_ffree);
 }
 
 std::optional<AgentLock> AgentLock::await(const Domain& domain, bool (*is_free)(const File& file)) {

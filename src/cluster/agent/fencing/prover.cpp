@@ -18,7 +18,6 @@ Prover::Prover(Context& context, Evidence own, std::function<void()> proven)
     : context_(context), own_(std::move(own)), booted_at_(now() - uptime()), proven_(std::move(proven)) {}
 
 Prover::~Prover() {
-  stop_.request_stop();
   if (thread_.joinable()) thread_.join();
 }
 
@@ -58,27 +57,25 @@ bool Prover::undecided() const {
 
 void Prover::look() {
   if (thread_.joinable() || wanted_.empty()) return;
-  const auto body = [this, wanted = wanted_](const std::stop_token& stop) {
+  const auto body = [this, wanted = wanted_] {
     const auto close = [this](const Domain& earlier) {
       return close_earlier_domain(earlier, context_.config, context_.self);
     };
     Doubts verdicts;
-    for (const auto& [incarnation, evidence] : wanted)
-      verdicts[incarnation] = own_.doubt(evidence, close, stop);
+    for (const auto& [incarnation, evidence] : wanted) verdicts[incarnation] = own_.doubt(evidence, close);
     asio::post(context_.io, [this, verdicts] { finish(verdicts); });
   };
   try {
-    thread_ = start_thread("gt-prove", [body, stop = stop_.get_token()] { body(stop); });
+    thread_ = start_thread("gt-prove", body);
   } catch (const std::system_error&) {
-    body({});  // Out of threads. A pause of the event loop costs less than frees that stay held.
+    body();  // Out of threads. A pause of the event loop costs less than frees that stay held.
   }
 }
 
 void Prover::stop_waiting() {
   if (!undecided()) return;
   for (const auto& [incarnation, evidence] : wanted_) {
-    if (!doubts_.contains(incarnation))
-      note(incarnation, "the agent is still reading /proc/locks, which is slow on a crowded machine");
+    if (!doubts_.contains(incarnation)) note(incarnation, "the agent is still waiting to open its domain");
   }
   proven_();
 }

@@ -1,6 +1,5 @@
-// Proves earlier incarnations gone, on a thread of its own. A look at the kernel's list of locks has no bound
-// in time: it can take thousands of reads, and each waits for whichever process is taking a lock. So only
-// the earlier incarnation's release waits for a whole look. A join waits briefly, and an exit for one read.
+// Proves earlier incarnations gone. A look at an earlier domain has a thread of its own, since opening and
+// closing that domain may wait for a process that is stopped. A join waits for the look only briefly.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -46,7 +45,6 @@ class Prover {
   std::map<protocol::Incarnation, Evidence> wanted_;
   Doubts doubts_;
   asio::steady_timer patience_{context_.io};
-  std::stop_source stop_;
   std::thread thread_;  // Joinable during a look.
 };
 

@@ -1,6 +1,6 @@
-// A program has closed its descriptors, so the library opens the segment again to ask whether a reader lives.
-// Just then the program closes them once more and opens a file. That file must stay open. The control opens
-// it without closing any.
+// A program has closed its descriptors, and the library asks whether a reader lives. If it uses a descriptor
+// of the program's table for that, then just before it closes that one the program closes them all once more
+// and opens files. Those must stay open. The control opens them without closing any.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -11,20 +11,30 @@
 
 using namespace gracetree;
 
-static std::atomic<bool> armed{false}, reopened{false}, replaced{false};
-static std::atomic<int> later_opens{0};
+static std::atomic<bool> armed{false}, closing{false}, replaced{false};
+static std::atomic<int> questions{0};
+static thread_local int asked_through = -1;
+
+extern "C" int fcntl(int descriptor, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  void* const argument = va_arg(rest, void*);
+  va_end(rest);
+  const int result = static_cast<int>(syscall(SYS_fcntl, descriptor, command, argument));
+  if (armed && command == F_OFD_GETLK && result == 0) {
+    asked_through = descriptor;
+    ++questions;
+  }
+  return result;
+}
 
 // Holds the library's thread as a preemption would.
-extern "C" int open(const char* path, int flags, ...) {
-  va_list rest;
-  va_start(rest, flags);
-  const int mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, int) : 0;
-  va_end(rest);
-  const int descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
-  if (!armed || (flags & O_NOCTTY) == 0 || std::strstr(path, "rules") == nullptr) return descriptor;
-  if (reopened.exchange(true)) ++later_opens;
-  while (!replaced) usleep(1000);
-  return descriptor;
+extern "C" int close(int descriptor) {
+  if (descriptor == asked_through) {
+    closing = true;
+    while (!replaced) usleep(1000);
+  }
+  return static_cast<int>(syscall(SYS_close, descriptor));
 }
 
 int main() {
@@ -42,13 +52,13 @@ int main() {
   closefrom(3);
   armed = true;
   std::thread([&] { std::ignore = domain.synchronize(); }).detach();
-  if (!within(10s, [] { return reopened.load(); })) set_up_failed("nobody asked about the reader");
+  if (!within(10s, [] { return closing || questions > 2; })) set_up_failed("nobody asked about the reader");
   if (!control()) closefrom(3);
   std::vector<int> files(8);
   for (int& file : files) file = open("/dev/null", O_RDONLY);
-  const int before = later_opens;
+  const int before = questions;
   replaced = true;
-  if (!within(10s, [&] { return later_opens > before + 2; })) set_up_failed("nobody asked again");
+  if (!within(10s, [&] { return questions > before + 2; })) set_up_failed("nobody asked again");
   const bool bug = std::ranges::any_of(files, [](int file) {
     struct stat status {};
     return fstat(file, &status) != 0 || !S_ISCHR(status.st_mode);
