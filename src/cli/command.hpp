@@ -15,6 +15,11 @@ class Broken : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// CLI11 would read 010 and +010 as eight, -1 as the largest number, and an empty word, such as an unset shell
+// variable, as 0 or as no value.
+// Every option of a whole number gets this transform by itself.
+CLI::Validator decimal(bool has_unit);
+
 class CommandRegistration {
  public:
   using Add = void (*)(CLI::App&);

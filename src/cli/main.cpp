@@ -16,20 +16,6 @@ std::vector<CommandRegistration::Add>& commands() {
   return all;
 }
 
-// CLI11 would read 010 and +010 as eight, -1 as the largest number, and an empty word, such as an unset shell
-// variable, as 0 or as no value.
-CLI::Validator decimal(bool has_unit) {
-  const auto check = [has_unit](std::string& text) -> std::string {
-    constexpr std::size_t kLongest = 64;
-    if (text.empty()) return "the number is missing";
-    if (text.size() > kLongest) return "the number is too long";
-    text = std::regex_replace(text, std::regex(R"(^\s*\+?0*([0-9]))"), "$1");
-    if (has_unit || std::regex_match(text, std::regex("[0-9]+|0[xX][0-9a-fA-F]+"))) return "";
-    return fmt::format("{:?} is neither a decimal number nor a hexadecimal one after 0x", text);
-  };
-  return {check, ""};
-}
-
 void read_numbers_as_decimal(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
@@ -65,6 +51,18 @@ void occupy_closed_streams() {
 }
 
 }  // namespace
+
+CLI::Validator decimal(bool has_unit) {
+  const auto check = [has_unit](std::string& text) -> std::string {
+    constexpr std::size_t kLongest = 64;
+    if (text.empty()) return "the number is missing";
+    if (text.size() > kLongest) return "the number is too long";
+    text = std::regex_replace(text, std::regex(R"(^\s*\+?0*([0-9]))"), "$1");
+    if (has_unit || std::regex_match(text, std::regex("[0-9]+|0[xX][0-9a-fA-F]+"))) return "";
+    return fmt::format("{:?} is neither a decimal number nor a hexadecimal one after 0x", text);
+  };
+  return {check, ""};
+}
 
 CommandRegistration::CommandRegistration(Add add) { commands().push_back(add); }
 

@@ -35,8 +35,12 @@ void get(const Arguments& arguments) {
 
 void set(Arguments arguments) {
   cluster::require_setting(arguments.key);
-  if (arguments.key.ends_with("_bytes") && arguments.value.ends_with('B'))
-    CLI::AsSizeValue(true)(arguments.value);
+  if (arguments.key.ends_with("_bytes") && arguments.value.ends_with('B')) {
+    for (const CLI::Validator& step : {decimal(true), CLI::Validator(CLI::AsSizeValue(true))}) {
+      if (const std::string fault = step(arguments.value); !fault.empty())
+        throw cluster::Error(fmt::format("{}: {}", arguments.key, fault));
+    }
+  }
   const std::uint64_t value = cluster::parse_setting(arguments.key, arguments.value);
   arguments.ask([&](auto& client) { client.set_setting(arguments.key, arguments.value); });
   fmt::print("{} = {}\n", arguments.key, cluster::spell_setting(arguments.key, value));

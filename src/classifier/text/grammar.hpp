@@ -60,6 +60,8 @@ inline WidePacket packet_between(const IpAddress& source, const IpAddress& desti
   return {.source6 = source.address, .destination6 = destination.address, .family = Family::kIpv6};
 }
 
+bool begins_with_column_or_term(std::string_view text);
+
 // These read to the end of the line.
 RuleText read_rule_text(Fields& fields);
 // `columns` is what the line's first five columns have said, if it has them.

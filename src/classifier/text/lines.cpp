@@ -9,22 +9,13 @@
 #include <system_error>
 #include <utility>
 
+#include "classifier/text/grammar.hpp"
+#include "cluster/config/spreadsheet.hpp"
+
 namespace gracetree::classifier {
 namespace {
 
 constexpr std::size_t kBlockBytes = 1 << 20;
-
-// Spreadsheets write "#N/A", "#REF!", "#NAME?" and the like, or their translations, in place of a value.
-bool is_spreadsheet_error(std::string_view comment) {
-  const std::string_view cell = comment.substr(0, comment.find_first_of(" \t"));
-  if (cell == "#N/A" || cell == "#NV" || cell == "#N/D") return true;
-  const bool shouts = cell.size() >= 5 && (cell.ends_with('!') || cell.ends_with('?')) &&
-                      std::none_of(cell.begin(), cell.end(), [](char c) { return c >= 'a' && c <= 'z'; });
-  // A remark such as "#TODO! ask Ops" goes on in words, and a record in numbers.
-  const std::size_t next = comment.find_first_not_of(" \t", cell.size());
-  return shouts && (next == std::string_view::npos ||
-                    std::string_view("0123456789@#").find(comment[next]) != std::string_view::npos);
-}
 
 // Where the first # outside quotes is, if there is one.
 std::size_t start_of_comment(std::string_view line) {
@@ -103,11 +94,8 @@ std::optional<std::string_view> Records::next() {
       throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
     }
     if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
-    if (!comment.empty() && is_spreadsheet_error(comment)) {
-      throw InputError(
-          "a cell holds a spreadsheet's error, such as #N/A or #REF!; if it is a comment, put a space "
-          "after the #");
-    }
+    if (!comment.empty() && cluster::is_spreadsheet_error(comment, begins_with_column_or_term))
+      throw InputError(cluster::kSpreadsheetError);
     if (text_.find_first_not_of(" \t") == std::string_view::npos) {
       open_lists_ += int{comment.starts_with(kListBegins)} - int{comment.starts_with(kListEnds)};
     } else if (cut_short_ && !ended && comment.empty()) {

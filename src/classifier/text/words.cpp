@@ -36,6 +36,13 @@ std::string_view word_of(std::size_t term) {
   return term < kSource ? kFieldWords[term] : kOtherWords[term - kSource];
 }
 
+// kTerms if the word is none.
+std::size_t term_named(std::string_view word) {
+  std::size_t term = 0;
+  while (term < kTerms && !spells(word, word_of(term))) ++term;
+  return term;
+}
+
 std::optional<std::uint8_t> value_named(std::string_view word, std::span<const Name> names) {
   const auto name = std::ranges::find_if(names, [&](const Name& each) { return spells(word, each.word); });
   return name != names.end() ? std::optional(name->value) : std::nullopt;
@@ -92,8 +99,7 @@ class WordReader {
   Term next_term() {
     const std::string_view rest = fields_.rest();
     const std::string_view word = fields_.word_before("\"", "term");
-    std::size_t term = 0;
-    while (term < kTerms && !spells(word, word_of(term))) ++term;
+    const std::size_t term = term_named(word);
     if (subject_ == Subject::kRuleAfterColumns && (term == kTerms || term <= kAny)) {
       throw InputError(fmt::format("unexpected {} after the last column{}", quoted(rest),
                                    term == kTerms ? "" : "; write the whole match in words"));
@@ -184,13 +190,27 @@ class WordReader {
     return {low, high};
   }
 
+  // Nobody writes a list of 8 and 80 as "8,080".
+  bool skip_list_comma(std::string_view what) {
+    if (!fields_.skip(',')) return false;
+    const std::string_view rest = fields_.rest();
+    const std::string_view digits = rest.substr(0, rest.find_first_not_of("0123456789"));
+    if (digits.size() > 1 && digits.starts_with('0')) {
+      throw InputError(
+          fmt::format("{} has {} after a comma, which divides a list; write numbers with no thousands "
+                      "separator or leading zero",
+                      what, quoted(digits)));
+    }
+    return true;
+  }
+
   void read_values(Field field) {
     const std::string_view what = word_of(static_cast<std::size_t>(field));
     const bool negated = fields_.skip_word("not");
     Values& values = match[field];
     do {
       values.push_back(read_range(field));
-    } while (fields_.skip(','));
+    } while (skip_list_comma(what));
     if (subject_ == Subject::kPacket && (negated || values.size() > 1 || values[0].low != values[0].high))
       throw InputError(fmt::format("a packet has one {}", what));
     if (!negated) return;
@@ -255,6 +275,11 @@ void read_rule_words(Fields& fields, WideMatch* ipv6_columns, RuleText& text) {
 }
 
 }  // namespace
+
+bool begins_with_column_or_term(std::string_view text) {
+  Fields fields(text);
+  return fields.at_columns() || term_named(fields.word_before("\"", "term")) != kTerms;
+}
 
 RuleText read_rule_text(Fields& fields) {
   RuleText text;

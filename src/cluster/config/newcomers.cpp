@@ -13,6 +13,7 @@
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/ports.hpp"
+#include "cluster/config/spreadsheet.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
 
@@ -32,6 +33,13 @@ Member parse_line(std::span<const std::string> words) {
   if (!words.empty()) host.site = words[0];
   validate_address(host);
   return host;
+}
+
+/// An address, a port, or a site as the last word.
+bool begins_with_hosts_cell(std::string_view text) {
+  const std::string_view word = text.substr(0, text.find_first_of(" \t"));
+  return word.find_first_of(".:0123456789") != word.npos ||
+         text.find_first_not_of(" \t", word.size()) == text.npos;
 }
 
 void choose_ports(const Config& config, std::span<Member> hosts) {
@@ -62,13 +70,17 @@ Config with_only(Config config, std::span<const Member> hosts) {
 std::vector<Member> parse_newcomers(std::string_view text) {
   if (text.find('\0') != text.npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  std::istringstream lines{std::string(text)};
   std::vector<Member> hosts;
-  std::string line;
-  for (std::size_t number = 1; std::getline(lines, line); ++number) {
-    std::istringstream in(line.substr(0, line.find('#')));
+  for (std::size_t number = 1; !text.empty(); ++number) {
+    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    text.remove_prefix(line.size());
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
+    const std::size_t comment = line.find('#');
+    std::istringstream in{std::string(line.substr(0, comment))};
     const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
     try {
+      if (comment != line.npos && is_spreadsheet_error(line.substr(comment), begins_with_hosts_cell))
+        throw Error(kSpreadsheetError);
       if (!words.empty()) hosts.push_back(parse_line(words));
     } catch (const Error& error) {
       throw Error(fmt::format("line {}: {}", number, error.what()));
