@@ -1,6 +1,6 @@
-// A *stray* line is neither a keyword nor like an edit, so it may be a misspelt `begin` or `commit`. What the
-// lines after it are is known only at the next keyword. Before a `commit` they belong to the stray line's
-// change, which is refused. Before a `begin` or the end, each is a change of its own.
+// A *stray* line is neither a keyword nor like an edit, so it may be a misspelt `begin` or `commit`. No edit
+// between it and the next keyword is made. Before a `commit` those edits belong to the stray line's change,
+// and share its verdict. Before a `begin` or the end, each gets a refusal of its own.
 #include "classifier/text/change_stream.hpp"
 
 #include <fmt/format.h>
@@ -36,13 +36,9 @@ class Grouper {
   }
 
   void refuse(std::string_view record, std::uint64_t line, std::string_view cause) {
-    const bool stray = !resembles_edit(record);
-    if (doubt_) {
-      doubt_->sound = doubt_->sound && !stray;
-      return hold({.fault = fault_at(line, cause)});
-    }
+    if (doubt_) return hold();
     spoil(line, cause);
-    if (stray) doubt_ = Doubt{.line = line, .sound = !begun_at_};
+    if (!resembles_edit(record)) doubt_ = Doubt{.line = line};
     if (!begun_at_) end();
   }
 
@@ -52,40 +48,33 @@ class Grouper {
       spoil(*begun_at_, "begin has no commit");
       end();
     }
-    if (!doubt_) return;
-    const Doubt doubt = *std::exchange(doubt_, std::nullopt);
-    const StreamedChange refusal{
-        .fault = fault_at(doubt.line, "it cannot be read, and this edit may belong with it")};
-    for (std::size_t index = 0; index < doubt.lines; ++index)
-      visit_(doubt.sound ? doubt.held[index] : refusal);
-  }
-
-  // The last line was cut short, so a `commit` may be lost.
-  void distrust() {
-    if (doubt_) doubt_->sound = false;
+    if (doubt_) refuse_held();
+    doubt_.reset();
   }
 
  private:
   struct Doubt {
     std::uint64_t line = 0;  // The stray one.
-    bool sound = false;      // It is the only one, and outside a change: the lines after it can stand alone.
-    std::size_t lines = 0;   // After it.
-    std::vector<StreamedChange> held;
+    std::size_t held = 0;    // The lines after it that have no verdict yet.
   };
 
   void add(const RuleEdit& edit, std::uint64_t line) {
-    if (doubt_) return hold({.edits = {edit}});
+    if (doubt_) return hold();
     if (change_.edits.size() == kMaxEditsInRecord)
       return spoil(line, fmt::format("a change has at most {} edits; use `rules load`", kMaxEditsInRecord));
     change_.edits.push_back(edit);
     if (!begun_at_) end();
   }
 
-  void hold(StreamedChange change) {
-    ++doubt_->lines;
-    if (!doubt_->sound) return;
-    doubt_->held.push_back(std::move(change));
-    if (doubt_->lines > kMaxEditsInRecord) finish();  // They are too many for one change.
+  void hold() {
+    ++doubt_->held;
+    if (doubt_->held > kMaxEditsInRecord) refuse_held();  // They are too many for one change.
+  }
+
+  void refuse_held() {
+    const StreamedChange refusal{
+        .fault = fault_at(doubt_->line, "it cannot be read, and this edit may belong with it")};
+    for (; doubt_->held != 0; --doubt_->held) visit_(refusal);
   }
 
   void commit(std::uint64_t line) {
@@ -120,7 +109,6 @@ void for_each_change(LineBlocks& blocks, const std::function<void(const Streamed
   for (std::string block; !(block = blocks.next()).empty();) {
     // No longer line begins with "commit", so that one is whole without its end.
     const bool cut_short = blocks.ended_in_line() && !is_keyword(block, "commit");
-    if (cut_short) grouper.distrust();
     Records records(block, cut_short);
     for (;;) {
       std::optional<std::string_view> record;

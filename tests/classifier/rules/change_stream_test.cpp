@@ -54,6 +54,16 @@ TEST(ChangeStream, AnEditWithAMistakeHoldsNoLaterOneBack) {
   EXPECT_EQ(piped("delte 1\ndelete 2\nreplace 3 action #N/A\ndelete 4\ncommit\n"), "- 2 - 4 - ");
 }
 
+TEST(ChangeStream, AMisspeltBeginWithNoCommitLetsNoEditThrough) {
+  EXPECT_EQ(piped("delete 1\nbgin\ndelete 2\ndelete 3\n"), "1 - - - ");
+  EXPECT_EQ(piped("start\ndelete 1\nbegin\ndelete 2\ncommit\ndelete 3\n"), "- - 2 3 ");
+  std::string stream = "start\n";
+  for (int line = 0; line < 100'010; ++line) stream += "delete 1\n";
+  const std::string seen = changes_in(Folder().write("e", stream));
+  EXPECT_EQ(std::ranges::count(seen, '-'), 100'011);
+  EXPECT_EQ(std::ranges::count(seen, '1'), 0);
+}
+
 TEST(ChangeStream, EditsBetweenTwoStrayLinesOrBeforeACutAreRefused) {
   EXPECT_EQ(piped("start\ndelete 1\nend\nbegin\ndelete 2\ncommit\n"), "- - - 2 ");
   EXPECT_EQ(piped("start\ndelete 1\ndelete 2"), "- - - ");
