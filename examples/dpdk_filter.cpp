@@ -4,10 +4,11 @@
 //   dpdk_filter EAL-OPTIONS -- [--host NAME] TABLE...
 //
 // The first of the tables that has a rule for a packet decides, and counts the packet with its IP length. An
-// action of 0 drops it. All other frames pass, such as ARP. A rule's `interface` is the port that the packet
-// came in on. Each core of the EAL serves one queue of every port. A host that is not a member of its cluster
-// admits no reader, and then nothing passes. The cluster file is $GRACETREE_CLUSTER, or the one that
-// `gracetree up` wrote. Ctrl-C ends it.
+// action of 0 drops it. A packet that hides its ports or flags by ending before them is dropped too. All
+// other frames pass, such as ARP. A rule's `interface` is the port that the packet came in on. Each core of
+// the EAL serves one queue of every port. A host that is not a member of its cluster admits no reader, and
+// then nothing passes. The cluster file is $GRACETREE_CLUSTER, or the one that `gracetree up` wrote. Ctrl-C
+// ends it.
 #include <rte_eal.h>
 #include <rte_ethdev.h>
 #include <rte_mbuf.h>
@@ -96,17 +97,17 @@ class Filter {
     }
     std::array<std::uint32_t, kBurst> lengths;
     std::array<std::size_t, kBurst> frame_of;
+    std::array<bool, kBurst> passes{};
     std::size_t undecided = 0;
     for (std::size_t i = 0; i < frames.size(); ++i) {
       const std::optional<WidePacket>& packet = parsed_[i];
-      if (!packet) continue;
+      passes[i] = !packet || !packet->cut_short;
+      if (!packet || packet->cut_short) continue;
       packets_[undecided] = *packet;
       packets_[undecided].interface = port;
       lengths[undecided] = static_cast<std::uint32_t>(packet->length);
       frame_of[undecided++] = i;
     }
-    std::array<bool, kBurst> passes;
-    passes.fill(true);
     for (const std::optional<Table>& table : tables_) {
       if (!table) continue;
       std::array<const Rule*, kBurst> room;

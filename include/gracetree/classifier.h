@@ -43,11 +43,12 @@ typedef struct __attribute__((may_alias)) gracetree_wide_packet {
   int16_t dscp, icmp_code;
   uint8_t family;
   bool first_fragment;
+  bool cut_short; /* no later fragment, yet it ends before its ports, flags or ICMP code: a filter drops it */
 } gracetree_wide_packet;
 
 /* An initializer for an IPv4 packet that states nothing more. */
 #define GRACETREE_WIDE_PACKET_INIT \
-  { {0, 0, 0, 0, 0, 0, 0, false}, {0, 0}, {0, 0}, -1, -1, -1, -1, GRACETREE_IPV4, false }
+  { {0, 0, 0, 0, 0, 0, 0, false}, {0, 0}, {0, 0}, -1, -1, -1, -1, GRACETREE_IPV4, false, false }
 
 typedef enum gracetree_link { GRACETREE_LINK_ETHERNET, GRACETREE_LINK_RAW_IP } gracetree_link;
 

@@ -20,6 +20,7 @@ static_assert(sizeof(gracetree_packet) == sizeof(Packet) && alignof(gracetree_pa
 static_assert(sizeof(gracetree_wide_packet) == sizeof(WidePacket) &&
               offsetof(gracetree_wide_packet, interface) == offsetof(WidePacket, interface) &&
               offsetof(gracetree_wide_packet, first_fragment) == offsetof(WidePacket, first_fragment) &&
+              offsetof(gracetree_wide_packet, cut_short) == offsetof(WidePacket, cut_short) &&
               static_cast<int>(Family::kIpv6) == GRACETREE_IPV6);
 static_assert(offsetof(gracetree_match, destination_port_low) == offsetof(Match, destination_ports) &&
               offsetof(gracetree_match, icmp_code_mask) == offsetof(Match, icmp_code_mask));

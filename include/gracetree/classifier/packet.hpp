@@ -73,6 +73,10 @@ struct WidePacket {
   std::int16_t icmp_code = kUnstated;
   Family family = Family::kIpv4;
   bool first_fragment = false;
+  // The packet is no later fragment, yet ends before its ports, TCP flags, or ICMP type and code. Rules
+  // cannot tell what it will be once it is put together, so a filter drops it (RFC 1858 and RFC 7112). If it
+  // lacks its ports or its type, `basic.later_fragment` is set too.
+  bool cut_short = false;
 
   constexpr bool is_ipv6() const { return family == Family::kIpv6; }
   // Whether the protocol is the ICMP of the packet's family.
@@ -82,7 +86,8 @@ struct WidePacket {
     return is_ipv6() ? destination6 : Address::of_ipv4(basic.destination);
   }
   constexpr Fragment fragment() const {
-    return first_fragment ? Fragment::kFirst : basic.later_fragment ? Fragment::kLater : Fragment::kNo;
+    if (first_fragment) return Fragment::kFirst;
+    return basic.later_fragment && !cut_short ? Fragment::kLater : Fragment::kNo;
   }
 
   bool operator==(const WidePacket&) const = default;

@@ -135,6 +135,12 @@ IpStart find_ip(Frame& frame, Link link) {
   return {};
 }
 
+// Like a later fragment, the packet has no ports or flags.
+void lack_transport(WidePacket& packet) {
+  packet.cut_short = true;
+  packet.basic.later_fragment = true;
+}
+
 // Reads the header that lies from `start`. What follows `end`, the datagram's, is padding.
 void read_transport(Frame& frame, std::size_t start, std::size_t end, WidePacket& packet) {
   constexpr std::size_t kPortsBytes = 4;
@@ -142,19 +148,22 @@ void read_transport(Frame& frame, std::size_t start, std::size_t end, WidePacket
   Packet& basic = packet.basic;
   // A rule that asks for a flag must not match a packet of another protocol.
   basic.tcp_flags = TcpFlags::of(0);
-  const std::size_t needed = has_ports(basic.protocol) ? kPortsBytes : packet.is_icmp() ? 1 : 0;
-  if (start + needed > end) basic.later_fragment = true;  // like one, it has no ports or flags
   if (basic.later_fragment) return;
+  const std::size_t needed = has_ports(basic.protocol) ? kPortsBytes : packet.is_icmp() ? 1 : 0;
+  if (start + needed > end) return lack_transport(packet);
   const auto flags_at = [&](std::size_t offset) {
-    return offset < end ? TcpFlags::of(static_cast<std::uint8_t>(frame.read(offset, 1))) : TcpFlags{};
+    return TcpFlags::of(static_cast<std::uint8_t>(frame.read(offset, 1)));
   };
   if (has_ports(basic.protocol)) {
     basic.source_port = static_cast<std::uint16_t>(frame.read(start, 2));
     basic.destination_port = static_cast<std::uint16_t>(frame.read(start + 2, 2));
-    if (basic.protocol == IPPROTO_TCP) basic.tcp_flags = flags_at(start + kTcpFlagsOffset);
+    if (basic.protocol != IPPROTO_TCP) return;
+    packet.cut_short = start + kTcpFlagsOffset >= end;
+    basic.tcp_flags = packet.cut_short ? TcpFlags{} : flags_at(start + kTcpFlagsOffset);
   } else if (packet.is_icmp()) {
     basic.tcp_flags = flags_at(start);
-    if (start + 1 < end) packet.icmp_code = static_cast<std::int16_t>(frame.read(start + 1, 1));
+    packet.cut_short = start + 1 >= end;
+    if (!packet.cut_short) packet.icmp_code = static_cast<std::int16_t>(frame.read(start + 1, 1));
   }
 }
 
@@ -200,13 +209,13 @@ bool read_ipv6(Frame& frame, std::size_t start, WidePacket& packet) {
   packet.dscp = static_cast<std::int16_t>(first_bytes >> 6 & 63);
   auto next = static_cast<std::uint8_t>(frame.read(start + 6, 1));
   const std::size_t payload = frame.read(start + 4, 2);
-  const bool states_length = payload != 0 || (next != IPPROTO_HOPOPTS && next != IPPROTO_TCP);
+  const bool states_length = payload != 0 || next == IPPROTO_NONE;
   const std::size_t end = set_length(
       frame, start, states_length ? std::optional(kIpv6HeaderBytes + payload) : std::nullopt, packet);
   std::size_t header = start + kIpv6HeaderBytes;
   while (is_extension_header(next) && !packet.basic.later_fragment && !frame.overrun()) {
     if (header + kLeastExtensionBytes > end) {
-      packet.basic.later_fragment = true;
+      lack_transport(packet);
       break;
     }
     std::size_t bytes = kLeastExtensionBytes;
