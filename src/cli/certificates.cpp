@@ -30,6 +30,7 @@ struct Arguments {
   std::vector<std::string> names;
   unsigned timeout_s = 10;
   bool is_client = false;
+  bool is_member = false;
   cluster::ClientRights rights;
   std::string out;
 };
@@ -118,8 +119,11 @@ void rotate(const Arguments& arguments) {
 void revoke(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.names.at(0);
-  const bool is_member = std::ranges::count(config.members, name, &cluster::Member::name) != 0;
-  if (arguments.is_client || (!is_member && exists(cluster::kept_certificate(config, name)))) {
+  const bool names_member = std::ranges::count(config.members, name, &cluster::Member::name) != 0;
+  const bool names_client = !arguments.is_member && exists(cluster::kept_certificate(config, name));
+  if (names_member && names_client && !arguments.is_client)
+    throw cluster::Error(name + " is the name of a member and of a client; give --member or --client");
+  if (arguments.is_client || names_client) {
     revoke_host(config, arguments.cluster, cluster::common_name_of_client(name),
                 std::chrono::seconds(arguments.timeout_s));
     return fmt::print("revoked the certificates of client {}\n", name);
@@ -152,6 +156,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command = add("revoke", "Have every member refuse a host's or a client's present certificates", revoke);
   command->add_flag("--client", arguments->is_client,
                     "The name is a client's; needed unless it was issued here");
+  command->add_flag("--member", arguments->is_member, "The name is a host's; needed if a client has it too")
+      ->excludes("--client");
   command->add_option("name", arguments->names, "The host or client")->required()->expected(1);
   command->add_option("--host", arguments->cluster.host, "The member that tells the others");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the coordinators")

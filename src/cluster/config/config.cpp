@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 #include <ranges>
 #include <set>
@@ -28,6 +29,12 @@ bool made_of(std::string_view text, std::string_view punctuation, std::size_t lo
          std::all_of(text.begin(), text.end(), [&](unsigned char c) {
            return (c < 128 && std::isalnum(c) != 0) || punctuation.find(static_cast<char>(c)) != text.npos;
          });
+}
+
+// A member's certificate bears its address, beside the name that says what the member may do.
+bool is_reserved_address(const std::string& address) {
+  const std::string name = '.' + address.substr(0, address.find_last_not_of('.') + 1);
+  return boost::algorithm::iends_with(name, ".gracetree.invalid", std::locale::classic());
 }
 
 void require(bool condition, const std::string& problem) {
@@ -82,6 +89,9 @@ void validate_address(const Member& member) {
   require(
       made_of(member.address, "-_.:", kMaxAddress),
       fmt::format("address {:?} of {} is neither an IP address nor a DNS name", member.address, member.name));
+  require(!is_reserved_address(member.address),
+          fmt::format("address {} of {} is under gracetree.invalid, whose names give rights in a certificate",
+                      member.address, member.name));
   asio::error_code invalid;
   asio::ip::make_address_v6(member.address, invalid);
   require(!is_ipv6(member.address) || !invalid,
