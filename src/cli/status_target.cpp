@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/agent/apply/resume_state.hpp"
+
 namespace gracetree::cli {
 namespace {
 
@@ -13,6 +15,15 @@ std::vector<cluster::MemberId> answering_hosts(const cluster::Status& status) {
     if (!host.silent) hosts.insert(host.id);
   }
   return {hosts.begin(), hosts.end()};
+}
+
+// A member's domain was made with the cluster file's cap, but writers are held to the log's.
+Snapshot snapshot_of(const Domain& domain) {
+  Snapshot snapshot = domain.snapshot();
+  const auto* agent = cluster::ResumeState::find(domain);
+  if (agent != nullptr && agent->retired_limit != 0)
+    snapshot.counters.retired_limit = std::min(agent->retired_limit.load(), agent->heap_bytes / 4);
+  return snapshot;
 }
 
 }  // namespace
@@ -91,7 +102,7 @@ void StatusTarget::add_domain(observe::Sample& sample, const std::string& name) 
   try {
     const Domain domain = open(name);
     sample.domains.push_back(
-        {name, domain.snapshot(),
+        {name, snapshot_of(domain),
          reach_ == Reach::every_block ? std::optional(domain.heap_usage()) : std::nullopt});
   } catch (const Error& error) {
     sample.failures.push_back({"domain " + name, error.what()});
