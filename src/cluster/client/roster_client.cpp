@@ -45,6 +45,7 @@ std::string describe_rival(std::string_view name, std::string_view address, std:
 RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeout)
     : ask_(std::bind_front(ask_directly, config, operators_context(config))),
       coordinators_(static_cast<MemberId>(config.coordinator_count())),
+      highest_id_(std::ranges::max(config.ids())),
       timeout_(timeout) {}
 
 RosterClient::RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout)
@@ -55,17 +56,25 @@ RosterClient::RosterClient(const Config& config, MemberIndex through, std::chron
             {{"verb", "ask"}, {"to", to}, {"service", Service::kRoster}, {"request", request}});
       }),
       coordinators_(static_cast<MemberId>(config.coordinator_count())),
+      highest_id_(std::ranges::max(config.ids())),
       timeout_(timeout) {}
 
 void RosterClient::add(std::span<Member> hosts) {
   while (!hosts.empty()) {
     const auto group = hosts.first(std::min(hosts.size(), kHostsInRequest));
     hosts = hosts.subspan(group.size());
+    auto names = json::array();
+    for (const Member& host : group) names.push_back(host.name);
+    const json removed = ask_root({{"last_removed", names}});
     auto list = json::array();
-    for (const Member& host : group)
-      list.push_back(
-          {{"name", host.name}, {"address", host.address}, {"port", host.port}, {"site", host.site}});
-    const json listed = ask_root({{"add", list}});
+    for (const Member& host : group) {
+      list.push_back({{"name", host.name},
+                      {"address", host.address},
+                      {"port", host.port},
+                      {"site", host.site},
+                      {"after", removed.at(list.size())}});
+    }
+    const json listed = ask_root({{"add", list}, {"highest_id", highest_id_}});
     for (std::size_t i = 0; i < group.size(); ++i) {
       listed.at(i).at("id").get_to(group[i].id);
       listed.at(i).at("port").get_to(group[i].port);
@@ -74,8 +83,10 @@ void RosterClient::add(std::span<Member> hosts) {
 }
 
 void RosterClient::remove(const std::string& name) {
+  const json removed = ask_root({{"last_removed", json::array({name})}});
   const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  std::ignore = ask_root({{"remove", name}, {"time", time.time_since_epoch().count()}});
+  std::ignore =
+      ask_root({{"remove", name}, {"time", time.time_since_epoch().count()}, {"after", removed.at(0)}});
   std::this_thread::sleep_until(time + 1020ms);
 }
 

@@ -39,7 +39,8 @@ class RosterClient {
   /// Null unless that coordinator answers as the root.
   std::function<nlohmann::json(MemberId coordinator, const nlohmann::json& request)> ask_;
   MemberId coordinators_;
-  MemberId root_ = 0;  // A guess.
+  MemberId highest_id_;  // In the cluster file.
+  MemberId root_ = 0;    // A guess.
   std::chrono::milliseconds timeout_;
 };
 

@@ -1,3 +1,6 @@
+// A client sends its request again and again until it is done, and names can be used again. So it first reads
+// each name's last removal, and every request carries that. A request that is sent again thus neither removes
+// a later host of the name, nor adds one that has been removed since.
 #include "cluster/agent/identity/roster_service.hpp"
 
 #include "cluster/agent/checkpoints/log_check.hpp"
@@ -27,10 +30,20 @@ void check_against_file(const Config& config, const protocol::Roster& roster, co
   }
 }
 
-/// Null until every host is listed.
-json add_hosts(const Context& context, Coordinator& coordinator, const json& hosts) {
-  const protocol::Roster& roster = coordinator.ledger()->roster();
+/// The id of the last host of that name to be removed, or null.
+json last_removed(const protocol::Roster& roster, const std::string& name) {
+  const protocol::Unlist* last = roster.last_removal(name);
+  return last != nullptr ? json(last->id) : json();
+}
+
+const json& bounded(const json& hosts) {
   if (hosts.size() > kHostsInRequest) throw Error("too many hosts in one request");
+  return hosts;
+}
+
+/// Null until every host is listed.
+json add_hosts(const Context& context, Coordinator& coordinator, const json& hosts, protocol::SkipIds known) {
+  const protocol::Roster& roster = coordinator.ledger()->roster();
   auto listed = json::array();
   std::vector<protocol::Listing> missing;
   for (const json& each : hosts) {
@@ -39,6 +52,9 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
                         .port = each.at("port"),
                         .site = each.at("site")};
     validate_address(member);
+    if (last_removed(roster, member.name) != each.at("after"))
+      throw Error(member.name +
+                  " was removed while this command ran; run it again to add a new host of that name");
     protocol::Listing host{member.name, member.address, member.port, member.site};
     check_against_file(context.config, roster, host);
     const auto* rival = roster.rival_of(host);
@@ -55,17 +71,25 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
   if (context.config.coordinator_count() == 1) throw Error("a cluster with one coordinator has one host");
   if (context.config.coordinator_count() + roster.hosts().size() + missing.size() > kMaxMembers)
     throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
+  if (known.through + missing.size() > kMaxMemberId)
+    throw Error("the cluster file's ids leave none for a new host");
+  if (roster.accepts(known)) {
+    coordinator.propose(known);
+    return nullptr;
+  }
   for (protocol::Listing& host : missing) coordinator.propose(protocol::Enlist{std::move(host)});
   return nullptr;
 }
 
 /// Null until the host is removed, and then the time through which its certificates are revoked.
 json remove_host(const Context& context, Coordinator& coordinator, const std::string& name,
-                 std::uint64_t time) {
+                 std::uint64_t time, const json& after) {
   const protocol::Ledger& ledger = *coordinator.ledger();
   const protocol::Roster& roster = ledger.roster();
   if (is_plain_name(name) && !may_name_a_host(context.config, name))
     throw Error(name + " is a coordinator, and those cannot be removed");
+  const protocol::Unlist* last = roster.last_removal(name);
+  if (last != nullptr && after != last->id) return last->revoked_through;
   if (!ledger.namesakes(name, {}).empty() ||
       std::ranges::count(coordinator.status(now()).lost_copies, name, &protocol::LostCopy::name) > 0) {
     throw Error(
@@ -84,19 +108,26 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
     coordinator.propose(protocol::Unlist{*id, name, time});
     return nullptr;
   }
-  const auto& removed = roster.removed();
-  const auto last = std::ranges::find(removed.rbegin(), removed.rend(), name, &protocol::Unlist::name);
-  if (last == removed.rend()) throw Error(fmt::format("the cluster has no host named {:?}", name));
+  if (last == nullptr) throw Error(fmt::format("the cluster has no host named {:?}", name));
   return last->revoked_through;
 }
 
+json result_of(const Context& context, Coordinator& coordinator, const json& request) {
+  if (request.contains("add"))
+    return add_hosts(context, coordinator, bounded(request.at("add")),
+                     {request.at("highest_id").get<MemberId>()});
+  if (request.contains("remove"))
+    return remove_host(context, coordinator, request.at("remove"), request.at("time"), request.at("after"));
+  auto ids = json::array();
+  for (const json& name : bounded(request.at("last_removed")))
+    ids.push_back(last_removed(coordinator.ledger()->roster(), name));
+  return ids;
+}
+
 json answer(const Context& context, Coordinator& coordinator, std::string_view text) try {
-  const auto request = json::parse(text);
-  return {{"result", request.contains("add")
-                         ? add_hosts(context, coordinator, request.at("add"))
-                         : remove_host(context, coordinator, request.at("remove"), request.at("time"))}};
+  return {{"result", result_of(context, coordinator, json::parse(text))}};
 } catch (const json::exception&) {
-  return {{"error", "the root does not know this request; is it of an earlier release?"}};
+  return {{"error", "the root does not know this request; is it of another release?"}};
 } catch (const Error& error) {
   return {{"error", error.what()}};
 }

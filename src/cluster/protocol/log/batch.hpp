@@ -225,7 +225,7 @@ struct Standing {
 
 /// The order is part of the format.
 using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
-                             Withdraw, Enlist, Unlist, Resize, Set, Standing>;
+                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {

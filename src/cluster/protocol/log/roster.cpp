@@ -16,9 +16,7 @@ bool Roster::admits(const Identity& identity) const {
   return !is_anothers && !is_removed(identity.address, identity.name);
 }
 
-void Roster::enlist(const Listing& host, Position here) {
-  list(std::max(kFirstAddedId, highest_id_ + 1), host, here);
-}
+void Roster::enlist(const Listing& host, Position here) { list(next_id(), host, here); }
 
 void Roster::list(Address id, const Listing& host, Position here) {
   const bool is_new = hosts_.insert_or_assign(id, host).second;
@@ -64,6 +62,11 @@ const Roster::Hosts::value_type* Roster::rival_of(const Listing& host) const {
     if (each.second.port == host.port && each.second.location == host.location) neighbour = &each;
   }
   return neighbour;
+}
+
+const Unlist* Roster::last_removal(std::string_view name) const {
+  const auto last = std::ranges::find(removed_.rbegin(), removed_.rend(), name, &Unlist::name);
+  return last == removed_.rend() ? nullptr : &*last;
 }
 
 bool Roster::is_removed(Address id, std::string_view name) const {

@@ -5,6 +5,7 @@
 // - A removed host never joins again under its id and name.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "cluster/protocol/types.hpp"
@@ -31,6 +32,13 @@ struct Enlist {
   static void fields(auto& self, auto& visit) { visit(self.host); }
 };
 
+/// Passes over ids that a cluster file has and the log lacks, as after the log was restored from a backup.
+struct SkipIds {
+  Address through = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.through); }
+};
+
 /// Forgets a host of which no incarnation is a member.
 struct Unlist {
   Address id = 0;
@@ -53,6 +61,7 @@ class Roster {
   using Hosts = std::map<Address, Listing>;
 
   [[nodiscard]] bool accepts(const Enlist& enlist) const;
+  [[nodiscard]] bool accepts(const SkipIds& skip) const { return skip.through >= next_id(); }
   [[nodiscard]] bool accepts(const Resize& resize) const {
     return heap_of(resize.coordinator) != resize.heap_bytes;
   }
@@ -61,6 +70,7 @@ class Roster {
   void enlist(const Listing& host, Position here);
   void unlist(const Unlist& unlist, Position here);
   void note_join(const Identity& identity, Position here);
+  void skip(const SkipIds& skip) { highest_id_ = skip.through; }
   void resize(const Resize& resize) { heaps_[resize.coordinator] = resize.heap_bytes; }
 
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
@@ -68,6 +78,8 @@ class Roster {
   /// The listed host that has the name of `host`, or else its address and port. Null if there is none.
   [[nodiscard]] const Hosts::value_type* rival_of(const Listing& host) const;
   [[nodiscard]] const std::vector<Unlist>& removed() const { return removed_; }
+  /// Null if no host of that name has been removed.
+  [[nodiscard]] const Unlist* last_removal(std::string_view name) const;
   [[nodiscard]] bool is_removed(Address id, std::string_view name) const;
   /// The last batch that changed hosts() or removed().
   [[nodiscard]] Position changed_at() const { return changed_at_; }
@@ -84,6 +96,7 @@ class Roster {
   void index();
 
  private:
+  [[nodiscard]] Address next_id() const { return std::max(kFirstAddedId, highest_id_ + 1); }
   void list(Address id, const Listing& host, Position here);
   void note_change(Address id, Position here);
 
