@@ -135,18 +135,21 @@ TEST_F(Captures, Ipv6IsReadPastItsExtensionHeaders) {
       {ipv6(44, fragment(17, "\0\1"s) + tcp), "12345 80 17 length 64 fragment first"},
       {ipv6(44, fragment(17, "\0\0"s) + tcp), "12345 80 17 length 64"},
       {ipv6(44, fragment(60, "\5\1"s) + tcp), "0 0 60 length 64 fragment later"},
-      {ipv6(60, "\x11\x09onward"s + tcp), "0 0 17 length 64 fragment later"},
       {ipv6(58, "\1\4.."), "0 0 58 icmp-type 1 icmp-code 4 length 44"},
       {ipv6(59, "") + "padding", "0 0 59 length 40"},
   };
-  for (const auto& [frame, words] : cases) {
-    const WidePacket packet = parse_wide_packet("::1 ::2 " + words + " dscp 46");
+  const auto expect = [&](const std::string& frame, const std::string& words, bool lacks_ports) {
+    WidePacket packet = parse_wide_packet("::1 ::2 " + words + " dscp 46");
+    packet.cut_short = lacks_ports;
+    packet.basic.later_fragment |= lacks_ports;
     EXPECT_EQ(parse(frame), packet) << words;
     EXPECT_EQ(parse("\x1E\0\0\0"s + frame, Link::kLoopback), packet) << words;
     for (const std::string& before :
          {"\x81\0\0\2\x86\xDD"s, "\x88\x47\0\2\1\x40"s, "\x88\x64\x11\0\0\1\0\x26\0\x57"s})
       EXPECT_EQ(parse(ethernet(before + frame), Link::kEthernet), packet) << words;
-  }
+  };
+  for (const auto& [frame, words] : cases) expect(frame, words, false);
+  expect(ipv6(60, "\x11\x09onward"s + tcp), "0 0 17 length 64", true);
 }
 
 TEST_F(Captures, Ipv6ThatWasCutShortIsAnErrorOnlyIfARuleMayMatchIt) {

@@ -135,18 +135,19 @@ TEST_F(RulesCommand, WhatDoesNotFitIsRefusedAndTheAgentsGoOn) {
 }
 
 TEST_F(RulesCommand, ApplyGivesEachChangeItsVerdictInOrder) {
-  const std::string edits = "insert 1 " + kWeb + "\n# a remark\nreplace 2 action 1\n" +      //
-                            "begin\ninsert 2 " + kMail + "\nreplace 2 action 5\ncommit\n" +  //
-                            "begin\ndelete 1\ndelete 1\ncommit\n" +                          //
-                            "begn\ndelete 1\ncommit\nnonsense\nreplace 1 action 3\nbegin\ndelete 2\n";
+  const std::string edits =
+      "insert 1 " + kWeb + "\n# a remark\nreplace 2 action 1\n" +      //
+      "begin\ninsert 2 " + kMail + "\nreplace 2 action 5\ncommit\n" +  //
+      "begin\ndelete 1\ndelete 1\ncommit\n" +                          //
+      "begn\ndelete 1\ncommit\nnonsense\ndelete 1\nbegin\nreplace 1 action 3\ncommit\nbegin\ndelete 2\n";
   const Ran ran = run_gracetree(folder_, "rules apply - --wait --cluster " + folder_ / "cluster.toml" + " <" +
                                              folder_.write("e", edits));
   EXPECT_EQ(ran.code, 1);
-  EXPECT_THAT(
-      ran.out,
-      testing::MatchesRegex(
-          "ok 1\nrefused there is no such rule\nok 2\nrefused edit 2: there is no such rule\n"
-          "refused line 12: [^\n]*\nrefused line 15: [^\n]*\nok 3\nrefused line 17: begin has no commit\n"));
+  EXPECT_THAT(ran.out,
+              testing::MatchesRegex(
+                  "ok 1\nrefused there is no such rule\nok 2\nrefused edit 2: there is no such rule\n"
+                  "refused line 12: [^\n]*\nrefused line 15: [^\n]*\nrefused line 15: [^\n]*\nok 3\nrefused "
+                  "line 20: begin has no commit\n"));
   EXPECT_EQ(rules(), "1 " + kWeb + " action 3 version 2\n2 " + kMail + " action 5 version 2\n");
 
   std::string many, verdicts;
