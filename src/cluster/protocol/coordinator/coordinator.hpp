@@ -50,6 +50,7 @@ struct MemberStatus {
   bool holds_grace_period = false;     ///< It is silent, or the slowest of a subtree that is behind.
   bool behind = false, slow = false;   ///< See Standing.
   std::vector<Notice> notices;
+  bool cloned = false;  ///< See Cloned.
 };
 
 /// Where a record's time goes, from its arrival at the root until it is complete.

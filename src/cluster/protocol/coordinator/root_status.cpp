@@ -72,6 +72,7 @@ void Root::describe_members(ClusterStatus& status) const {
       slowest = slowest || (claim.slowest == member.slot && claim.passed <= complete_);
     }
     entry.silent_for = watch_.silent_for(member.identity.incarnation, store.confirmed_at());
+    entry.cloned = member.cloned;
     entry.holds_grace_period = waiting && (slowest || entry.silent_for.has_value());
     if (entry.holds_grace_period && status.oldest_open_for > config.link_timeout)
       status.last_host = member.identity.name;
