@@ -35,6 +35,7 @@ struct Job {
   Domain domain;
   std::vector<std::string> tables;
   Frames totals = {};
+  std::atomic<std::uint16_t> queues_taken = 0;
 };
 
 std::atomic<bool> stopping = false;
@@ -45,7 +46,7 @@ void require(int result, const std::string& what) {
 
 class Filter {
  public:
-  Filter(Job& job, std::uint16_t queue) : job_(job), queue_(queue), tables_(job.tables.size()) {}
+  explicit Filter(Job& job) : job_(job), queue_(job.queues_taken++), tables_(job.tables.size()) {}
 
   void run() {
     Processor self(job_.domain, "filter" + std::to_string(queue_));
@@ -89,12 +90,17 @@ class Filter {
     return true;
   }
 
+  // A jumbo frame lies in a chain of buffers, and its headers may reach past the first.
+  std::span<const std::uint8_t> bytes_of(const rte_mbuf* frame) {
+    if (frame->pkt_len > joined_.size()) joined_.resize(frame->pkt_len);
+    return {static_cast<const std::uint8_t*>(rte_pktmbuf_read(frame, 0, frame->pkt_len, joined_.data())),
+            frame->pkt_len};
+  }
+
   std::array<bool, kBurst> judge(std::uint16_t port, std::span<rte_mbuf*> frames) {
     // In two loops, since copying a packet just after its fields were written stalls the processor.
-    for (std::size_t i = 0; i < frames.size(); ++i) {
-      const std::span bytes(rte_pktmbuf_mtod(frames[i], const std::uint8_t*), frames[i]->data_len);
-      new (&parsed_[i]) std::optional<WidePacket>(parse_frame(bytes, Link::kEthernet, frames[i]->pkt_len));
-    }
+    for (std::size_t i = 0; i < frames.size(); ++i)
+      new (&parsed_[i]) std::optional<WidePacket>(parse_frame(bytes_of(frames[i])));
     std::array<std::uint32_t, kBurst> lengths;
     std::array<std::size_t, kBurst> frame_of;
     std::array<bool, kBurst> passes{};
@@ -132,6 +138,7 @@ class Filter {
   const std::uint16_t queue_;
   const std::uint16_t ports_ = rte_eth_dev_count_avail();
   std::vector<std::optional<Table>> tables_;
+  std::vector<std::uint8_t> joined_;
   std::array<std::optional<WidePacket>, kBurst> parsed_;
   std::array<WidePacket, kBurst> packets_;  // those that no table has decided
   std::uint64_t forwarded_ = 0, dropped_ = 0, unsent_ = 0;
@@ -174,7 +181,7 @@ Job job_from(std::vector<std::string> words) {
 }
 
 int run_on_this_core(void* job) try {
-  Filter(*static_cast<Job*>(job), static_cast<std::uint16_t>(rte_lcore_index(-1))).run();
+  Filter(*static_cast<Job*>(job)).run();
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "dpdk_filter: " << error.what() << '\n';
@@ -190,16 +197,17 @@ int main(int count, char** words) try {
   const std::uint16_t ports = rte_eth_dev_count_avail();
   if (ports == 0 || ports % 2 != 0)
     throw std::runtime_error("it needs pairs of ports, and has " + std::to_string(ports));
+  std::vector<unsigned> cores;  // rte_lcore_count() would count service cores, which run no filter.
+  unsigned each = 0;
+  RTE_LCORE_FOREACH(each) cores.push_back(each);
   for (std::uint16_t port = 0; port < ports; ++port)
-    start_port(port, static_cast<std::uint16_t>(rte_lcore_count()));
+    start_port(port, static_cast<std::uint16_t>(cores.size()));
   for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { stopping = true; });
   std::cout << "filtering on " << ports << " ports" << std::endl;
 
   rte_eal_mp_remote_launch(run_on_this_core, &job, CALL_MAIN);
   int failed = 0;
-  for (unsigned core = rte_get_next_lcore(-1, 0, 0); core < RTE_MAX_LCORE;
-       core = rte_get_next_lcore(core, 0, 0))
-    failed |= rte_eal_wait_lcore(core);
+  for (const unsigned core : cores) failed |= rte_eal_wait_lcore(core);
   for (std::uint16_t port = 0; port < ports; ++port) {
     rte_eth_dev_stop(port);
     rte_eth_dev_close(port);
