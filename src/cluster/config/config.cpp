@@ -258,7 +258,6 @@ Domain Config::open_domain(MemberIndex member, Options options) const {
             key, wanted, own.domain, room, key));
   };
   honour("heap_bytes", heap_bytes, found.counters.heap_bytes);
-  honour("retired_limit_bytes", retired_limit_bytes, found.counters.retired_limit);
   honour("max_processors", max_processors,
          found.max_processors - std::min(found.max_processors, kProcessorsForCommands));
   return domain;

@@ -152,8 +152,7 @@ TEST_F(ClusterFile, ADomainFitsItsReadersAndCommandsAndRefusesWhatItCannotHonour
   EXPECT_THAT(refusal_of([](Config& each) { each.max_processors = 101; }),
               HasSubstr("max_processors is 101"));
   EXPECT_THAT(refusal_of([](Config& each) { each.heap_bytes *= 2; }), HasSubstr("heap_bytes is 33554432"));
-  EXPECT_THAT(refusal_of([](Config& each) { ++each.retired_limit_bytes; }),
-              HasSubstr("retired_limit_bytes is"));
+  EXPECT_EQ(refusal_of([](Config& each) { ++each.retired_limit_bytes; }), "nothing was thrown");
   EXPECT_EQ(refusal_of([](Config& each) { each.max_processors = 0; }), "nothing was thrown");
 }
 

@@ -147,7 +147,8 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
       *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
   resume.member = config.ids()[member];
   resume.cluster = config.id;
-  resume.heap_bytes = config.heap_bytes;
+  // Another member's heap may be smaller, so only the ledger raises it; see RosterFollower::follow().
+  if (resume.heap_bytes == 0 || resume.heap_bytes > config.heap_bytes) resume.heap_bytes = config.heap_bytes;
   resume.cache_bytes = std::min(std::max(domain.counters().heap_bytes, config.heap_bytes) - config.heap_bytes,
                                 most_cache_bytes(config.heap_bytes));
   resume.version = ResumeState::kVersion;
