@@ -233,6 +233,52 @@ TEST_P(LongLoneLog, ReusesItsFilesAndTakesRecordsLargerThanThose) {
   EXPECT_TRUE(std::ranges::any_of(numbers_by_salt, [](const auto& file) { return file.second.size() > 1; }));
 }
 
+TEST_P(LongLoneLog, TakesLittleMoreThanTwiceItsBatchesWhateverTheirSize) {
+  for (const std::size_t bytes : {2'100'000U, 4'300'000U}) {
+    const std::uint64_t before = store_->bytes_on_disk();
+    constexpr std::size_t kBatches = 12;
+    for (std::size_t i = 0; i < kBatches; ++i) {
+      write(bytes, 0);
+      store_->flush();
+    }
+    reopen();
+    ASSERT_TRUE(contents_of(*store_) == model_);
+    EXPECT_LE(store_->bytes_on_disk() - before,
+              kBatches * bytes * 215 / 100 + 2 * SegmentFolder::kFullFileBytes);
+  }
+}
+
+TEST_P(LongLoneLog, ABatchInSeveralFilesIsKeptWholeOrNotAtAll) {
+  commit_some();
+  const Contents confirmed = model_;
+  write(3 << 20, 0);
+  store_->flush();
+  const Files whole = stop();
+  const auto names = SegmentFolder(path_).segments();
+  const auto newest_commit = [&](const SegmentName& name) {
+    return std::ranges::max(Segment(path_, name, O_RDONLY).read_all().commits);
+  };
+  const auto last = std::ranges::max_element(names, {}, newest_commit);
+
+  Files damaged = whole;
+  std::ranges::fill(damaged.at(std::prev(last)->text()), '\0');
+  put_back(damaged);
+  EXPECT_THROW(reopen(), Malformed);
+  damaged.erase(std::prev(last)->text());
+  put_back(damaged);
+  EXPECT_THROW(reopen(), Malformed);
+
+  put_back(whole);
+  Segment::format(path_ / last->text(), *last, {});  // The power failed before the last piece.
+  reopen();
+  model_ = confirmed;
+  ASSERT_TRUE(contents_of(*store_) == model_);
+  write(5 << 20, 0);
+  store_->flush();
+  reopen();
+  ASSERT_TRUE(contents_of(*store_) == model_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LongLoneLog, testing::Values(0U));
 
 }  // namespace

@@ -106,9 +106,10 @@ void BatchStore::write(const protocol::StoreRequest& request) {
   note(entry, log_.last_commit(), location);
 }
 
-void BatchStore::flush() {
+void BatchStore::flush(std::uint64_t spare_bytes) {
   log_.flush();
-  log_.keep_from(batches_.empty() ? ledger_segment_ : std::min(ledger_segment_, batches_.front().segment));
+  log_.keep_from(batches_.empty() ? ledger_segment_ : std::min(ledger_segment_, batches_.front().segment),
+                 std::min(spare_bytes, kMostSpareBytes));
 }
 
 }  // namespace gracetree::cluster::lone

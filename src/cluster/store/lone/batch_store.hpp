@@ -12,6 +12,9 @@ namespace gracetree::cluster::lone {
 /// For one thread at a time. After a write or a flush has thrown, the store must be opened anew.
 class BatchStore {
  public:
+  /// About what the files grow by between two checkpoints of a large replica.
+  static constexpr std::uint64_t kMostSpareBytes = 256 << 20;
+
   /// Only reads. Throws Malformed if the head or the ledger may be lost.
   explicit BatchStore(const fs::path& path);
 
@@ -24,10 +27,11 @@ class BatchStore {
   [[nodiscard]] std::size_t lost_batches() const;
   [[nodiscard]] std::uint64_t bytes_on_disk() const { return log_.bytes_on_disk(); }
 
-  void require_spare_segment() { log_.require_spare_segment(0); }
+  void require_spare_segment() { log_.require_spare_segment(); }
   /// Does the request's puts and erasure, whatever its condition. They last once flush() has returned.
   void write(const protocol::StoreRequest& request);
-  void flush();
+  /// Keeps up to `spare_bytes` of trimmed files for reuse.
+  void flush(std::uint64_t spare_bytes = kMostSpareBytes);
 
  private:
   struct Entry;

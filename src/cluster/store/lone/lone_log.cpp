@@ -20,6 +20,8 @@ constexpr const char* kDraftFolder = "log.new";
 constexpr const char* kSqliteFile = "log.sqlite";
 /// An empty file beside the log's folder, made before the first commit.
 constexpr const char* kMarkFile = "has-log";
+/// Loaded files may take half of the log's room, and cannot use the log's spare files.
+constexpr std::uint64_t kLimitPerSpareByte = 2;
 /// A log that was refused is read again after a second and this many times as long as that took.
 constexpr int kRestPerRefusal = 8;
 
@@ -74,7 +76,7 @@ class LoneLog : public Store {
     // nothing.
     if (std::exchange(commit_failed_, true)) store->require_spare_segment();
     store->write(request);
-    store->flush();
+    store->flush(config_.log_limit_bytes / kLimitPerSpareByte);
     commit_failed_ = false;
     bytes_ = store->bytes_on_disk();
     store_ = std::move(store);

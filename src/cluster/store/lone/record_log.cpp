@@ -12,11 +12,13 @@
 namespace gracetree::cluster::lone {
 namespace {
 
-/// A record is its checksum, its commit, the size of its body, and the body.
+/// A record is its checksum, its commit, a word with the size of its piece and these flags, and the piece.
+constexpr std::uint32_t kHasEarlierPiece = 1U << 31;
+constexpr std::uint32_t kHasLaterPiece = 1U << 30;
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr std::size_t kHeaderBytes = kChecksumBytes + sizeof(Commit) + sizeof(std::uint32_t);
-/// About what the log grows by between two checkpoints of a large replica.
-constexpr std::uint64_t kMostSpareSegments = 32;
+/// This much of a segment is left empty, if filling it would cost a commit a second flush.
+constexpr std::uint64_t kMostSkippedBytes = 128 << 10;
 /// The next segment is written while the active one's second quarter fills. Commits queue behind each piece,
 /// so a writer that is ahead of that rests between pieces.
 constexpr double kQuarter = 0.25;
@@ -28,10 +30,11 @@ std::uint64_t checksum_of(std::string_view record, const SegmentName& segment) {
   return XXH3_64bits_withSeed(record.data(), record.size(), segment.salt + segment.number);
 }
 
-std::string encode_record(Commit commit, std::string_view body, const SegmentName& segment) {
-  auto record = pack(std::uint64_t{0}, commit, static_cast<std::uint32_t>(body.size()));
-  protocol::reserve_long(record, record.size() + body.size());
-  record += body;
+std::string encode_record(Commit commit, std::string_view piece, std::uint32_t flags,
+                          const SegmentName& segment) {
+  auto record = pack(std::uint64_t{0}, commit, static_cast<std::uint32_t>(piece.size()) | flags);
+  protocol::reserve_long(record, record.size() + piece.size());
+  record += piece;
   record.replace(0, kChecksumBytes, pack(checksum_of(record, segment)));
   return record;
 }
@@ -39,6 +42,8 @@ std::string encode_record(Commit commit, std::string_view body, const SegmentNam
 struct Record {
   Commit commit = 0;
   std::string_view bytes;
+  bool has_earlier_piece = false;
+  bool has_later_piece = false;
 };
 
 /// The record that `in` begins with, if that is whole and its commit is from `least` to `most`.
@@ -48,9 +53,11 @@ std::optional<Record> parse_record(std::string_view in, const SegmentName& segme
   auto rest = in;
   const auto checksum = take<std::uint64_t>(rest);
   const auto commit = take<Commit>(rest);
-  const auto size = take<std::uint32_t>(rest);
+  const auto word = take<std::uint32_t>(rest);
+  const std::uint32_t size = word & ~(kHasEarlierPiece | kHasLaterPiece);
   if (commit < least || commit > most || size > rest.size()) return std::nullopt;
-  const Record record{commit, in.substr(0, kHeaderBytes + size)};
+  const Record record{commit, in.substr(0, kHeaderBytes + size), (word & kHasEarlierPiece) != 0,
+                      (word & kHasLaterPiece) != 0};
   return checksum == checksum_of(record.bytes, segment) ? std::optional(record) : std::nullopt;
 }
 
@@ -62,21 +69,24 @@ Location locate(const SegmentName& segment, std::uint64_t offset, std::size_t by
 
 RecordLog::RecordLog(const fs::path& path, const Visit& visit) : folder_(path) {
   Location damage;
+  Pieces pieces;
   for (const SegmentName& name : folder_.segments()) {
-    if (const auto offset = scan(name, visit)) damage = locate(name, *offset, kSectorPayload);
+    if (const auto offset = scan(name, pieces, visit)) damage = locate(name, *offset, kSectorPayload);
   }
   damaged_through_ = damage.segment;
-  if (const auto missing = folder_.last_missing(); missing >= last_.segment || folder_.segments().empty())
+  if (const auto missing = folder_.last_missing();
+      missing >= last_body_.segment || folder_.segments().empty())
     throw Malformed(
         fmt::format("segment {} of {} is missing, and may hold the latest changes", missing, path.string()));
   const auto is_past_a_gap = [this](const auto& newest) { return newest.second > last_commit_ + 1; };
   const auto end_of = [](Location each) { return std::pair(each.segment, each.offset + each.bytes); };
-  if (end_of(damage) > end_of(last_) || std::ranges::any_of(newest_sectors_, is_past_a_gap) ||
-      last_.segment < folder_.segments().front().number)
+  if (end_of(damage) > end_of(last_body_end_) || ends_in_broken_body_ ||
+      std::ranges::any_of(newest_sectors_, is_past_a_gap) ||
+      last_body_.segment < folder_.segments().front().number)
     throw Malformed(path.string() + " is damaged in both copies, where it may hold the latest changes");
 }
 
-std::optional<std::uint64_t> RecordLog::scan(const SegmentName& name, const Visit& visit) {
+std::optional<std::uint64_t> RecordLog::scan(const SegmentName& name, Pieces& pieces, const Visit& visit) {
   const Sectors sectors = Segment(folder_.path(), name, O_RDONLY).read_all();
   if (sectors.copies_differ) unmended_.push_back(name);
   newest_sectors_[name.number] = std::ranges::max(sectors.commits).value_or(0);
@@ -87,10 +97,18 @@ std::optional<std::uint64_t> RecordLog::scan(const SegmentName& name, const Visi
     if (written_by <= last_commit_) {
       offset = (sector + 1) * kSectorPayload;
     } else if (const auto record = parse_record(payload.substr(offset), name, last_commit_ + 1, written_by)) {
-      last_commit_ = record->commit;
       last_ = locate(name, offset, record->bytes.size());
-      visit(last_commit_, last_, record->bytes.substr(kHeaderBytes));
       offset += record->bytes.size();
+      if (record->commit != last_commit_ + 1) pieces = {};
+      if (!record->has_earlier_piece) pieces = {record->commit, last_};
+      last_commit_ = record->commit;
+      ends_in_broken_body_ = pieces.first == 0;
+      if (ends_in_broken_body_) continue;
+      pieces.body += record->bytes.substr(kHeaderBytes);
+      if (record->has_later_piece) continue;
+      visit(pieces.first, pieces.location, pieces.body);
+      last_body_ = std::exchange(pieces, {}).location;
+      last_body_end_ = last_;
     } else {
       ++offset;  // Past damage, the next record may begin anywhere.
     }
@@ -135,21 +153,36 @@ const SegmentName& RecordLog::name_of(std::uint64_t segment) const {
 }
 
 std::optional<std::string> RecordLog::read(Location location) {
-  const SegmentName& name = name_of(location.segment);
-  const auto bytes = Segment(folder_.path(), name, O_RDONLY).read(location.offset, location.bytes);
-  if (parse_record(bytes, name, 1, last_commit_)) return bytes.substr(kHeaderBytes);
+  std::string body;
+  for (std::optional<Commit> next;;) {
+    if (next && !std::ranges::binary_search(folder_.segments(), location.segment, {}, &SegmentName::number))
+      break;
+    const Segment segment(folder_.path(), name_of(location.segment), O_RDONLY);
+    const auto bytes = segment.read(location.offset, next ? segment.capacity() : location.bytes);
+    const auto record = parse_record(bytes, segment.name(), next.value_or(1), next.value_or(last_commit_));
+    if (!record || record->has_earlier_piece != next.has_value()) break;
+    body += record->bytes.substr(kHeaderBytes);
+    if (!record->has_later_piece) return body;
+    next = record->commit + 1;
+    location = {.segment = location.segment + 1};
+  }
   damaged_through_ = std::max(damaged_through_, location.segment);
   return std::nullopt;
 }
 
 Location RecordLog::append(std::string_view body) {
-  const std::uint64_t bytes = kHeaderBytes + body.size();
-  while (active_.value().end() + bytes > active_.value().capacity()) move_to_segment_for(bytes);
-  Segment& active = active_.value();
-  last_ = locate(active.name(), active.end(), bytes);
-  ++last_commit_;
-  active.append(encode_record(last_commit_, body, active.name()), last_commit_);
-  return last_;
+  const auto room = [this] { return active_.value().capacity() - active_.value().end(); };
+  for (std::uint32_t flags = 0;; flags = kHasEarlierPiece) {
+    if (room() < std::min(kHeaderBytes + body.size(), kMostSkippedBytes)) move_to_next_segment();
+    const auto piece = take_bytes(body, std::min(body.size(), room() - kHeaderBytes));
+    Segment& active = active_.value();
+    last_ = locate(active.name(), active.end(), kHeaderBytes + piece.size());
+    if (flags == 0) last_body_ = last_;
+    if (!body.empty()) flags |= kHasLaterPiece;
+    ++last_commit_;
+    active.append(encode_record(last_commit_, piece, flags, active.name()), last_commit_);
+    if (body.empty()) return last_body_;
+  }
 }
 
 void RecordLog::flush() {
@@ -157,21 +190,21 @@ void RecordLog::flush() {
   flushed_ = last_commit_;
 }
 
-void RecordLog::require_spare_segment(std::uint64_t bytes) {
+void RecordLog::require_spare_segment() {
   const std::uint64_t next = active_.value().name().number + 1;
   spare_due_ = 1;
   if (folder_.segments().back().number < next && next_folder_.valid()) folder_ = next_folder_.get();
-  if (folder_.segments().back().number < next) folder_.add(bytes);
+  if (folder_.segments().back().number < next) folder_.add();
 }
 
-void RecordLog::move_to_segment_for(std::uint64_t bytes) {
-  require_spare_segment(bytes);
+void RecordLog::move_to_next_segment() {
+  require_spare_segment();
   const std::uint64_t next = active_.value().name().number + 1;
   if (flushed_ != last_commit_) flush();
   active_.emplace(folder_.path(), name_of(next), O_RDWR);
 }
 
-void RecordLog::keep_from(std::uint64_t segment) {
+void RecordLog::keep_from(std::uint64_t segment, std::uint64_t spare_bytes) {
   const Segment& active = active_.value();
   const double filled = static_cast<double>(active.end()) / static_cast<double>(active.capacity());
   spare_due_ = (filled - kQuarter) / kQuarter;
@@ -181,14 +214,14 @@ void RecordLog::keep_from(std::uint64_t segment) {
   }
   const std::uint64_t oldest = folder_.segments().front().number;
   const std::uint64_t spare = folder_.segments().back().number - active.name().number;
-  if (const auto first = std::min(segment, last_.segment); first > oldest) {
-    const auto reused =
-        damaged_through_ >= oldest ? 0 : kMostSpareSegments - std::min(spare, kMostSpareSegments);
+  if (const auto first = std::min(segment, last_body_.segment); first > oldest) {
+    const std::uint64_t most = std::max<std::uint64_t>(1, spare_bytes / SegmentFolder::kFullFileBytes);
+    const auto reused = damaged_through_ >= oldest ? 0 : most - std::min(spare, most);
     change_folder_in_background([=](SegmentFolder& folder) { folder.drop_before(first, reused); });
   } else if (spare == 0 && filled > kQuarter && prepared_after_ != active.name().number) {
     prepared_after_ = active.name().number;
     change_folder_in_background([this](SegmentFolder& folder) {
-      folder.add(0, [this](double written) {
+      folder.add([this](double written) {
         if (written > spare_due_) std::this_thread::sleep_for(kRestBetweenPieces);
       });
     });

@@ -6,6 +6,9 @@
 //  2. The log ends at its last whole record only if every sector after that is valid in one copy. Otherwise
 //     a later record may have been confirmed, and the log is refused.
 //  3. Nothing is read from a log that takes appends unless it is on the disk in both copies.
+//
+// A long body that does not fit fills its segment with one record, and goes on in another at the start of the
+// next. So the files hold little but bodies, whatever their sizes. A body counts only with all its records.
 #pragma once
 
 #include <atomic>
@@ -18,6 +21,7 @@
 
 namespace gracetree::cluster::lone {
 
+/// Of a body's first record.
 struct Location {
   std::uint64_t segment = 0;  ///< 0 for none.
   std::uint32_t offset = 0;
@@ -29,8 +33,8 @@ class RecordLog {
  public:
   using Visit = std::function<void(Commit, Location, std::string_view body)>;
 
-  /// Shows `visit` each whole record, in order, and changes nothing. Records that are damaged in both copies
-  /// are left out. Throws Malformed if the last record may be among those.
+  /// Shows `visit` each whole body, in order, with its first commit, and changes nothing. Bodies that are
+  /// damaged in both copies are left out. Throws Malformed if the last body may be among those.
   RecordLog(const fs::path& path, const Visit& visit);
   ~RecordLog() { spare_due_ = 1; }
 
@@ -42,19 +46,27 @@ class RecordLog {
   /// Empty if the record is damaged in both copies.
   [[nodiscard]] std::optional<std::string> read(Location location);
 
-  /// Makes the next segment, for at least `bytes`, unless there is one.
-  void require_spare_segment(std::uint64_t bytes);
+  /// Makes the next segment, unless there is one.
+  void require_spare_segment();
   /// Only a log that nobody relies on yet may take several appends between flushes.
   Location append(std::string_view body);
   void flush();
-  /// No record in an earlier segment will be read again. Also has the next segment made in good time.
-  void keep_from(std::uint64_t segment);
+  /// No record in an earlier segment will be read again. Up to `spare_bytes` of those files are kept for
+  /// reuse. Also has the next segment made in good time.
+  void keep_from(std::uint64_t segment, std::uint64_t spare_bytes);
 
  private:
+  /// The records of one body that a scan has met so far.
+  struct Pieces {
+    Commit first = 0;  // 0 if no body is open.
+    Location location;
+    std::string body;
+  };
+
   /// Returns the offset of the last sector that is damaged in both copies.
-  std::optional<std::uint64_t> scan(const SegmentName& name, const Visit& visit);
+  std::optional<std::uint64_t> scan(const SegmentName& name, Pieces& pieces, const Visit& visit);
   [[nodiscard]] const SegmentName& name_of(std::uint64_t segment) const;
-  void move_to_segment_for(std::uint64_t bytes);
+  void move_to_next_segment();
   void change_folder_in_background(std::function<void(SegmentFolder&)> change);
 
   SegmentFolder folder_;
@@ -62,6 +74,9 @@ class RecordLog {
   Commit flushed_ = 0;
   std::map<std::uint64_t, Commit> newest_sectors_;  // By segment, as the log was found.
   Location last_{.segment = 1};
+  Location last_body_{.segment = 1};      // The first record of the last whole body,
+  Location last_body_end_{.segment = 1};  // and its last.
+  bool ends_in_broken_body_ = false;
   std::vector<SegmentName> unmended_;
   std::uint64_t damaged_through_ = 0;  // No segment up to this one is reused.
   std::optional<Segment> active_;

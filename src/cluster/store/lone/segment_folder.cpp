@@ -13,7 +13,7 @@ namespace {
 
 /// Segments double in size, so that a new cluster starts at once and a small one takes little room.
 constexpr std::uint64_t kFirstBlocks = 64;
-constexpr std::uint64_t kFullBlocks = 1024;
+constexpr std::uint64_t kFullBlocks = SegmentFolder::kFullFileBytes / (2 * kBlockSectors * kSectorBytes);
 constexpr const char* kDraft = "segment.new";
 
 }  // namespace
@@ -30,7 +30,7 @@ std::optional<SegmentFolder::Range> SegmentFolder::Range::parse(const std::strin
 void SegmentFolder::create(const fs::path& path) {
   make_directory(path);
   File(path / Range{1, 0}.text(), O_WRONLY | O_CREAT).sync();
-  SegmentFolder(path).add(0);
+  SegmentFolder(path).add();
 }
 
 SegmentFolder::SegmentFolder(fs::path path) : path_(std::move(path)) {
@@ -79,9 +79,9 @@ void SegmentFolder::tidy() {
   if (segments_.back().number != listed_.last) list({listed_.first, segments_.back().number});
 }
 
-void SegmentFolder::add(std::uint64_t capacity, const Segment::Pace& pace) {
-  const auto usual = segments_.empty() ? kFirstBlocks : std::min(2 * segments_.back().blocks, kFullBlocks);
-  const SegmentName name{listed_.last + 1, std::max(usual, capacity / kBlockPayload + 1), random_id()};
+void SegmentFolder::add(const Segment::Pace& pace) {
+  const auto blocks = segments_.empty() ? kFirstBlocks : std::min(2 * segments_.back().blocks, kFullBlocks);
+  const SegmentName name{listed_.last + 1, blocks, random_id()};
   try {
     Segment::format(path_ / kDraft, name, pace);
   } catch (const Error&) {

@@ -13,6 +13,8 @@ namespace gracetree::cluster::lone {
 
 class SegmentFolder {
  public:
+  static constexpr std::uint64_t kFullFileBytes = 8 << 20;
+
   /// Makes a folder with one empty segment.
   static void create(const fs::path& path);
 
@@ -28,8 +30,7 @@ class SegmentFolder {
 
   /// Finishes what the last process to use the folder left undone, and flushes the names.
   void tidy();
-  /// Adds a segment that holds at least this much.
-  void add(std::uint64_t capacity, const Segment::Pace& pace = {});
+  void add(const Segment::Pace& pace = {});
   /// Removes the segments before that one, or gives them new numbers after the last, for reuse.
   void drop_before(std::uint64_t number, std::size_t most_reused);
 

@@ -62,16 +62,25 @@ def segments():
 
 def commits():
     """Yields the number of the last batch, the head, the ledger and the batch of each, from a log that was never trimmed."""
+    has_earlier_piece, has_later_piece, body = 1 << 31, 1 << 30, b""
     for path in segments():
         data = open(path, "rb").read()
         data, at = b"".join(data[at : at + 496] for at in range(0, len(data) // 2, 512)), 0
         while any(data[at : at + 20]):
-            parts, at = [struct.unpack_from("<Q", data, at + 28)[0]], at + 44
-            for _ in range(3):
-                (size,) = struct.unpack_from("<I", data, at)
-                parts.append(data[at + 4 : at + 4 + size])
-                at += 4 + size
-            yield parts
+            (word,) = struct.unpack_from("<I", data, at + 16)
+            end = at + 20 + word % has_later_piece
+            body, at = (body if word & has_earlier_piece else b"") + data[at + 20 : end], end
+            if not word & has_later_piece:
+                yield parts_of(body)
+
+
+def parts_of(body):
+    parts, at = [struct.unpack_from("<Q", body, 8)[0]], 24
+    for _ in range(3):
+        (size,) = struct.unpack_from("<I", body, at)
+        parts.append(body[at + 4 : at + 4 + size])
+        at += 4 + size
+    return parts
 
 
 def places_of_rule(paths):
