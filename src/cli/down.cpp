@@ -106,13 +106,12 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
       last_copies.size() > kNamedReplicas ? " and others" : "", one ? "it" : "them");
 }
 
-/// A coordinator whose replica is not known to be of the log may have checkpoints that are not, either.
-void mark_coordinators(const cluster::Config& config, std::span<const MemberIndex> members,
-                       const std::set<MemberIndex>& confirmed) {
+/// A member whose replica is not known to be of the log may have checkpoints that are not, either.
+void mark_unconfirmed(const cluster::Config& config, std::span<const MemberIndex> members,
+                      const std::set<MemberIndex>& confirmed) {
   for (const auto member : members) {
     const auto folder = config.directory_of(member);
-    if (member < config.coordinator_count() && !confirmed.contains(member) &&
-        cluster::FolderIdentity::read(folder))
+    if (!confirmed.contains(member) && cluster::FolderIdentity::read(folder))
       cluster::give_up_lost_changes(folder);
   }
 }
@@ -164,7 +163,7 @@ void down(const Arguments& arguments) {
   const auto stopped = cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
   confirmed.check_files(config);
-  if (arguments.drop_replicas && !arguments.erase) mark_coordinators(config, members, confirmed.replicas);
+  if (arguments.drop_replicas && !arguments.erase) mark_unconfirmed(config, members, confirmed.replicas);
   remove_domains(config, members, arguments, confirmed.replicas);
   if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
   auto here = members;

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "cluster/files/block_stream.hpp"
+#include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/checkpoint.hpp"
 
@@ -132,7 +133,7 @@ std::vector<protocol::LogPoint> CheckpointShelf::peek() {
 
 void CheckpointShelf::abandon(protocol::Position position) {
   if (!fs::exists(path_of(position))) return;
-  const fs::path aside = path_of(position).replace_extension("abandoned");
+  const fs::path aside = unused_name(path_of(position).replace_extension("abandoned"));
   warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
   rename_durably(path_of(position), aside);
 }

@@ -3,6 +3,7 @@
 
 #include "cluster/files/cached_log.hpp"
 #include "cluster/files/checkpoint_shelf.hpp"
+#include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/files/loading_rig.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -360,13 +361,15 @@ TEST_F(LostHistory, AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog) {
 // The other history is shorter, and then longer.
 class ForeignHostCaches : public LostHistory, public testing::WithParamInterface<int> {};
 
-TEST_P(ForeignHostCaches, AreThrownAway) {
+TEST_P(ForeignHostCaches, AreSetAsideOnceTheirChangesAreGivenUp) {
   back_up_coordinators();
   rig_.start_all();
   write("lost", 11);
   ASSERT_TRUE(eventually([&] { return stretches().size() >= 3; }));
   rig_.lose_power();
   put_coordinators_back();
+  fs::path cached = checkpoints_in(folder()).back();
+  give_up_lost_changes(folder());
 
   rig_.start(host_);
   ASSERT_TRUE(eventually([&] { return replica().text().find("lost 0 ") != std::string::npos; }));
@@ -378,6 +381,7 @@ TEST_P(ForeignHostCaches, AreThrownAway) {
   rig_[host_].cut_off = false;
   ASSERT_TRUE(rig_.joins(host_));
   EXPECT_TRUE(rig_.all_hold(expected_));
+  EXPECT_TRUE(eventually([&] { return fs::exists(cached.replace_extension("abandoned")); }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Lengths, ForeignHostCaches, testing::Values(0, 100));

@@ -69,6 +69,7 @@ class Applier {
   void fetch_checkpoint(protocol::Position at_least, Finished finished);
   /// The point that replay_cache() would bring the replica to. The empty log if that is not to be tried.
   [[nodiscard]] protocol::LogPoint cached() const;
+  [[nodiscard]] bool stands_by_cache() const { return cache_ != nullptr && cache_->outranks_log(); }
   /// As protocol::HostDriver's calls of these names.
   void replay_cache(Finished finished);
   void cache_judged(protocol::CacheVerdict verdict);

@@ -16,6 +16,15 @@ constexpr auto kPause = 50ms;
 
 void give_up_lost_changes(const fs::path& folder) { replace_file(folder / kMark, {}); }
 
+bool has_given_up_lost_changes(const fs::path& folder) { return fs::exists(folder / kMark); }
+
+// A mark that came back after a power loss would give up the changes of a later loss.
+void keep_later_changes(const fs::path& folder) {
+  if (!has_given_up_lost_changes(folder)) return;
+  remove_file(folder / kMark);
+  sync_directory(folder);
+}
+
 GivenUpChanges::GivenUpChanges(Context& context, const fs::path& folder, CheckpointShelf& shelf,
                                std::function<void()> then)
     : context_(context), mark_(folder / kMark), shelf_(shelf), then_(std::move(then)), pause_(context.io) {
@@ -56,11 +65,7 @@ void GivenUpChanges::settle(const std::vector<std::optional<bool>>& verdicts) {
   for (std::size_t i = 0; i < verdicts.size(); ++i) {
     if (verdicts[i] == false) shelf_.abandon(points_[i].position);
   }
-  // A mark that came back after a power loss would give up the changes of a later loss.
-  if (fs::exists(mark_)) {
-    remove_file(mark_);
-    sync_directory(mark_.parent_path());
-  }
+  keep_later_changes(mark_.parent_path());
   problem_.clear();
   std::exchange(then_, nullptr)();
 }

@@ -3,7 +3,7 @@
 //
 // So that command leaves a mark in the folder. An agent that finds the mark neither restores nor offers a
 // checkpoint until a root has judged them. It sets aside only those that the root knows to be of another
-// history.
+// history. A host that finds the mark sets aside a cache that the log does not extend.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -15,8 +15,11 @@ namespace gracetree::cluster {
 
 struct Context;
 
-/// For a coordinator whose agent is stopped.
+/// Leaves the mark, for a member whose agent is stopped.
 void give_up_lost_changes(const fs::path& folder);
+bool has_given_up_lost_changes(const fs::path& folder);
+/// Removes the mark.
+void keep_later_changes(const fs::path& folder);
 
 class GivenUpChanges {
  public:

@@ -1,13 +1,16 @@
 #include "cluster/agent/checkpoints/host_cache.hpp"
 
 #include "cluster/agent/checkpoints/checkpoints.hpp"
+#include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/files/background.hpp"
+#include "cluster/files/unused_name.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr const char* kLogFolder = "cached-log";
 /// A stretch ends where the log's size passes a multiple of this.
 constexpr std::uint64_t kStretchBytes = 1 << 20;
 /// A disk that falls this far behind leaves a gap.
@@ -28,10 +31,10 @@ constexpr auto kIdlePoll = 2s;
 }  // namespace
 
 HostCache::HostCache(Context& context, MemberFiles& files, const fs::path& folder)
-    : context_(context), files_(files) {
+    : context_(context), files_(files), folder_(folder), given_up_(has_given_up_lost_changes(folder)) {
   try {
     files.shelf.open();
-    log_.emplace(folder / "cached-log");
+    log_.emplace(folder / kLogFolder);
     if (const auto held = files.shelf.held(); !held.empty()) view_.newest = held.front().checkpoint;
     if (view_.newest) found_ = {*view_.newest, log_->reach(view_.newest->point)};
   } catch (const Error& error) {
@@ -143,9 +146,14 @@ void HostCache::step(const News& news, const View& view) {
   must_discard_ = must_discard_ || news.discard;
   if (must_discard_) {
     wanted_.reset();
+    if (given_up_) set_aside();
     files_.shelf.clear();
     log_->drop_through(UINT64_MAX);
     must_discard_ = false;
+  }
+  if (given_up_ && (!found_ || view.open_after != 0)) {
+    keep_later_changes(folder_);
+    given_up_ = false;
   }
   if (news.restored) {
     wanted_ = {.checkpoint = *news.restored, .file = news.restored_file, .restored = true};
@@ -178,6 +186,16 @@ void HostCache::step(const News& news, const View& view) {
   if (wanted_) needed_after = std::min(needed_after, wanted_->checkpoint.point.batches);
   log_->drop_through(needed_after);
   if (wanted_) fetch_checkpoint();
+}
+
+void HostCache::set_aside() {
+  const protocol::Position position = found_.value().checkpoint.point.position;
+  if (fs::exists(folder_ / kLogFolder)) {
+    rename_durably(folder_ / kLogFolder,
+                   unused_name(files_.shelf.path_of(position).replace_extension("abandoned-log")));
+    log_.emplace(folder_ / kLogFolder);
+  }
+  files_.shelf.abandon(position);
 }
 
 void HostCache::choose_checkpoint(const View& view, bool is_usable) {

@@ -2,6 +2,9 @@
 // network.
 //
 // - It is only a cache. Nothing waits for it to be written, and any failure merely shortens it.
+// - Yet a cache that the log does not extend may be the last copy of accepted changes. It gives way only
+// after
+//   `down --drop-replicas`, and is then kept under another name.
 // - Every host ends its stretches of the log at the same batches. So hosts that lose power together ask for
 //   the rest from the same point, and can pass it on to each other.
 // - It holds no switch. After a load it starts again from the next checkpoint.
@@ -28,6 +31,8 @@ class HostCache {
 
   /// What was there at the start.
   [[nodiscard]] const std::optional<Contents>& found() const { return found_; }
+  /// As protocol::HostStart::stands_by_cache.
+  [[nodiscard]] bool outranks_log() const { return !given_up_; }
   /// Visits the batches after that checkpoint. Throws if one cannot be read.
   void replay(const std::function<void(const protocol::Delivery&)>& visit);
 
@@ -72,13 +77,16 @@ class HostCache {
   void end_stretch(std::uint64_t through);
   void run();
   void step(const News& news, const View& view);
+  void set_aside();
   void choose_checkpoint(const View& view, bool is_usable);
   void fetch_checkpoint();
 
   Context& context_;
   MemberFiles& files_;
+  const fs::path folder_;
   std::optional<Contents> found_;
 
+  std::atomic<bool> given_up_ = false;  // The folder has the mark of given_up_changes.hpp.
   std::atomic<bool> lags_ = false;
 
   std::mutex disk_mutex_;         // Guards log_.

@@ -202,6 +202,7 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
     return;
   }
   if (batch->previous != head) {
+    feed_.note_other_history();
     if (feed_.doubts_cache()) return drop_cache(CacheVerdict::kForeign, {}, now);
     complain("refusing a batch that does not extend this replica's log");
     finder_.drop(now);

@@ -58,7 +58,7 @@ struct HandlerCall {
 
 /// What the cluster's log says about the history that a host has cached.
 enum class CacheVerdict : std::uint8_t {
-  kConfirmed,  ///< The log extends it.
+  kConfirmed,  ///< The log extends it, or the host stands by it.
   kTooOld,     ///< The log now starts after its end.
   kForeign,    ///< The log differs from it, or ends before it.
 };
@@ -137,6 +137,9 @@ struct HostStart {
   LogPoint cached;
   /// Of the log that this host joined before. It follows no other, and keeps its cache meanwhile.
   Lineage lineage;
+  /// A cache that the log does not extend may be the last copy of changes that the log has lost. If set, the
+  /// replica is restored from it all the same, and then refuses the log as any other would.
+  bool stands_by_cache = false;
 };
 
 struct HostStatus {

@@ -63,8 +63,9 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
   if ((about_log && refuse.have != log_.head().position) || !finder_.receive(from, refuse, now)) return;
   const std::vector<Control> removals = prove_gone(refuse.namesakes);
   if (!removals.empty()) driver_.send(from, to_frame(Requests{.controls = removals}));
+  const bool too_old = refuse.reason == Reason::kNeedCheckpoint;
+  if (about_log && !too_old) feed_.note_other_history();
   if (about_log && feed_.doubts_cache()) {
-    const bool too_old = refuse.reason == Reason::kNeedCheckpoint;
     return drop_cache(too_old ? CacheVerdict::kTooOld : CacheVerdict::kForeign,
                       too_old ? refuse.start : LogPoint{}, now);
   }

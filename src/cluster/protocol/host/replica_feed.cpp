@@ -14,7 +14,12 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       uncounted_through_(start.applied.position),
       restore_(start.half_restored || start.cached.batches > 0 ? Restore::kWanted : Restore::kNone),
       cache_(start.cached.batches > 0 ? Cache::kUntried : Cache::kNone),
+      stands_by_cache_(start.stands_by_cache),
       disposable_(taken_.batches == 0) {}
+
+void ReplicaFeed::note_other_history() {
+  if (stands_by_cache_) judge_cache(CacheVerdict::kConfirmed);
+}
 
 void ReplicaFeed::judge_cache(CacheVerdict verdict) {
   if (cache_ == Cache::kUntried) replay_cache();

@@ -34,6 +34,9 @@ class ReplicaFeed {
   [[nodiscard]] bool doubts_cache() const { return cache_ != Cache::kNone && cache_ != Cache::kConfirmed; }
   /// Does nothing unless doubts_cache(). After any verdict but kConfirmed, restart_from() must follow.
   void judge_cache(CacheVerdict verdict);
+  /// The log does not extend the point that the host follows it from. Ends the doubt if the host stands by
+  /// its cache.
+  void note_other_history();
 
   void applied(Position position);
   void passed(Position position);
@@ -97,6 +100,7 @@ class ReplicaFeed {
 
   Restore restore_;
   Cache cache_;  ///< kNone once its replay is over.
+  const bool stands_by_cache_;
   Time disk_work_at_ = kLongAgo;
   bool disposable_;  ///< The replica is empty, or holds only a checkpoint that was quick to restore.
 };
