@@ -12,6 +12,6 @@ next restart, and the confirmed change was gone without a report.
 **Test.** `tests/cases/store/backup-from-before-a-restore-beats-two-whole-disks`.
 
 **On the way.** Two of three disks agreeing on a history is no proof, since they may be the two old ones. If the clock goes back together with all three
-disks, or was once far ahead, the old fault remains.
+disks, or was once far ahead, the old fault remained, until [generations got names](clock-once-ahead-lets-a-backup-win.md).
 
 **Cost.** None.

@@ -1,6 +1,5 @@
 #include "cluster/store/archiver.hpp"
 
-#include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
@@ -238,8 +237,11 @@ void Archiver::set_aside(std::string_view why) {
   through_ = 0;
   health_.filled = false;
   fills_at_.reset();
-  if (worth_keeping_ && fs::exists(folder_))
-    rename_durably(folder_, unused_name(folder_.parent_path() / "unreadable-archive"));
+  // An earlier archive may hold the last copy of a batch, so none is ever replaced.
+  auto aside = folder_.parent_path() / "unreadable-archive";
+  for (int count = 2; fs::exists(aside); ++count)
+    aside.replace_filename(fmt::format("unreadable-archive-{}", count));
+  if (worth_keeping_ && fs::exists(folder_)) rename_durably(folder_, aside);
   fs::remove_all(folder_);
   worth_keeping_ = false;
   damage_.clear();

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/store/archiver.hpp"
+#include "cluster/store/etcd/ancestry.hpp"
 #include "cluster/store/etcd/election.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
@@ -22,14 +23,17 @@ constexpr int kLeastMappedBytes = 128 << 10;
 
 std::string encode(const etcd::PeerState& state) {
   return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
-              state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated);
+              state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated,
+              state.proposes) +
+         etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed);
 }
 
 std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
                                    std::chrono::milliseconds timeout) {
   try {
     const auto reply = requests.call_and_wait(
-        peer, Service::kEtcdState, pack(question.from, question.reading, question.presented), timeout);
+        peer, Service::kEtcdState, pack(question.from, question.reading, question.presented, question.waits),
+        timeout);
     if (!reply) return std::nullopt;
     std::string_view in = *reply;
     const auto flag = [&] { return take<std::uint8_t>(in) != 0; };
@@ -43,7 +47,10 @@ std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, c
                            flag(),
                            take<std::uint8_t>(in),
                            flag(),
-                           flag()};
+                           flag(),
+                           flag(),
+                           etcd::take_ancestry(in),
+                           etcd::take_ancestry(in)};
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -61,8 +68,8 @@ class EtcdStore : public Store {
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
-          respond(encode(supervisor_.answer(
-              {take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in)})));
+          respond(encode(supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in),
+                                             take<etcd::Token>(in), take<std::uint8_t>(in) != 0})));
         });
     context.requests.serve(Service::kVouch, [this](std::string_view, const Requests::Respond& respond) {
       const nlohmann::json answer{{"vouching", supervisor_.take_operators_word()},

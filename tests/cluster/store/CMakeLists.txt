@@ -1,13 +1,13 @@
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 
-gracetree_add_test(cluster_etcd_in_place_test SOURCES election_test.cpp in_place_test.cpp restart_test.cpp
+gracetree_add_test(cluster_etcd_in_place_test SOURCES ancestry_test.cpp election_test.cpp in_place_test.cpp restart_test.cpp
                    LIBRARIES gracetree_cluster spdlog::spdlog OpenSSL::SSL PROCESSORS 2)
 
 # The simulator of etcd's restart, and copies of it with a bug planted in the decisions. Such a test passes only if
 # the simulator reports the expected violation.
 set(decisions ${PROJECT_SOURCE_DIR}/src/cluster/store/etcd/restart.cpp)
-add_library(restart_sim_main OBJECT restart_sim.cpp)
+add_library(restart_sim_main OBJECT restart_sim.cpp ${PROJECT_SOURCE_DIR}/src/cluster/store/etcd/ancestry.cpp)
 gracetree_configure(restart_sim_main)
 target_include_directories(restart_sim_main PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(restart_sim_main PUBLIC spdlog::spdlog)
@@ -42,10 +42,12 @@ set(lost "an acknowledged write was lost")
 plant_restart_bug(trusts_any_seal "return witness && witness->vouches;" "return true;" ${lost})
 plant_restart_bug(vouches_twice "kept = {question.reading, Token{random_()}, vouches};"
                   "kept = {question.reading, vouches ? kept.token : Token{random_()}, vouches};" ${lost})
-plant_restart_bug(restarts_from_any_disk "state->end < state_.end || (state->end == state_.end && wins_tie)"
-                  "self_ < peer" ${lost})
-plant_restart_bug(restarts_with_two "spells.size() == others().size()" "!spells.empty()" ${lost})
-plant_restart_bug(has_no_generations "{.kind = Kind::kStartAlone, .generation = newest}" "{Kind::kStartAlone}" ${lost})
+plant_restart_bug(restarts_from_any_disk "chosen == self_" "self_ == 0" ${lost})
+plant_restart_bug(overlooks_forks "state.ancestry = ancestry_;" "" ${lost})
+plant_restart_bug(restarts_with_two "spells.size() == others().size();" "!spells.empty();
+                   for (auto& disk : disks)
+                     if (disk.phase != Phase::kWaiting) disk = {.release = 9, .agreed = disk_.agreed};" ${lost})
+plant_restart_bug(has_no_generations "kStartAlone, .generation = state_.generation," "kStartAlone," ${lost})
 plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || random_() % 2 == 0);"
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")

@@ -30,6 +30,7 @@ struct Folder {
   std::size_t committed = 0;
   Members members;  ///< As of `committed`.
   std::optional<Seal> seal;
+  Ancestry ancestry;
 
   [[nodiscard]] LogEnd end() const { return log.empty() ? LogEnd{} : LogEnd{log.back().term, log.size()}; }
   [[nodiscard]] bool has_own(Entry::Kind kind) const {

@@ -5,12 +5,14 @@
 // disks and in every later leader's log, that all three serve once the faults end, and that two keep serving
 // through a clean restart or a crash of etcd while the third is away. When the authority changes they
 // must restart one at a time, though answers come late, and must also do so while one is away. A true
-// word of the operator must lose nothing at any moment, and must let two serve after a kill.
+// word of the operator must lose nothing at any moment, and must let two serve after a kill. Once all disks
+// have been put back, a backup of the history that was given up counts as an old disk.
 #include <fmt/format.h>
 
 #include <list>
 #include <utility>
 
+#include "cluster/store/etcd/ancestry.hpp"
 #include "cluster/store/etcd/restart.hpp"
 #include "cluster/store/raft_model.hpp"
 
@@ -28,6 +30,7 @@ struct Disk {
   std::list<Folder> folders;
   Generation generation{};
   LogEnd end_when_recorded;
+  Ancestry agreed;
 };
 
 /// An entry whose commit somebody waits for.
@@ -75,6 +78,8 @@ class World {
     restart_one_of_two();
     change_the_authority();
     vouch_for_whole_disks();
+    restore_a_backup_of_an_abandoned_history();
+    require(!abandoned_whole_disk_, "a whole disk was set aside");
   }
 
   [[nodiscard]] std::size_t acknowledged() const { return acknowledged_.size(); }
@@ -306,6 +311,32 @@ class World {
     settle("after the operator vouched");
   }
 
+  void restore_a_backup_of_an_abandoned_history() {
+    operator_vouches_ = false;
+    const auto lose_power = [this] {
+      for (Coordinator each = 0; each < kCoordinators; ++each) kill(each);
+    };
+    const auto live = [&](std::uint64_t lives) {
+      for (; lives > 0; --lives) {
+        settle("after a power loss");
+        run_for(1s);
+        lose_power();
+      }
+    };
+    lose_power();
+    const std::array earlier{machines_[0].disk, machines_[1].disk, machines_[2].disk};
+    const auto acknowledged_earlier = acknowledged_;
+    live(1 + draw(3));
+    const auto at = static_cast<Coordinator>(draw(kCoordinators));
+    const Disk abandoned = machines_[at].disk;
+    for (Coordinator each = 0; each < kCoordinators; ++each) machines_[each].disk = earlier[each];
+    acknowledged_ = acknowledged_earlier;
+    live(1 + draw(2));
+    machines_[at].backups = {abandoned};
+    replace_disk(at, abandoned);
+    inject_faults();
+  }
+
   void note_restart(Coordinator at) {
     if (!std::exchange(machines_[at].stale_trust, false) || !starved_) return;
     require(std::ranges::none_of(machines_, &Machine::restarting), "two restarted together for an authority");
@@ -468,14 +499,16 @@ class World {
     };
     switch (action.kind) {
       case Kind::kInspect: {
-        auto& found =
-            agent.result.disk = {.generation = disk.generation, .end_when_recorded = disk.end_when_recorded};
+        auto& found = agent.result.disk = {.generation = disk.generation,
+                                           .end_when_recorded = disk.end_when_recorded,
+                                           .agreed = disk.agreed};
         agent.held = nullptr;
         for (auto& folder : disk.folders) {
           if (!folder.has_voted() || folder.has_own(Entry::Kind::kRemove) || folder.end() <= found.end)
             continue;
           agent.held = &folder;
           found.end = folder.end();
+          found.ancestry = ancestry_at(folder.ancestry, found.end);
         }
         if (agent.held != nullptr) found.seal = std::exchange(agent.held->seal, std::nullopt);
         tidy();
@@ -484,6 +517,12 @@ class World {
       case Kind::kRecord:
         disk.generation = action.generation;
         disk.end_when_recorded = action.end;
+        disk.agreed = action.ancestry;
+        break;
+      case Kind::kAbandon:
+        abandoned_whole_disk_ |= spoiled_ != at;
+        agent.held = nullptr;
+        disk = {};
         break;
       case Kind::kStartAlone:
         if (agent.held == nullptr) {
@@ -491,13 +530,14 @@ class World {
           agent.held = &disk.folders.emplace_back(Folder{
               MemberId{id}, 1, {{1, Entry::Kind::kAddLearner, id, at}, {1, Entry::Kind::kPromote, id}}});
         }
+        agent.held->ancestry = action.ancestry;
         agent.held->force_alone(first_term(action.generation));
         process = {agent.held};
         raft_.campaign(at);
         raft_.replicate(at, at, true);
         break;
       case Kind::kStartLearner:
-        agent.held = &disk.folders.emplace_back();
+        agent.held = &disk.folders.emplace_back(Folder{.ancestry = action.ancestry});
         for (const auto& member : action.members)
           agent.held->id = member.coordinator == at ? member.id : agent.held->id;
         process = {agent.held};
@@ -547,6 +587,7 @@ class World {
   std::array<Machine, kCoordinators> machines_;
   std::optional<Coordinator> spoiled_;  // Its disk has been lost or old since all three last served.
   bool disk_replaced_ = false;          // Since the last write began.
+  bool abandoned_whole_disk_ = false;
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.
   bool starved_ = false;           // Many probes and questions time out.
@@ -563,15 +604,19 @@ int main(int count, char** words) {
   const std::uint64_t first = std::strtoull(words[1], nullptr, 10);
   const std::uint64_t seeds = std::strtoull(words[2], nullptr, 10);
   std::size_t writes = 0;
-  for (auto seed = first; seed < first + seeds; ++seed) {
+  // One bug can show in several ways, and the first need not be the worst.
+  constexpr int kMostViolations = 10;
+  int violations = 0;
+  for (auto seed = first; seed < first + seeds && violations < kMostViolations; ++seed) {
     try {
       gracetree::cluster::etcd::model::World world(seed, count > 3);
       world.run();
       writes += world.acknowledged();
     } catch (const std::exception& error) {
       fmt::print("violation: {} (seed {})\n", error.what(), seed);
-      return 1;
+      ++violations;
     }
   }
+  if (violations > 0) return 1;
   fmt::print("{} seeds, {} acknowledged writes, no violation\n", seeds, writes);
 }

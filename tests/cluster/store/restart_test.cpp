@@ -19,7 +19,9 @@ class EtcdDecisions : public testing::Test {
   }
 
   void let_peers_wait() {
-    seen_.peers[1] = seen_.peers[2] = {.phase = Phase::kWaiting, .generation = machine_.state().generation};
+    seen_.peers[1] = seen_.peers[2] = {.phase = Phase::kWaiting,
+                                       .generation = machine_.state().generation,
+                                       .agreed = machine_.answer({.from = 1, .waits = true}).agreed};
   }
 
   RestartMachine machine_{0, {"0", "1", "2"}, 1};

@@ -7,7 +7,9 @@
 
 #include <sstream>
 
+#include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
+#include "cluster/store/etcd/ancestry.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -15,9 +17,33 @@ namespace {
 /// etcd preallocates two log files of 64 MB.
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 constexpr std::size_t kNameDigits = 16;
+constexpr const char* kAncestryFile = "ancestry";
 
 std::istringstream text_of(const fs::path& file) {
   return std::istringstream(fs::exists(file) ? read_file(file) : std::string());
+}
+
+/// A missing or damaged file counts as part of a lost disk.
+DiskSummary read_record(const fs::path& file) {
+  auto text = text_of(file);
+  std::uint32_t recorded = 0;
+  DiskSummary summary;
+  if (LogEnd end; text >> recorded >> end.term >> end.index) summary.end_when_recorded = end;
+  summary.generation = Generation{recorded};
+  try {
+    std::string_view rest = text.view().substr(text.view().find('\n') + 1);
+    summary.agreed = take_ancestry(rest);
+  } catch (const Malformed&) {
+    // The disk takes no side in a fork. Releases before 0.7.0 wrote only the first line.
+  }
+  return summary;
+}
+
+Ancestry listed_ancestry(const fs::path& folder) {
+  if (!fs::exists(folder / kAncestryFile)) return {};
+  const std::string bytes = read_file(folder / kAncestryFile);
+  std::string_view in = bytes;
+  return take_ancestry(in);
 }
 
 bool leads_to(const fs::path& path, const File& file) {
@@ -45,11 +71,7 @@ void Disk::require_space() const {
 // tidy(), since the later one may be a copy of a damaged database.
 DiskSummary Disk::inspect() {
   hold({});
-  DiskSummary summary;
-  std::uint32_t recorded = 0;  // A missing or damaged file counts as part of a lost disk.
-  if (LogEnd end; text_of(beside(".generation")) >> recorded >> end.term >> end.index)
-    summary.end_when_recorded = end;
-  summary.generation = Generation{recorded};
+  DiskSummary summary = read_record(beside(".generation"));
   fs::path best;
   std::optional<Wal> best_wal;
   for (const auto& folder : folders()) {
@@ -58,6 +80,7 @@ DiskSummary Disk::inspect() {
       if (!wal.summary().voter) fs::remove_all(folder);
       if (!wal.summary().voter || wal.summary().end <= summary.end) continue;
       if (wal.summary().removed) throw Malformed("etcd's log removes its own member");
+      summary.ancestry = ancestry_at(listed_ancestry(folder), wal.summary().end);
       best = folder;
       best_wal = wal;
       summary.end = wal.summary().end;
@@ -76,20 +99,32 @@ void Disk::condemn(std::string_view why) {
   hold({});
 }
 
+void Disk::abandon() {
+  remove_file(beside(".generation"));
+  condemn("an earlier member of etcd may hold changes of a history that the others have given up");
+}
+
 void Disk::set_aside(const fs::path& folder, std::string_view why) const {
-  const auto aside = home_ / ("damaged-" + folder.filename().string());
+  const auto aside = unused_name(home_ / ("damaged-" + folder.filename().string()));
   log_.warn("{}; its folder is kept as {}", why, aside.string());
   rename_durably(folder, aside);
 }
 
-void Disk::record(Generation generation, LogEnd end) const {
+void Disk::record(Generation generation, LogEnd end, const Ancestry& agreed) {
+  agreed_ = agreed;
   replace_file(beside(".generation"),
-               fmt::format("{} {} {}\n", static_cast<std::uint32_t>(generation), end.term, end.index));
+               fmt::format("{} {} {}\n", static_cast<std::uint32_t>(generation), end.term, end.index) +
+                   encode_ancestry(agreed));
+}
+
+void Disk::list_ancestry(const Ancestry& ancestry) const {
+  replace_file(folder_ / kAncestryFile, encode_ancestry(ancestry));
 }
 
 void Disk::prepare_cold_restart(Generation generation) {
   if (!wal_) throw Error("etcd left no log in " + home_.string());
   if (!is_in_place()) throw Error(folder_.string() + " has changed since it was read");
+  list_ancestry(agreed_);
   wal_->commit_whole(first_term(generation));
   hold(fs::path(folder_));
 }

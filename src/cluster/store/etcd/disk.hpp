@@ -1,4 +1,5 @@
-// One coordinator's etcd files: a folder for each member that it has been, its generation, and its seal.
+// One coordinator's etcd files: a folder for each member that it has been, with its ancestry and seal, and
+// the generation that the disk last agreed to.
 //
 // Only folders whose names this class could have made are read or deleted. A failed call throws, and is never
 // taken for a missing or damaged file.
@@ -24,8 +25,12 @@ class Disk {
   DiskSummary inspect();
   /// While etcd is stopped: leaves the held folder to the operator, as a damaged one.
   void condemn(std::string_view why);
-  void record(Generation generation, LogEnd end) const;
-  /// Readies the folder that inspect() chose to restart alone in `generation`.
+  /// The same for a folder of a history that was given up. That history's generation is forgotten too.
+  void abandon();
+  void record(Generation generation, LogEnd end, const Ancestry& agreed);
+  /// Before the held folder's log enters the last of these generations.
+  void list_ancestry(const Ancestry& ancestry) const;
+  /// Readies the folder that inspect() chose to restart alone in `generation`, which was the last recorded.
   void prepare_cold_restart(Generation generation);
   /// Makes an empty folder, and holds it.
   void start_afresh();
@@ -59,6 +64,7 @@ class Disk {
   fs::path folder_;
   std::optional<Wal> wal_;         // Of folder_, as inspect() found it.
   std::map<fs::path, File> held_;  // The folder, the folder of its log, and each file of the log.
+  Ancestry agreed_;                // As last recorded.
   std::uint64_t applied_ = 0;
   bool spoiled_ = false;
 };

@@ -7,6 +7,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "cluster/store/etcd/ancestry.hpp"
+
 namespace gracetree::cluster::etcd {
 namespace {
 
@@ -75,12 +77,20 @@ milliseconds RestartMachine::ask_timeout(const Probe& probe, Time now) const {
 }
 
 Question RestartMachine::question_for(Coordinator peer) const {
-  return {self_, reading_, disk_.seal && disk_.seal->witness == peer ? disk_.seal->token : Token{}};
+  return {self_, reading_, disk_.seal && disk_.seal->witness == peer ? disk_.seal->token : Token{},
+          stage_ == Stage::kWait || stage_ == Stage::kPresentSeal};
+}
+
+PeerState RestartMachine::full_state() const {
+  PeerState state = state_;
+  state.outdated = is_outdated();
+  state.ancestry = ancestry_;
+  state.agreed = disk_.agreed;
+  return state;
 }
 
 PeerState RestartMachine::answer(const Question& question) {
-  PeerState answer = state_;
-  answer.outdated = is_outdated();
+  PeerState answer = question.waits ? full_state() : state_;
   if (state_.phase != Phase::kVoting || question.from >= kCoordinators) return answer;
   auto& kept = witnessed_[question.from];
   if (kept.reading != question.reading) {
@@ -135,7 +145,7 @@ Action RestartMachine::decide(const Observation& seen) {
     case Stage::kMakeRoom:
       return make_room(seen);
     case Stage::kLaunch:
-      return {.kind = Kind::kStartLearner, .members = joined_};
+      return {.kind = Kind::kStartLearner, .members = joined_, .ancestry = ancestry_};
     case Stage::kLearn:
       return learn(seen);
     case Stage::kVote:
@@ -174,6 +184,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   switch (action.kind) {
     case Kind::kInspect:
       disk_ = result.disk;
+      ancestry_ = disk_.ancestry;
       state_.release = result.release;
       reading_ = random_();
       state_.generation = std::max(disk_.generation, generation_of(disk_.end));
@@ -181,9 +192,12 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
     case Kind::kRecord:
       state_.generation = action.generation;
       disk_.end_when_recorded = action.end;
+      disk_.agreed = action.ancestry;
+      state_.proposes = action.via == self_;
       delay_ = kPoll;
       return;
     case Kind::kStartAlone:
+      ancestry_ = action.ancestry;
       start_voting(now);
       return mute_from_.reset();
     case Kind::kAddLearner:
@@ -222,6 +236,11 @@ Action RestartMachine::wait(const Observation& seen) {
   if (stage_ == Stage::kPresentSeal) start_waiting();
   if (via_ && seen.probe.result == Result::kQuorum) {
     disk_.seal.reset();
+    if (!supersedes(ancestry_via_, disk_)) {
+      enter(Stage::kInspect, Phase::kBusy);
+      return {Kind::kAbandon};
+    }
+    ancestry_ = ancestry_via_;
     enter(Stage::kMakeRoom, Phase::kJoining);
     detail_ = "joining etcd as a learner, through " + names_[*via_];
     waited_for_learner_ = false;
@@ -239,7 +258,10 @@ Action RestartMachine::wait(const Observation& seen) {
     const auto& state = seen.peers[peer];
     voting += state && state->phase == Phase::kVoting ? 1 : 0;
     newer += state && state->phase == Phase::kVoting && state->release > state_.release ? 1 : 0;
-    if (state && state->quorum && (!via_ || via_ == tried)) via_ = peer;
+    if (state && state->quorum && (!via_ || via_ == tried)) {
+      via_ = peer;
+      ancestry_via_ = state->ancestry;
+    }
     if (!state || (state->quorum && peer == tried)) absent.push_back(names_[peer]);
   }
   third_votes_ = voting == 2;
@@ -254,7 +276,7 @@ Action RestartMachine::wait(const Observation& seen) {
   voters_.reset();
   if (via_) voters_.set(*via_);
   if (via_ && !tried) delay_ = 0ms;
-  return agree_on_cold_restart(seen.peers, seen.by_clock);
+  return agree_on_cold_restart(seen);
 }
 
 bool RestartMachine::is_vouched_for(const Peers& peers) const {
@@ -270,43 +292,66 @@ bool RestartMachine::is_outdated() const {
          disk_.end <= disk_.end_when_recorded.value_or(disk_.end);
 }
 
-Action RestartMachine::agree_on_cold_restart(const Peers& peers, Generation least) {
+Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
+  std::array<PeerState, kCoordinators> disks;
+  disks[self_] = full_state();
   std::vector<std::uint64_t> spells;
-  auto oldest = state_.generation;
-  auto newest = state_.generation;
-  bool most_advanced = true;
-  bool under_way = false;
   for (const auto peer : others()) {
-    const auto& state = peers[peer];
+    const auto& state = seen.peers[peer];
     if (!state || state->phase != Phase::kWaiting) continue;
+    disks[peer] = *state;
     spells.push_back(state->spell);
-    under_way |= state->outdated;
-    oldest = std::min(oldest, state->generation);
-    newest = std::max(newest, state->generation);
-    // A lone member raises the cluster's version to its own, and an earlier release cannot join that.
-    const bool wins_tie = std::pair(state_.release, self_) < std::pair(state->release, peer);
-    most_advanced &= state->end < state_.end || (state->end == state_.end && wins_tie);
   }
   const bool all_wait = spells.size() == others().size();
-  const bool same_spells = std::exchange(spells_, spells) == spells;
-  if (all_wait && most_advanced) {
-    if (!same_spells || newest > state_.generation) {
-      newest = std::max(next(newest), least);
-    } else if (oldest == newest) {
-      // The same spells twice running show that there was a moment when all three were stopped.
-      invariant(first_term(newest) > disk_.end.term, "a cold restart reuses a generation");
-      detail_ = disk_.end == LogEnd{}
-                    ? "starting a new etcd cluster"
-                    : fmt::format("restarting etcd from this disk, the most advanced (term {:#x}, index {})",
-                                  disk_.end.term, disk_.end.index);
-      enter(Stage::kInspect, Phase::kBusy);
-      return {.kind = Kind::kStartAlone, .generation = newest};
-    }
+  if (std::exchange(spells_, spells) != spells) state_.proposes = false;
+  const auto chosen = choose_disk(disks);
+  if (all_wait && chosen == self_) return propose_cold_restart(disks, seen.wall_ms);
+  state_.proposes = false;
+  if (all_wait && !chosen) {
+    detail_ =
+        "the coordinators' disks hold different histories, as after a restore from a backup: stop each "
+        "coordinator whose history is to be given up, move its folder away, and start it again";
+    delay_ = kProbePeriod;
   }
   // A generation that is left from a restart that was called off must not cost this disk its proofs.
-  if (newest == state_.generation || !(all_wait || under_way)) return {};
+  for (const auto peer : others()) {
+    const PeerState& state = disks[peer];
+    if (state.proposes && state.generation > state_.generation && !state.agreed.empty())
+      return record(peer, state.agreed);
+  }
+  return {};
+}
+
+Action RestartMachine::propose_cold_restart(const std::array<PeerState, kCoordinators>& disks,
+                                            std::int64_t wall_ms) {
+  const auto agrees = [this](const PeerState& disk) { return disk.agreed == disk_.agreed; };
+  const auto may_agree = [&](const PeerState& disk) {
+    return disk.generation < state_.generation || agrees(disk);
+  };
+  if (!state_.proposes || !std::ranges::all_of(disks, may_agree)) {
+    const Generation newest = std::ranges::max_element(disks, {}, &PeerState::generation)->generation;
+    return record(self_, extended(ancestry_, {next(newest), random_() | 1, disk_.end, wall_ms}));
+  }
+  if (!std::ranges::all_of(disks, agrees)) return {};
+  // The same spells twice running show that there was a moment when all three were stopped.
+  invariant(first_term(state_.generation) > disk_.end.term, "a cold restart reuses a generation");
+  detail_ = disk_.end == LogEnd{}
+                ? "starting a new etcd cluster"
+                : fmt::format("restarting etcd from this disk, the most advanced (term {:#x}, index {})",
+                              disk_.end.term, disk_.end.index);
+  enter(Stage::kInspect, Phase::kBusy);
+  return {.kind = Kind::kStartAlone, .generation = state_.generation, .ancestry = disk_.agreed};
+}
+
+// The quorum that a peer claimed earlier is not of this generation.
+Action RestartMachine::record(Coordinator proposer, Ancestry ancestry) {
   disk_.seal.reset();
-  return {.kind = Kind::kRecord, .generation = newest, .end = disk_.end};
+  via_.reset();
+  return {.kind = Kind::kRecord,
+          .via = proposer,
+          .generation = ancestry.back().generation,
+          .end = disk_.end,
+          .ancestry = std::move(ancestry)};
 }
 
 // Removes this coordinator's former member. etcd allows one learner at a time, so this also waits for any

@@ -11,9 +11,11 @@
 //  - The operator vouches for it, also for one reading of the disk only.
 // Without a proof:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
-//    promoted once it has caught up. The old folder is kept until the new one serves.
+//    promoted once it has caught up. The old folder is kept until the new one serves, and for good if it may
+//    hold writes that the quorum lacks.
 //  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
-//    generation, and the others join it as above. Recording a generation gives up any proof.
+//    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
+//    forked are not compared by their ends: see ancestry.hpp.
 //  - Otherwise it waits.
 // A member serves only among two voters or more.
 #pragma once
@@ -51,7 +53,7 @@ struct Probe {
 
 struct Observation {
   Time now;
-  Generation by_clock{};     ///< The least that a new generation should be.
+  std::int64_t wall_ms = 0;  ///< As in Ancestor.
   bool running = false;      ///< This coordinator's etcd process exists.
   bool stale_trust = false;  ///< That process was started with other authorities than today's.
   /// How long its threads have waited for a core since it was last seen without a quorum.
@@ -65,7 +67,8 @@ struct Action {
   enum class Kind : std::uint8_t {
     kNothing,
     kInspect,       ///< Stop etcd, check that it could start, hold the best folder, and remove its seal.
-    kRecord,        ///< Flush `generation` and `end`.
+    kRecord,        ///< Flush `generation`, `end` and `ancestry`, as `via` proposes.
+    kAbandon,       ///< Leave the held folder to the operator, and forget the recorded generation.
     kStartAlone,    ///< From the held folder, or a new one if there is none, in `generation`.
     kRemove,        ///< `member`, through the etcd of `via`.
     kAddLearner,    ///< This coordinator, through `via`.
@@ -81,6 +84,7 @@ struct Action {
   Generation generation{};
   LogEnd end;
   Members members;
+  Ancestry ancestry;  ///< For kRecord, and for the folder of kStartAlone or kStartLearner.
 };
 
 struct ActionResult {
@@ -169,7 +173,10 @@ class RestartMachine {
   };
 
   Action wait(const Observation& seen);
-  Action agree_on_cold_restart(const Peers& peers, Generation least);
+  Action agree_on_cold_restart(const Observation& seen);
+  Action propose_cold_restart(const std::array<PeerState, kCoordinators>& disks, std::int64_t wall_ms);
+  Action record(Coordinator proposer, Ancestry ancestry);
+  [[nodiscard]] PeerState full_state() const;
   Action make_room(const Observation& seen);
   Action learn(const Observation& seen);
   Action vote(const Observation& seen);
@@ -194,6 +201,7 @@ class RestartMachine {
   std::uint64_t reading_;
   Stage stage_ = Stage::kInspect;
   PeerState state_;
+  Ancestry ancestry_;  // As in PeerState.
   bool serving_ = false;
   std::string detail_;
   std::chrono::milliseconds delay_{};
@@ -206,6 +214,7 @@ class RestartMachine {
   std::optional<std::uint64_t> reading_vouched_for_;  // By the operator.
   std::vector<std::uint64_t> spells_;                 // Of the waiting peers, in the last round.
   std::optional<Coordinator> via_;                    // The peer that claims a quorum.
+  Ancestry ancestry_via_;                             // Of that quorum.
   bool third_votes_ = false;
   bool others_are_newer_ = false;  // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};

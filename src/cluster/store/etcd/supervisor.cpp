@@ -31,16 +31,6 @@ constexpr auto kBloatPatience = 5s;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
 
-/// Generations follow the wall clock, in seconds from 2026 on. A count alone would go back when every disk is
-/// put back, and a backup from the history that was given up would then outrank the disks in use.
-Generation generation_by_clock() {
-  constexpr std::chrono::sys_days kStart = std::chrono::year(2026) / 1 / 1;
-  const auto age =
-      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now() - kStart).count();
-  // A clock that is far ahead must not use the generations up.
-  return Generation{age > 0 && age < INT32_MAX ? static_cast<std::uint32_t>(age) : 0};
-}
-
 RestartMachine::Names names_of(const Config& config) {
   return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
 }
@@ -152,7 +142,7 @@ Observation Supervisor::observe(const Query& query) {
   seen.stale_trust = seen.running && process_.follow_certificates();
   process_.bound_log();
   seen.now = Clock::now();
-  seen.by_clock = generation_by_clock();
+  seen.wall_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   return seen;
 }
 
@@ -319,7 +309,10 @@ ActionResult Supervisor::perform(const Action& action) {
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
-        disk_.record(action.generation, action.end);
+        disk_.record(action.generation, action.end, action.ancestry);
+        break;
+      case Kind::kAbandon:
+        disk_.abandon();
         break;
       case Kind::kStartAlone:
         start_alone(action.generation);
@@ -338,6 +331,7 @@ ActionResult Supervisor::perform(const Action& action) {
         break;
       case Kind::kStartLearner: {
         disk_.start_afresh();
+        disk_.list_ancestry(action.ancestry);
         Launch launch{.folder = disk_.folder()};
         for (const auto& member : action.members) {
           // etcd demands the addresses that the others have, which a changed cluster file may be ahead of.

@@ -45,6 +45,18 @@ constexpr Generation next(Generation generation) {
   return Generation{static_cast<std::uint32_t>(generation) + 1};
 }
 
+/// One generation that a log has been through.
+struct Ancestor {
+  Generation generation{};
+  std::uint64_t name = 0;    ///< Random. Zero if a release before 0.7.0 began the generation.
+  LogEnd base;               ///< Where the log ended before it.
+  std::int64_t wall_ms = 0;  ///< When it began, by a clock that may have been wrong.
+  bool operator==(const Ancestor&) const = default;
+};
+
+/// Oldest first. See ancestry.hpp.
+using Ancestry = std::vector<Ancestor>;
+
 /// A random number that one coordinator, the witness, keeps in memory for another. Zero is none.
 enum class Token : std::uint64_t {};
 
@@ -62,6 +74,8 @@ struct DiskSummary {
   /// `end` as it was when `generation` was recorded, if that is known. A folder that is past it has joined
   /// since.
   std::optional<LogEnd> end_when_recorded;
+  Ancestry ancestry;  ///< Of that folder.
+  Ancestry agreed;    ///< Recorded with `generation`, which is its last.
 };
 
 struct ListedMember {
@@ -85,6 +99,7 @@ struct Question {
   Coordinator from = 0;
   std::uint64_t reading = 0;  ///< Drawn each time that the asker reads its disk.
   Token presented{};          ///< From the asker's seal, if this is its witness.
+  bool waits = false;         ///< Only then does the answer have its ancestries.
 };
 
 /// The answer.
@@ -100,6 +115,9 @@ struct PeerState {
   std::uint8_t release = 0;  ///< The minor number of its etcd, as of its last reading of the disk.
   bool fit_for_3_6 = false;  ///< As Version says of its etcd.
   bool outdated = false;     ///< It recorded `generation` since its folder last ran.
+  bool proposes = false;     ///< It drew `generation` in this spell, to restart from its own disk.
+  Ancestry ancestry;         ///< Of the log that it holds, or is joining.
+  Ancestry agreed;           ///< As in DiskSummary.
   bool operator==(const PeerState&) const = default;
 };
 

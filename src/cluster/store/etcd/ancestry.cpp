@@ -1,0 +1,96 @@
+#include "cluster/store/etcd/ancestry.hpp"
+
+#include <algorithm>
+#include <boost/crc.hpp>
+
+#include "cluster/io/bytes.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+constexpr std::size_t kMostAncestors = 100;
+
+/// Generations without a name can only be compared by their numbers.
+bool lists(const Ancestry& ancestry, const Ancestor& sought) {
+  return std::ranges::any_of(ancestry, [&](const Ancestor& each) {
+    return each.name == sought.name && each.generation >= sought.generation;
+  });
+}
+
+/// A disk that has agreed to a restart is on that restart's side, even before it has joined.
+const Ancestry& side_of(const PeerState& disk) { return disk.outdated ? disk.agreed : disk.ancestry; }
+
+bool outvotes(const PeerState& winner, const PeerState& loser, const PeerState& third) {
+  return have_forked(winner.ancestry, loser.ancestry) && have_forked(side_of(third), loser.ancestry) &&
+         !have_forked(side_of(third), winner.ancestry) &&
+         loser.ancestry.back().wall_ms <= winner.ancestry.back().wall_ms;
+}
+
+std::uint32_t checksum_of(std::string_view bytes) {
+  boost::crc_32_type crc;
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
+}
+
+}  // namespace
+
+Ancestry ancestry_at(Ancestry listed, LogEnd end) {
+  const Generation reached = generation_of(end);
+  if (reached == Generation{}) return {};
+  std::erase_if(listed, [&](const Ancestor& each) { return each.generation > reached; });
+  if (!listed.empty() && listed.back().generation == reached) return listed;
+  return {{.generation = reached, .base = {.term = first_term(reached)}}};
+}
+
+Ancestry extended(Ancestry ancestry, const Ancestor& next) {
+  if (ancestry.size() >= kMostAncestors) ancestry.erase(ancestry.begin());
+  ancestry.push_back(next);
+  return ancestry;
+}
+
+bool have_forked(const Ancestry& one, const Ancestry& other) {
+  return !one.empty() && !other.empty() && !lists(one, other.back()) && !lists(other, one.back());
+}
+
+bool supersedes(const Ancestry& ancestry, const DiskSummary& disk) {
+  const auto next = std::ranges::upper_bound(ancestry, generation_of(disk.end), {}, &Ancestor::generation);
+  return !have_forked(ancestry, disk.ancestry) && (next == ancestry.end() || disk.end <= next->base);
+}
+
+std::optional<Coordinator> choose_disk(const std::array<PeerState, kCoordinators>& disks) {
+  std::vector<Coordinator> candidates;
+  for (Coordinator each = 0; each < kCoordinators; ++each) {
+    const PeerState& one = disks[(each + 1) % kCoordinators];
+    const PeerState& other = disks[(each + 2) % kCoordinators];
+    if (outvotes(one, disks[each], other) || outvotes(other, disks[each], one)) continue;
+    for (const Coordinator earlier : candidates) {
+      if (have_forked(disks[earlier].ancestry, disks[each].ancestry)) return std::nullopt;
+    }
+    candidates.push_back(each);
+  }
+  if (candidates.empty()) return std::nullopt;
+  // A lone member raises the cluster's version to its own, and an earlier release cannot join that.
+  return std::ranges::max(candidates, {},
+                          [&](Coordinator each) { return std::pair(disks[each].end, -disks[each].release); });
+}
+
+std::string encode_ancestry(const Ancestry& ancestry) {
+  std::string out = pack(static_cast<std::uint8_t>(ancestry.size()));
+  for (const Ancestor& each : ancestry)
+    put(out, each.generation, each.name, each.base.term, each.base.index, each.wall_ms);
+  put(out, checksum_of(out));
+  return out;
+}
+
+Ancestry take_ancestry(std::string_view& in) {
+  const std::string_view whole = in;
+  const auto word = [&] { return take<std::uint64_t>(in); };
+  Ancestry ancestry(take<std::uint8_t>(in));
+  for (Ancestor& each : ancestry)
+    each = {take<Generation>(in), word(), {word(), word()}, take<std::int64_t>(in)};
+  const std::uint32_t expected = checksum_of(whole.substr(0, whole.size() - in.size()));
+  if (take<std::uint32_t>(in) != expected) throw Malformed("the list of etcd's generations is damaged");
+  return ancestry;
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,40 @@
+// Tells whether the logs of two disks are of one history, and which disk a cold restart begins from.
+//
+// Generations rise only as long as some disk remembers the last. Once all three disks have been put back, a
+// backup from the history that was given up can bear any generation. So each generation also has a random
+// name, and each folder lists the generations that its log has been through. Two folders have forked if
+// neither lists the other's last. The ends of their logs then say nothing about which is in use.
+//
+// If at most one disk is old, two that are on one side of a fork include a whole one, so their side is in
+// use. Any other fork is left to the operator. The wall clock never makes a disk win: if it shows that the
+// two may be the old ones, that fork is left to the operator too.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "cluster/store/etcd/types.hpp"
+
+namespace gracetree::cluster::etcd {
+
+/// The ancestry of a folder whose log ends at `end`. A generation is listed before the log enters it, and
+/// releases before 0.7.0 listed none.
+Ancestry ancestry_at(Ancestry listed, LogEnd end);
+/// Adds a generation, and forgets the oldest if there are many. A disk from before those then counts as
+/// forked.
+Ancestry extended(Ancestry ancestry, const Ancestor& next);
+
+bool have_forked(const Ancestry& one, const Ancestry& other);
+/// Whether a quorum with `ancestry` has every write that the disk's folder can have acknowledged.
+bool supersedes(const Ancestry& ancestry, const DiskSummary& disk);
+
+/// The coordinator whose disk has every acknowledged write. Empty if the disks have forked, and do not show
+/// which side is in use.
+std::optional<Coordinator> choose_disk(const std::array<PeerState, kCoordinators>& disks);
+
+/// With a checksum.
+std::string encode_ancestry(const Ancestry& ancestry);
+/// Throws Malformed.
+Ancestry take_ancestry(std::string_view& in);
+
+}  // namespace gracetree::cluster::etcd
