@@ -106,9 +106,14 @@ struct Config {
   Reclaim reclaim = Reclaim::kCluster;
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
-  /// `fence_after`. Exit status 0 must mean that the machine's power is off.
+  /// `fence_after`. Exit status 0 must mean that the machine's power is off. If a machine with the host's
+  /// identity has booted and joined since, `returned` follows. Status 0 may then also mean that it is the
+  /// same one.
   std::vector<std::string> fence_program;
   std::chrono::milliseconds fence_after{30'000};
+  /// The operator's word that no two machines ever have one firmware UUID and one host's folder. A host's
+  /// reboot then needs no fence. Like a fence, it is taken on trust.
+  bool machines_are_never_cloned = false;
 
   /// A new cluster on free loopback ports: coordinator0.., then host0.., with their state under `directory`.
   static Config loopback(std::size_t hosts, const std::filesystem::path& directory,

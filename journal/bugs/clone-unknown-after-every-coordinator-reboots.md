@@ -1,4 +1,4 @@
-# A clone counts as a reboot once every coordinator has rebooted (open)
+# A clone counted as a reboot once every coordinator had rebooted
 
 **Found by** A reader of the code, as the rest of
 [unheard-clone-taken-for-a-reboot.md](unheard-clone-taken-for-a-reboot.md).
@@ -9,7 +9,10 @@ or if it booted less than about 2 s before the original fell silent, or later. F
 
 **Cause** The copy can be told from a reboot only by the original having been heard after the copy booted.
 
-**Fix** In two cases none is possible that leaves a plain reboot without a fence.
+**Fix** A reboot is no longer guessed. The earlier incarnation holds frees until it is fenced, unless the whole cluster is on one kernel, or the cluster file says
+`machines_are_never_cloned`. With that word the coordinators still refuse a clone that they can see. `fence_program` is now also run for a host that seems to have rebooted, with the argument `returned`.
+
+In two cases no fix is possible that leaves a plain reboot without a fence.
 
 - A copy that boots after the original's last word has the same disk, firmware, boot time and messages as the original
   would have after a true reboot. The coordinators get the same input in both worlds.
@@ -26,6 +29,7 @@ and close neither: a copy that asks before the coordinators have reached a time 
 A counter that the original keeps raising in its folder and in the log would expose an old copy without any clock. But
 a true reboot on a disk that was put back from a backup would then need a fence, and a fresh copy would still pass.
 
-**Test** `tests/cases/members/clone-unknown-after-every-coordinator-reboots`, which is expected to fail.
+**Test** `tests/cases/members/clone-unknown-after-every-coordinator-reboots` and `fence-program-confirms-a-reboot`; `Fencing.*` and `ProofOfRestart.*`.
 
-**Cost** None.
+**Cost** By default, frees no longer flow within 2 s of a crashed host's reboot: they wait for a fence. A host that leaves as it shuts down pays nothing.
+A fencing program that ignores `returned` powers off a host that has just rebooted.

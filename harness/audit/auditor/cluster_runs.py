@@ -280,7 +280,7 @@ def reboots(stage):
             host.kernel = new_kernel(stage, machine_id, firmware=1)
         rig.start(rig.machines)
 
-    with cluster(stage, hosts=3, begin=begin) as rig:
+    with cluster(stage, hosts=3, begin=begin, never_cloned=1) as rig:
         named, nameless, _ = rig.hosts
         named.worker.order("stall", 1, 60)
         time.sleep(0.2)

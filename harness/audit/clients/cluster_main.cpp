@@ -452,6 +452,7 @@ void write_cluster_file(const Client& client) {
     config.fence_after =
         std::chrono::milliseconds(client.planted("hasty-fence") ? 1000 : client.number("fence_after_ms"));
   }
+  config.machines_are_never_cloned = client.number("never_cloned") != 0;
   config.save(client.text("cluster"));
 }
 

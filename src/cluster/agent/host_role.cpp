@@ -11,6 +11,7 @@ using State = Membership::State;
 Evidence gather_evidence(const Config& config, const Domain& domain, const Folder& folder) {
   auto evidence = Evidence::gather(domain, folder.identity().token);
   evidence.on_one_machine = config.is_on_loopback();
+  evidence.never_cloned = config.machines_are_never_cloned;
   evidence.destroyed = destroyed_domains(folder.path());
   return evidence;
 }

@@ -61,7 +61,7 @@ class HostRole : private Networked<protocol::HostDriver> {
     return prover_.booted_ago(earlier);
   }
   [[nodiscard]] std::string root_boot() const override {
-    return prover_.own().has_firmware_uuid() ? "" : prover_.own().boot;
+    return prover_.own().is_unique() ? "" : prover_.own().boot;
   }
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void fetch_checkpoint(protocol::Position at_least) override;

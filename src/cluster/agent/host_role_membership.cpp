@@ -132,7 +132,9 @@ std::string HostRole::unreleased() const {
       why = "it was heard after this machine had booted, so one of the two is a clone";
     if (!why && rebooted && !root_boot().empty() && member() != nullptr &&
         now() - joined_at_ > kProofTakenWithin)
-      why = "with no firmware UUID, a reboot counts only if the root runs on this kernel";
+      why =
+          "without machines_are_never_cloned and a firmware UUID, a reboot counts only if the root runs on "
+          "this kernel";
     if (!why) continue;
     return fmt::format(
         "the earlier incarnation {:016x} holds every free until it is proved gone or fenced: {}",

@@ -69,6 +69,7 @@ void for_each_setting(auto& config, const auto& visit) {
   visit(kMaxProcessorsKey, config.max_processors);
   visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, config.housekeeping_cores);
   visit(Key{"fence_program"}, config.fence_program);
+  visit(Key{.name = "machines_are_never_cloned", .omit_if_empty = true}, config.machines_are_never_cloned);
   for_each_logged_setting(config, visit);
 }
 

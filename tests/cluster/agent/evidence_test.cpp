@@ -13,6 +13,11 @@ bool proves_gone(const Evidence& own, const Evidence& earlier) {
   return !own.doubt(earlier, [](const Domain&) { return "is not to be closed"; });
 }
 
+Evidence never_cloned(Evidence evidence) {
+  evidence.never_cloned = true;
+  return evidence;
+}
+
 TEST(ProofOfRestart, OnlyAMachinesOwnIdIdentifiesIt) {
   EXPECT_TRUE(identifies_machine(kId, IdSource::kMachine));
   EXPECT_FALSE(identifies_machine(kId, IdSource::kContainerImage));
@@ -22,22 +27,33 @@ TEST(ProofOfRestart, OnlyAMachinesOwnIdIdentifiesIt) {
 
 TEST(ProofOfRestart, AnotherBootProvesARebootOnlyOnTheSameIdentifiedMachine) {
   const auto earlier = Evidence::parse("token/id first-boot 00:01:7 board");
-  EXPECT_TRUE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "board", true}, earlier));
-  EXPECT_FALSE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "board", false}, earlier));
-  EXPECT_FALSE(proves_gone(Evidence{"token/other", "second-boot", "00:01:8", "board", true}, earlier));
+  EXPECT_TRUE(
+      proves_gone(never_cloned(Evidence{"token/id", "second-boot", "00:01:8", "board", true}), earlier));
+  EXPECT_FALSE(
+      proves_gone(never_cloned(Evidence{"token/id", "second-boot", "00:01:8", "board", false}), earlier));
+  EXPECT_FALSE(
+      proves_gone(never_cloned(Evidence{"token/other", "second-boot", "00:01:8", "board", true}), earlier));
+}
+
+TEST(ProofOfRestart, AFirmwaresUuidProvesARebootOnlyOnTheOperatorsWord) {
+  const auto earlier = Evidence::parse("token/id first-boot 00:01:7 board");
+  const Evidence own{"token/id", "second-boot", "00:01:8", "board", true};
+  EXPECT_THAT(own.doubt(earlier, {}), testing::Optional(testing::HasSubstr("machines_are_never_cloned")));
+  EXPECT_TRUE(proves_gone(never_cloned(own), earlier));
 }
 
 TEST(ProofOfRestart, ACloneOfTheDiskIsNoReboot) {
-  const Evidence clone{"token/id", "second-boot", "00:01:8", "other-board", true};
+  const Evidence clone = never_cloned({"token/id", "second-boot", "00:01:8", "other-board", true});
   EXPECT_FALSE(proves_gone(clone, Evidence::parse("token/id first-boot 00:01:7 board")));
   const auto without_hardware = Evidence::parse("token/id first-boot 00:01:7");
   EXPECT_FALSE(proves_gone(clone, without_hardware));
-  EXPECT_FALSE(proves_gone(Evidence{"token/id", "second-boot", "00:01:8", "", true}, without_hardware));
+  EXPECT_FALSE(
+      proves_gone(never_cloned(Evidence{"token/id", "second-boot", "00:01:8", "", true}), without_hardware));
 }
 
 TEST(ProofOfRestart, ACardsAddressProvesARebootOnlyIfTheClusterIsOnOneMachine) {
   const auto earlier = Evidence::parse("token/id first-boot 00:01:7 0a:00:00:00:00:09");
-  Evidence own{"token/id", "second-boot", "00:01:8", "0a:00:00:00:00:09", true};
+  Evidence own = never_cloned({"token/id", "second-boot", "00:01:8", "0a:00:00:00:00:09", true});
   EXPECT_FALSE(proves_gone(own, earlier));
   own.on_one_machine = true;
   EXPECT_TRUE(proves_gone(own, earlier));

@@ -20,6 +20,14 @@ class Fencing : public testing::Test {
 
   void silence(std::size_t host) { status_.members.at(host).silent_for = 1h; }
 
+  void reboot(std::size_t host, const std::string& evidence = "token/id second-boot 00:01:8 board") {
+    status_.members.at(host).identity.evidence = "token/id first-boot 00:01:7 board";
+    silence(host);
+    status_.members.push_back(
+        {.identity = {
+             .name = "host" + std::to_string(host), .incarnation = {100 + host}, .evidence = evidence}});
+  }
+
   /// Returns the hosts that were due at any tick.
   std::set<std::string> watch(protocol::Duration time) {
     std::set<std::string> due;
@@ -64,6 +72,19 @@ TEST_F(Fencing, MostOfTheFleetIsNeverFencedAtOnceOrInTurn) {
   EXPECT_THAT(watch(1min), IsEmpty());
   status_.powered_off = {"unlisted2", "unlisted3"};
   EXPECT_THAT(watch(5s), ElementsAre("host1"));
+}
+
+TEST_F(Fencing, ASharedNameIsChosenOnlyIfItsMachineSeemsToHaveRebooted) {
+  reboot(1);
+  reboot(2, "token/id second-boot 00:01:8 other-board");
+  reboot(3);
+  status_.members[3].cloned = true;
+  EXPECT_THAT(watch(1min), ElementsAre("host1"));
+}
+
+TEST_F(Fencing, AFleetThatHasRebootedIsNotPoweredOff) {
+  for (const std::size_t host : {1, 2, 3}) reboot(host);
+  EXPECT_THAT(watch(1min), IsEmpty());
 }
 
 TEST_F(Fencing, NobodyIsPoweredOffWhileTheLogIsLost) {

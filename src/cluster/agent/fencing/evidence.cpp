@@ -157,7 +157,9 @@ bool Evidence::knows_destroyed(const Evidence& earlier) const {
 
 std::optional<std::string> Evidence::doubt_of_reboots() const {
   if (!identified) return "/etc/machine-id is empty or from a container's image";
-  if (has_firmware_uuid() || (on_one_machine && !hardware.empty())) return std::nullopt;
+  if (is_unique() || (on_one_machine && !hardware.empty())) return std::nullopt;
+  if (!never_cloned)
+    return "a reboot looks like a clone, and the cluster file does not say machines_are_never_cloned";
   return "the agent can read no UUID in /sys/class/dmi/id/product_uuid that would tell this machine from a "
          "clone";
 }

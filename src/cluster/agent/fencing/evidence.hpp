@@ -2,10 +2,10 @@
 //
 // A proof needs the same folder, by its token, on the same machine. There the readers are gone if their
 // segment is closed to readers or has no name, and no process has it open; or if the machine has rebooted.
-// Anything else, an empty disk included, proves nothing. A copy of the disk has the token and the machine-id
-// too, and may be given the card's address. So a reboot is told from a clone only by the firmware's UUID, or
-// by the whole cluster being on this kernel. The root also refuses it if it has heard the incarnation since
-// that boot.
+// Anything else, an empty disk included, proves nothing. A clone of the machine can have all of its
+// identities, and then looks just like its reboot. So a reboot counts only if the whole cluster is on this
+// kernel, or on the operator's word that no clone has the firmware's UUID. Even then the root refuses it if
+// it has heard the incarnation since that boot.
 #pragma once
 
 #include <chrono>
@@ -39,6 +39,8 @@ struct Evidence {
   std::optional<host::FileId> home;
   /// Whether every member of the cluster has a loopback address. It does not travel.
   bool on_one_machine = false;
+  /// Config::machines_are_never_cloned. It does not travel.
+  bool never_cloned = false;
   /// The `lock` of each domain that is known to be destroyed: see note_destroyed(). It does not travel.
   std::vector<std::string> destroyed;
 
@@ -65,11 +67,18 @@ struct Evidence {
   }
   /// Why this machine could not prove a reboot. Nothing if it could.
   [[nodiscard]] std::optional<std::string> doubt_of_reboots() const;
-  [[nodiscard]] bool has_firmware_uuid() const {
-    return !hardware.empty() && hardware.find(':') == std::string::npos;
+  /// Whether no other machine can have this one's identities.
+  [[nodiscard]] bool is_unique() const { return never_cloned && has_firmware_uuid(); }
+  /// Whether this is another boot of that machine, or of a clone with its firmware's UUID.
+  [[nodiscard]] bool looks_like_reboot_of(const Evidence& other) const {
+    return machine == other.machine && has_firmware_uuid() && hardware == other.hardware &&
+           boot != other.boot;
   }
 
  private:
+  [[nodiscard]] bool has_firmware_uuid() const {
+    return !hardware.empty() && hardware.find(':') == std::string::npos;
+  }
   [[nodiscard]] bool knows_destroyed(const Evidence& earlier) const;
   [[nodiscard]] std::optional<std::string> doubt_of_segment(const Evidence& earlier,
                                                             const Closer& close) const;

@@ -2,26 +2,43 @@
 
 #include <utility>
 
+#include "cluster/agent/fencing/evidence.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
 /// A longer gap between two calls, or since the store's word, breaks the watch.
 constexpr std::chrono::seconds kLongestBreak{1};
 
+using Namesakes = std::vector<const protocol::MemberStatus*>;
+
+bool seem_one_machine(const protocol::MemberStatus& member, const Namesakes& namesakes) {
+  const auto evidence = Evidence::parse(member.identity.evidence);
+  return std::ranges::all_of(namesakes, [&](const auto* other) {
+    return other == &member ||
+           (!member.cloned && !other->cloned && other->identity.location == member.identity.location &&
+            Evidence::parse(other->identity.evidence).looks_like_reboot_of(evidence));
+  });
+}
+
 }  // namespace
 
 std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::ClusterStatus& status,
                                                             protocol::Time now) {
-  std::map<std::string_view, int> incarnations;
-  std::set<std::string_view> answering;
-  for (const auto& member : status.members) {
-    ++incarnations[member.identity.name];
-    if (!member.silent_for) answering.insert(member.identity.name);
-  }
+  std::map<std::string_view, Namesakes> incarnations;
+  for (const auto& member : status.members) incarnations[member.identity.name].push_back(&member);
+  const auto may_be_chosen = [&](const protocol::MemberStatus* member) {
+    return member->silent_for && seem_one_machine(*member, incarnations.at(member->identity.name));
+  };
+  const auto answers = [](const protocol::MemberStatus* member) { return !member->silent_for; };
+  std::size_t answering = 0;
+  for (const auto& [name, namesakes] : incarnations)
+    answering +=
+        std::ranges::any_of(namesakes, answers) && std::ranges::none_of(namesakes, may_be_chosen) ? 1 : 0;
   std::size_t fleet = incarnations.size();
   for (const auto& host : status.powered_off)
     fleet += hosts_.contains(host) && !incarnations.contains(host) ? 1 : 0;
-  most_are_silent_ = status.is_root && 2 * answering.size() < fleet;
+  most_are_silent_ = status.is_root && 2 * answering < fleet;
 
   const bool unbroken = now - observed_at_ <= kLongestBreak && status.epoch == epoch_;
   observed_at_ = now;
@@ -38,8 +55,7 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
     const auto since = watched_before.try_emplace(host.incarnation, now).first->second;
     watched_since_[host.incarnation] = since;
     // The store must have confirmed this root after the silence had lasted long enough.
-    if (now - status.confirmed_ago - since >= fence_after_ && incarnations[host.name] == 1)
-      due.push_back(&host);
+    if (now - status.confirmed_ago - since >= fence_after_ && may_be_chosen(&member)) due.push_back(&host);
   }
   return due;
 }

@@ -40,14 +40,14 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   policy_.set_fence_after(context_.logged.fence_after.load());
   const bool was_holding_back = policy_.most_are_silent();
   for (const auto* host : policy_.observe(status, now())) {
-    if (!attempts_.contains(host->incarnation)) start(*host);
+    if (!attempts_.contains(host->incarnation)) start(*host, status);
   }
   if (policy_.most_are_silent() && !was_holding_back) {
     context_.log.warn("most hosts are silent, so the fencing program is run for none");
   }
 }
 
-void Fencer::start(const protocol::Identity& host) {
+void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus& status) {
   const auto& config = context_.config;
   const auto running = std::count_if(attempts_.begin(), attempts_.end(),
                                      [](const auto& each) { return each.second.program.has_value(); });
@@ -73,6 +73,9 @@ void Fencer::start(const protocol::Identity& host) {
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
+  if (std::ranges::count(status.members, host.name,
+                         [](const auto& each) { return std::string_view(each.identity.name); }) > 1)
+    arguments.emplace_back("returned");
   context_.log.warn("running the fencing program for {}", member.name);
   try {
     attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",

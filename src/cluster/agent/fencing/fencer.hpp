@@ -26,7 +26,7 @@ class Fencer {
     bool confirmed = false;
   };
 
-  void start(const protocol::Identity& host);
+  void start(const protocol::Identity& host, const protocol::ClusterStatus& status);
   void follow(protocol::Incarnation incarnation, Attempt& attempt);
 
   Context& context_;
