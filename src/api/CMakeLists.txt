@@ -33,7 +33,7 @@ foreach(flavour "" -memb -mb -signal -bp -qsbr)
 endforeach()
 
 # DPDK's rte_rcu_qsbr. It is a library of its own, since its symbols take the place of librte_rcu's.
-add_library(gracetree_dpdk_calls OBJECT dpdk/calls.cpp dpdk/defer_queue.cpp dpdk/lender.cpp dpdk/variable.cpp)
+add_library(gracetree_dpdk_calls OBJECT dpdk/calls.cpp dpdk/defer_queue.cpp dpdk/handles.cpp dpdk/lender.cpp dpdk/variable.cpp)
 gracetree_configure(gracetree_dpdk_calls)
 target_link_libraries(gracetree_dpdk_calls PUBLIC gracetree_shared)
 target_compile_options(gracetree_dpdk_calls PRIVATE -fno-semantic-interposition)

@@ -12,8 +12,8 @@ Place join_as_processor(Tracker& tracker, std::string_view text) {
   const Name name = to_name(text, "a processor's name");
   tracker.segment.admit_processor();
   if (const auto place = join_or_rescue(tracker, Role::processor, name)) return *place;
-  throw Error("the domain is full: it was made with max_processors = " +
-              std::to_string(tracker.header.shape.processors));
+  throw DomainFull("the domain is full: it was made with max_processors = " +
+                   std::to_string(tracker.header.shape.processors));
 }
 
 }  // namespace

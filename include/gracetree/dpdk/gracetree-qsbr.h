@@ -20,24 +20,33 @@ extern "C" {
 struct rte_rcu_qsbr {
   uint64_t unused[2]; /* read by code that was compiled with DPDK's header */
   uint64_t magic;
-  uint64_t identity; /* new at each rte_rcu_qsbr_init() */
-  uint64_t maker;    /* the gracetree_dpdk_process in which `handle` means something */
+  uint64_t tokens;    /* the newest, until there is a domain */
+  uint64_t maker;     /* the view that may set `handle` */
+  uint64_t handle_in; /* that view, once it has */
   void* handle;
+  int64_t home_lock; /* the domain's byte of its directory, or 0 if there is no domain */
+  uint64_t home_device;
+  uint64_t home_inode;
   uint32_t max_threads;
-  char domain_name[64];
+  char domain_name[44];
 } __attribute__((aligned(64)));
 
 struct gracetree_dpdk_reader {
   uint64_t unused[2]; /* written by code that was compiled with DPDK's header */
-  uint64_t placed_in; /* the gracetree_dpdk_process in which `watch` means something, or 0 */
+  uint64_t placed_in; /* the view in which `watch` means something, or 0 */
   uint64_t online_in; /* the same while the id is online, or else 0 */
   struct gracetree_watch* watch;
-  const void* last_thread; /* tells when another thread has taken the id */
+  uint64_t place;       /* names the id's latest place in the domain, or is 0 */
+  uint32_t last_thread; /* tells when another thread has taken the id */
   bool registered;
 } __attribute__((aligned(64)));
 
-/* For the inlined calls alone. The number is random, and never 0. */
+/* For the inlined calls alone. The number is random and odd. A view is one address in one process, and is
+ * never 0. */
 extern uint64_t gracetree_dpdk_process;
+static __inline__ uint64_t gracetree_dpdk_view(const struct rte_rcu_qsbr* v) {
+  return gracetree_dpdk_process ^ (uintptr_t)v;
+}
 void gracetree_dpdk_pass_safe_point(struct rte_rcu_qsbr* v, unsigned int thread_id);
 
 /* Variables. The size is 1 if there can be no such variable. */
@@ -55,7 +64,7 @@ void rte_rcu_qsbr_thread_offline(struct rte_rcu_qsbr* v, unsigned int thread_id)
 
 static __inline__ void rte_rcu_qsbr_quiescent(struct rte_rcu_qsbr* v, unsigned int thread_id) {
   const struct gracetree_dpdk_reader* reader = (const struct gracetree_dpdk_reader*)(v + 1) + thread_id;
-  if (__builtin_expect(reader->online_in != gracetree_dpdk_process, 0) || gracetree_watch_due(reader->watch))
+  if (__builtin_expect(reader->online_in != gracetree_dpdk_view(v), 0) || gracetree_watch_due(reader->watch))
     gracetree_dpdk_pass_safe_point(v, thread_id);
 }
 

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "api/dpdk/eal.hpp"
-#include "api/dpdk/variable.hpp"
+#include "api/dpdk/handles.hpp"
 
 namespace {
 
@@ -13,16 +13,15 @@ using dpdk::Variable;
 
 constexpr std::uint32_t kMostIds = kMaxProcessors / Variable::kPlacesForAnId;
 
-[[gnu::tls_model("initial-exec")]] constinit thread_local char this_thread = 0;
+// A thread is known by a number, since a later one may have its addresses.
+constexpr std::uint32_t kUnnumbered = ~0U;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint32_t this_thread = kUnnumbered;
+constinit std::atomic<std::uint32_t> threads{0};
 
-gracetree_dpdk_reader& reader_of(rte_rcu_qsbr* v, unsigned id) {
-  return reinterpret_cast<gracetree_dpdk_reader*>(v + 1)[id];
-}
+dpdk::Reader& reader_of(rte_rcu_qsbr* v, unsigned id) { return reinterpret_cast<dpdk::Reader*>(v + 1)[id]; }
 
 // A Processor begins with its watch.
-Processor& processor_of(const gracetree_dpdk_reader& reader) {
-  return *reinterpret_cast<Processor*>(reader.watch);
-}
+Processor& processor_of(const dpdk::Reader& reader) { return *reinterpret_cast<Processor*>(reader.watch); }
 
 template <class Call>
 int or_fail(const char* name, Call call) noexcept try {
@@ -34,24 +33,20 @@ int or_fail(const char* name, Call call) noexcept try {
 }
 
 // For the calls that have no way to fail.
-Variable& variable_of(const rte_rcu_qsbr* v) noexcept try {
-  return Variable::of(*v);
+Variable& variable_of(rte_rcu_qsbr* v) noexcept try {
+  return dpdk::handle_of(*v);
 } catch (const std::exception& error) {
   host::die(error.what());
 }
 
-// False if the id is not registered. As in DPDK, no grace period then waits for it.
-[[gnu::noinline]] bool take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
-  gracetree_dpdk_reader& reader = reader_of(v, id);
-  Variable& variable = Variable::of(*v);
+// As in DPDK, no grace period waits for an id that is not registered.
+[[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
+  Variable& variable = dpdk::handle_of(*v);
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
-  if (!reader.registered) return false;
-  Processor& processor = variable.place(id);
-  variable.note_user(processor);
-  reader.watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
-  reader.placed_in = gracetree_dpdk_process;
-  reader.last_thread = &this_thread;
-  return true;
+  if (!reader_of(v, id).registered) return;
+  variable.take_over(*v, id);
+  if (this_thread == kUnnumbered) this_thread = ++threads;
+  reader_of(v, id).last_thread = this_thread;
 } catch (const std::exception& error) {
   host::die(error.what());
 }
@@ -69,7 +64,7 @@ int rte_rcu_qsbr_init(rte_rcu_qsbr* v, uint32_t max_threads) {
   const size_t bytes = rte_rcu_qsbr_get_memsize(max_threads);
   if (v == nullptr || bytes == 1) return fail(EINVAL);
   std::memset(v, 0, bytes);
-  return or_fail("rte_rcu_qsbr_init", [&] { Variable::initialise(*v, max_threads); });
+  return or_fail("rte_rcu_qsbr_init", [&] { dpdk::initialise(*v, max_threads); });
 }
 
 // The id counts as registered even if this fails, so that a program which ignores that cannot read
@@ -77,7 +72,7 @@ int rte_rcu_qsbr_init(rte_rcu_qsbr* v, uint32_t max_threads) {
 int rte_rcu_qsbr_thread_register(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
   reader_of(v, thread_id).registered = true;
-  return or_fail("rte_rcu_qsbr_thread_register", [&] { Variable::of(*v).place(thread_id); });
+  return or_fail("rte_rcu_qsbr_thread_register", [&] { dpdk::handle_of(*v); });
 }
 
 extern "C" [[noreturn]] void register_with_dpdks_header() __asm__("rte_rcu_qsbr_thread_register");
@@ -89,36 +84,49 @@ void register_with_dpdks_header() {
 
 int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
-  reader_of(v, thread_id) = {};
-  return or_fail("rte_rcu_qsbr_thread_unregister", [&] { Variable::of(*v).vacate(thread_id); });
+  if (!std::exchange(reader_of(v, thread_id).registered, false) || dpdk::lacks_domain(*v)) return 0;
+  return or_fail("rte_rcu_qsbr_thread_unregister", [&] { dpdk::handle_of(*v).evict(*v, thread_id); });
 }
 
 void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
-  gracetree_dpdk_reader& reader = reader_of(v, thread_id);
-  if (reader.placed_in != gracetree_dpdk_process || reader.last_thread != &this_thread) [[unlikely]] {
-    if (!take_over(v, thread_id)) return;
-  }
+  dpdk::Reader& reader = reader_of(v, thread_id);
+  const std::uint64_t view = gracetree_dpdk_view(v);
+  if (reader.placed_in != view || reader.last_thread != this_thread) [[unlikely]]
+    return take_over(v, thread_id);
   processor_of(reader).busy();
-  if (std::exchange(reader.online_in, gracetree_dpdk_process) == gracetree_dpdk_process)
-    processor_of(reader).quiescent();
+  if (std::exchange(reader.online_in, view) == view) processor_of(reader).quiescent();
 }
 
 void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
-  gracetree_dpdk_reader& reader = reader_of(v, thread_id);
-  if (std::exchange(reader.online_in, 0) == gracetree_dpdk_process) processor_of(reader).idle();
+  dpdk::Reader& reader = reader_of(v, thread_id);
+  const std::uint64_t online_in = std::atomic_ref(reader.online_in).load(host::kAcquire);
+  if (online_in == gracetree_dpdk_view(v)) [[likely]] {
+    processor_of(reader).idle();
+    reader.online_in = 0;
+  } else if (online_in != 0) {
+    variable_of(v).evict(*v, thread_id);
+  }
 }
 
 // As in DPDK, a quiescent state brings an id that is offline back.
 void gracetree_dpdk_pass_safe_point(rte_rcu_qsbr* v, unsigned thread_id) {
-  const gracetree_dpdk_reader& reader = reader_of(v, thread_id);
-  if (reader.online_in != gracetree_dpdk_process || reader.last_thread != &this_thread) [[unlikely]]
+  const dpdk::Reader& reader = reader_of(v, thread_id);
+  if (reader.online_in != gracetree_dpdk_view(v) || reader.last_thread != this_thread) [[unlikely]]
     return rte_rcu_qsbr_thread_online(v, thread_id);
   processor_of(reader).quiescent();
 }
 
-uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) { return variable_of(v).start().number(); }
+uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) {
+  const std::atomic_ref tokens(v->tokens);
+  for (std::uint64_t last = tokens.load(); dpdk::lacks_domain(*v);) {
+    last &= ~dpdk::kHasDomain;
+    if (tokens.compare_exchange_weak(last, last + 1)) return last + 1;
+  }
+  return variable_of(v).start().number();
+}
 
 int rte_rcu_qsbr_check(rte_rcu_qsbr* v, uint64_t token, bool wait) {
+  if (dpdk::lacks_domain(*v)) return 1;
   const Variable& variable = variable_of(v);
   return (wait ? variable.await(Ticket{token}) : variable.is_over(Ticket{token})) ? 1 : 0;
 }
@@ -131,13 +139,19 @@ void rte_rcu_qsbr_synchronize(rte_rcu_qsbr* v, unsigned thread_id) {
 
 int rte_rcu_qsbr_dump(FILE* f, rte_rcu_qsbr* v) {
   if (f == nullptr || v == nullptr) return fail(EINVAL);
+  if (dpdk::lacks_domain(*v)) {
+    std::fputs("gracetree: no id has been registered\n", f);
+    return 0;
+  }
   return or_fail("rte_rcu_qsbr_dump", [&] {
-    const Snapshot snapshot = Variable::of(*v).domain().snapshot();
+    const Snapshot snapshot = dpdk::handle_of(*v).domain().snapshot();
     std::string text = std::string("gracetree domain ") + v->domain_name + ": newest token " +
                        std::to_string(snapshot.counters.started.number()) + ", over through " +
                        std::to_string(snapshot.counters.completed.number()) + "\n";
-    for (const ProcessorInfo& reader : snapshot.processors)
-      text += "  " + reader.name + (reader.mode == Mode::busy ? ": online\n" : ": offline\n");
+    for (unsigned id = 0; id < v->max_threads; ++id) {
+      if (const dpdk::Reader& reader = reader_of(v, id); reader.registered)
+        text += "  lcore-" + std::to_string(id) + (reader.online_in != 0 ? ": online\n" : ": offline\n");
+    }
     std::fputs(text.c_str(), f);
   });
 }

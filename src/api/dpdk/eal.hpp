@@ -9,8 +9,8 @@ extern "C" {
 extern __thread int dpdk_errno __asm__("per_lcore__rte_errno");
 void* rte_zmalloc(const char* type, std::size_t bytes, unsigned alignment);
 void rte_free(void* memory);
-unsigned rte_get_next_lcore(unsigned after, int skip_main, int wrap);
-int rte_lcore_is_enabled(unsigned lcore);
+enum class LcoreRole : int { worker, off, service, registered_thread };  // NOLINT(performance-enum-size)
+LcoreRole rte_eal_lcore_role(unsigned lcore);
 cpu_set_t rte_lcore_cpuset(unsigned lcore);
 }
 

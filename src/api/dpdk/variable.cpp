@@ -2,173 +2,120 @@
 
 #include <unistd.h>
 
-#include <cstdlib>
-#include <map>
-
-#include "api/dpdk/eal.hpp"
-#include "api/dpdk/lender.hpp"
-#include "api/environment.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/segment/attachment.hpp"
-
-std::uint64_t gracetree_dpdk_process = 1;
 
 namespace gracetree::dpdk {
 namespace {
 
-constexpr std::uint64_t kMagic = 0x31'6b'64'70'64'2d'74'67;
-constexpr std::string_view kNamePrefix = "rte_rcu_qsbr.";
-constexpr Ticket kFirstTicket{1};  // as DPDK's first token
-constexpr unsigned kPlacesAtATime = 128;
-
-// DPDK has no call that ends a variable, so a handle lasts until its address is initialised again.
-struct Handles {
-  std::mutex mutex;  // also for each Variable's readers
-  std::map<const rte_rcu_qsbr*, std::unique_ptr<Variable>> by_address;
-  Lender* lender = nullptr;
-};
-constinit Handles* handles = nullptr;
-
-std::uint64_t random_number() noexcept {
-  std::uint64_t number = 0;
-  if (getentropy(&number, sizeof number) != 0) host::die("cannot get a random number");
-  return number | 1;
-}
-
-// The child of a fork() starts afresh, as a secondary process does. The allocator may be locked here.
-void begin_process() {
-  gracetree_dpdk_process = random_number();
-  alignas(Handles) static constinit std::array<std::byte, sizeof(Handles)> storage{};
-  handles = new (storage.data()) Handles;
-}
-
-[[gnu::constructor]] void load() {
-  begin_process();
-  if (pthread_atfork(nullptr, nullptr, begin_process) != 0) host::die("cannot register the fork handler");
-}
-
-[[gnu::destructor]] void remove_names() {
-  std::unique_lock lock(handles->mutex, std::defer_lock);
-  if (!host::try_lock_briefly(lock)) return;
-  for (const auto& [address, variable] : handles->by_address) variable->remove_if_last();
-}
-
-void remove_what_killed_processes_left() {
-  for (const SegmentInfo& segment : Domain::list()) {
-    try {
-      if (!segment.in_use && segment.name.starts_with(kNamePrefix)) Domain::remove_if_abandoned(segment.name);
-    } catch (const Error&) {
-      continue;  // another user's
-    }
-  }
-}
-
-// As for DPDK's own control threads. Empty, which gives the default, if the lcores have every core.
-std::vector<unsigned> cores_without_lcores() {
-  std::vector<unsigned> cores = host::service_cores({}).list;
-  for (unsigned lcore = rte_get_next_lcore(~0U, 0, 0); rte_lcore_is_enabled(lcore) != 0;
-       lcore = rte_get_next_lcore(lcore, 0, 0)) {
-    const cpu_set_t taken = rte_lcore_cpuset(lcore);
-    std::erase_if(cores, [&](unsigned core) { return CPU_ISSET(core, &taken); });
-  }
-  return cores;
-}
-
-Options options_for(const rte_rcu_qsbr& shared) {
-  Options options = compat::options_from_environment();
-  if (options.housekeeping_cores.empty()) options.housekeeping_cores = cores_without_lcores();
-  options.heap_bytes = 1;
-  options.max_processors = Variable::kPlacesForAnId * shared.max_threads;
-  options.sharing = Sharing::never_yield;
-  options.housekeeping = false;  // until some reader has gone online
-  options.first_ticket = kFirstTicket;
-  // A process with another /dev/shm would otherwise read in a domain of its own, unprotected.
-  options.create = shared.magic != kMagic;
-  return options;
-}
-
-// The caller holds the lock.
-Variable& open_handle(const rte_rcu_qsbr& shared) {
-  const host::CancellationHeld held;
-  auto made = std::make_unique<Variable>(shared);
-  if (handles->lender == nullptr) {
-    handles->lender = new Lender(host::Attachment::of(made->domain()).tracker.segment.service_cores());
-    remove_what_killed_processes_left();
-  }
-  std::unique_ptr<Variable>& entry = handles->by_address[&shared];
-  if (std::unique_ptr<Variable> earlier = std::exchange(entry, std::move(made))) {
-    earlier->remove_if_last();
-    handles->lender->run([&] { earlier.reset(); });
-  }
-  return *entry;
-}
-
-// Stops soon after it meets an id that is online and late, since the check then fails anyway.
+// Evicts the ids that linger offline, and finishes their climbs, until it meets one that is online and late.
+// It goes by watermarks, since a climber can drop the advice that a processor lingers.
 void evict_offline_ids(const host::Tree& tree, Ticket ticket) noexcept {
   bool late = false;
-  host::Descent descent{
-      .ticket = ticket, .only_sampled = true, .on_late = [&](const host::LateReader&) { late = true; }};
+  host::Descent descent{.ticket = ticket, .on_late = [&](const host::LateReader&) { late = true; }};
   do {
-    descent.budget = kPlacesAtATime;
+    descent.budget = 1;
     descent.run(tree);
   } while (descent.from != 0 && !late);
 }
 
 }  // namespace
 
-void Variable::initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
-  shared.identity = random_number();
-  shared.max_threads = ids;
-  const std::string name =
-      std::string(kNamePrefix) + std::to_string(getpid()) + "." + std::to_string(shared.identity >> 32);
-  name.copy(shared.domain_name, sizeof shared.domain_name - 1);
-  const std::scoped_lock lock(handles->mutex);
-  shared.handle = &open_handle(shared);
-  shared.maker = gracetree_dpdk_process;
-  shared.magic = kMagic;
-}
-
-Variable& Variable::attach(const rte_rcu_qsbr& shared) {
-  if (shared.magic != kMagic)
-    throw Error(
-        "the variable was not made by gracetree's rte_rcu_qsbr_init; link gracetree-dpdk before DPDK's "
-        "shared libraries");
-  const std::scoped_lock lock(handles->mutex);
-  const auto found = handles->by_address.find(&shared);
-  if (found != handles->by_address.end() && found->second->identity_ == shared.identity)
-    return *found->second;
-  return open_handle(shared);
-}
-
-Variable::Variable(const rte_rcu_qsbr& shared)
-    : identity_(shared.identity),
-      domain_(Domain::open(shared.domain_name, options_for(shared))),
+Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mutex)
+    : lender_(lender),
+      mutex_(mutex),
+      domain_(std::move(domain)),
       tracker_(host::Attachment::of(domain_).tracker),
-      readers_(shared.max_threads) {}
-
-Processor& Variable::place(unsigned id) {
-  const host::CancellationHeld held;
-  const std::scoped_lock lock(handles->mutex);
-  if (!readers_[id])
-    handles->lender->run(
-        [&] { readers_[id] = std::make_unique<Processor>(domain_, "lcore-" + std::to_string(id)); });
-  return *readers_[id];
+      processors_(ids) {
+  host::Attachment::of(domain_).stall_detector.watch([this, &mutex](host::Instant) {
+    if (const std::unique_lock lock(mutex, std::try_to_lock); lock) give_up_places();
+    return std::nullopt;
+  });
 }
 
-void Variable::vacate(unsigned id) {
-  const host::CancellationHeld held;
-  const std::scoped_lock lock(handles->mutex);
-  if (readers_[id]) handles->lender->run([&] { readers_[id].reset(); });
+void Variable::inherit_online_ids(rte_rcu_qsbr& copy) noexcept {
+  for (unsigned id = 0; id < copy.max_threads; ++id) {
+    Reader& reader = readers_of(copy)[id];
+    reader.placed_in = 0;
+    if (reader.online_in == 0) continue;
+    if (!try_placing(id)) host::die("a new domain has no place for an id");
+    go_online(copy, id);
+  }
 }
 
-void Variable::note_user(Processor& processor) {
+void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
+  const host::CancellationHeld held;
   keep_house();
-  const auto place = reinterpret_cast<host::PlaceRecord*>(processor.watch().section) -
-                     tracker_.segment.tracking.places.data();
-  host::Racy<host::Identity>& shown = tracker_.roster.actor(static_cast<host::ActorId>(place)).identity;
+  const Reader& reader = readers_of(shared)[id];
+  for (const host::Instant begin = host::now(); host::now() - begin < host::kLockPatience;
+       host::back_off(host::now() - begin, host::kLockPatience)) {
+    const std::scoped_lock lock(mutex_);
+    const SharedLock shared_lock(shared);
+    if (!try_placing(id)) continue;
+    const std::uint64_t earlier = reader.place;
+    // A thread may still be in a call on a place that is online, so that place stays its process's.
+    const Mode left_as = reader.online_in != 0 ? Mode::idle : Mode::offline;
+    go_online(shared, id);
+    if (earlier != reader.place) evict_place(earlier, left_as);
+    return;
+  }
+  throw Error("stopped processes hold every place of " + domain_.name() + "; continue or end them");
+}
+
+void Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
+  const SharedLock lock(shared);
+  Reader& reader = readers_of(shared)[id];
+  reader.placed_in = reader.online_in = 0;
+  evict_place(reader.place, Mode::idle);
+}
+
+bool Variable::try_placing(unsigned id) try {
+  if (!processors_[id])
+    lender_.run(
+        [&] { processors_[id] = std::make_unique<Processor>(domain_, "lcore-" + std::to_string(id)); });
+  return true;
+} catch (const host::DomainFull&) {
+  give_up_places();
+  return false;
+}
+
+// The processor may have been evicted, so it begins from offline. A stall report is to give the calling
+// thread.
+void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
+  Processor& processor = *processors_[id];
+  host::Racy<host::Identity>& shown = tracker_.roster.actor(place_of(processor)).identity;
   host::Identity identity = shown.load();
   identity.thread = gettid();
   shown.store(identity);
+  processor.offline();
+  processor.busy();
+  Reader& reader = readers_of(shared)[id];
+  reader.place = tracker_.roster.life(place_of(processor)).token(place_of(processor));
+  reader.watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
+  reader.last_thread = 0;
+  reader.placed_in = gracetree_dpdk_view(&shared);
+  // Pairs with the load in rte_rcu_qsbr_thread_offline(), by a thread whose id a copy has inherited.
+  std::atomic_ref(reader.online_in).store(reader.placed_in, host::kRelease);
+}
+
+// The SharedLock keeps the place from passing to another id meanwhile.
+void Variable::evict_place(std::uint64_t life_token, Mode shown) const noexcept {
+  if (!tracker_.roster.goes_on(life_token)) return;
+  const auto place = static_cast<host::ActorId>(life_token & host::kActorMask);
+  tracker_.tree.record_of(place).section.store(host::SectionState::kOut);
+  tracker_.tree.leave(place);
+  tracker_.roster.actor(place).mode.store(shown);
+}
+
+host::ActorId Variable::place_of(Processor& processor) const noexcept {
+  return tracker_.tree.place_of(*processor.watch().word);
+}
+
+void Variable::give_up_places() {
+  for (std::unique_ptr<Processor>& processor : processors_) {
+    if (processor && tracker_.roster.actor(place_of(*processor)).mode.load() == Mode::offline)
+      lender_.run([&] { processor.reset(); });
+  }
 }
 
 Ticket Variable::start() const noexcept {
@@ -184,7 +131,7 @@ bool Variable::is_over(Ticket ticket) const noexcept {
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
   keep_house();
-  if (top.sampled) evict_offline_ids(tracker_.tree, ticket);
+  evict_offline_ids(tracker_.tree, ticket);
   return tracker_.grace.poll(ticket);
 }
 

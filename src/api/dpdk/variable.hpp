@@ -1,11 +1,16 @@
-// One process's handle of an rte_rcu_qsbr. The variable itself may lie in memory that processes share, and
-// holds the name of a domain, which each of them opens at its first use.
+// One view's handle of an rte_rcu_qsbr: its domain, and a processor for each id that has gone online there.
+//
+// A Reader record names the one place that stands for its id. Whoever takes the id elsewhere, or ends it,
+// evicts that place from the tree, since its process may be stopped. The place's own thread finds the record
+// changed at its next call. Until then a late report can only make the word active under a state that any
+// descent evicts.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "gracetree/dpdk/gracetree-qsbr.h"
+#include "api/dpdk/lender.hpp"
+#include "api/dpdk/shared.hpp"
 #include "gracetree/processor.hpp"
 #include "host/segment/tracker.hpp"
 
@@ -13,21 +18,22 @@ namespace gracetree::dpdk {
 
 class Variable {
  public:
-  // An id may leave a place behind in a process that it has moved from, so each has two.
+  // An id that moves leaves a place behind, until the next patrol of the process that it has moved from.
   static constexpr unsigned kPlacesForAnId = 2;
-
-  // Makes the variable anew. These three throw Error.
-  static void initialise(rte_rcu_qsbr& shared, std::uint32_t ids);
-  static Variable& of(const rte_rcu_qsbr& shared) {
-    return shared.maker == gracetree_dpdk_process ? *static_cast<Variable*>(shared.handle) : attach(shared);
+  static constexpr unsigned places_for(unsigned ids) {
+    return std::min<unsigned>(kPlacesForAnId * ids + kSparePlaces, kMaxProcessors);
   }
-  explicit Variable(const rte_rcu_qsbr& shared);
 
-  // The id's processor in this process, which is made if there is none. Throws Error.
-  Processor& place(unsigned id);
-  void vacate(unsigned id);
-  // The calling thread is about to use the processor, and is the one that a stall report should give.
-  void note_user(Processor& processor);
+  // `mutex` guards the lender and the processors. It is held to make this, to destroy it, and for the next
+  // call.
+  Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mutex);
+  // For a copy of a variable. Ends the program if it cannot.
+  void inherit_online_ids(rte_rcu_qsbr& copy) noexcept;
+
+  // Brings a registered id online for the calling thread, wherever it was. Throws Error.
+  void take_over(rte_rcu_qsbr& shared, unsigned id);
+  // Takes an id offline, wherever it is.
+  void evict(rte_rcu_qsbr& shared, unsigned id) noexcept;
 
   Ticket start() const noexcept;
   // Sees at once every reader that has reported or gone offline, as DPDK's tables expect.
@@ -39,13 +45,21 @@ class Variable {
   void remove_if_last() const noexcept;
 
  private:
-  static Variable& attach(const rte_rcu_qsbr& shared);
+  static constexpr unsigned kSparePlaces = 56;  // for stopped processes, which have no patrol
+
+  bool try_placing(unsigned id);
+  void go_online(rte_rcu_qsbr& shared, unsigned id) noexcept;
+  // `shown` is Mode::offline if the place is to be given up.
+  void evict_place(std::uint64_t life_token, Mode shown) const noexcept;
+  host::ActorId place_of(Processor& processor) const noexcept;
+  void give_up_places();
   void keep_house() const noexcept;
 
-  std::uint64_t identity_;
+  Lender& lender_;
+  std::mutex& mutex_;
   Domain domain_;
   host::Tracker& tracker_;
-  std::vector<std::unique_ptr<Processor>> readers_;  // by id. The Lender makes and destroys them
+  std::vector<std::unique_ptr<Processor>> processors_;  // by id. The Lender makes and destroys them
 };
 
 }  // namespace gracetree::dpdk

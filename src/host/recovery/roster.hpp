@@ -45,6 +45,11 @@ struct Place {
 enum class Role : std::uint8_t { processor, service, rescuer };
 inline constexpr unsigned kRescuers = 4;
 
+// No place is left for a processor.
+struct DomainFull : Error {
+  using Error::Error;
+};
+
 Name to_name(std::string_view text, const char* what);
 inline std::string_view text_of(const Name& name) { return name.data(); }  // the last byte is always 0
 

@@ -101,7 +101,7 @@ std::optional<FileId> Segment::rely_on_home() const noexcept {
 void Segment::admit_processor() const {
   if (locks_home_ || holdings.header->home.make_void()) return;
   throw Error(
-      "a processor of a cluster's member must lock the directory in which its domain was made, and " +
+      "a processor of this domain must lock the directory in which the domain was made, and " +
       directory_.string() +
       " is another or cannot be locked; mount that directory and not only the file, and let the process "
       "read it and call close_range");

@@ -111,6 +111,7 @@ TEST_F(Dpdk, AnIdStaysOnlineAfterItsThreadHasEnded) {
 
 TEST_F(Dpdk, AStalledLcoreIsNamedWithItsThread) {
   std::promise<Report> named;
+  ASSERT_EQ(rte_rcu_qsbr_thread_register(v, 7), 0);
   const Domain watcher = Domain::open(
       v->domain_name, {.create = false, .on_report = [&](const Report& report) { named.set_value(report); }});
   go_online(7);
@@ -136,6 +137,7 @@ TEST_F(Dpdk, AnotherProcesssReaderHoldsATokenUntilItIsKilled) {
 }
 
 TEST_F(Dpdk, AProcessThatCannotFindTheDomainIsRefused) {
+  go_online(1);
   Domain::remove(v->domain_name);
   EXPECT_EXIT(_exit(rte_rcu_qsbr_thread_register(v, 0)), testing::ExitedWithCode(1), "there is no domain");
 }

@@ -1,0 +1,220 @@
+#include "api/dpdk/handles.hpp"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <limits>
+#include <map>
+
+#include "api/dpdk/eal.hpp"
+#include "api/environment.hpp"
+#include "host/os/cancellation.hpp"
+#include "host/os/threads.hpp"
+#include "host/segment/attachment.hpp"
+
+std::uint64_t gracetree_dpdk_process = 1;
+
+namespace gracetree::dpdk {
+namespace {
+
+constexpr std::string_view kNamePrefix = "rte_rcu_qsbr.";
+constexpr std::uint64_t kFirstToken = 1;  // as DPDK's
+// A process that exits removes the domain's name a moment before it lets go of the domain.
+constexpr std::chrono::seconds kExitPatience{5};
+
+// DPDK has no call that ends a variable, so a handle lasts until its address is initialised again.
+struct Handles {
+  std::mutex mutex;  // also for each Variable's processors. Taken before a SharedLock
+  std::map<const rte_rcu_qsbr*, std::vector<std::unique_ptr<Variable>>> by_address;
+  Lender* lender = nullptr;
+};
+constinit Handles* handles = nullptr;
+
+std::uint64_t random_number() noexcept {
+  std::uint64_t number = 0;
+  if (getentropy(&number, sizeof number) != 0) host::die("cannot get a random number");
+  return number | 1;
+}
+
+// The child of a fork() starts afresh, as a secondary process does. The allocator may be locked here.
+void begin_process() {
+  gracetree_dpdk_process = random_number();
+  alignas(Handles) static constinit std::array<std::byte, sizeof(Handles)> storage{};
+  handles = new (storage.data()) Handles;
+}
+
+[[gnu::constructor]] void load() {
+  begin_process();
+  if (pthread_atfork(nullptr, nullptr, begin_process) != 0) host::die("cannot register the fork handler");
+}
+
+[[gnu::destructor]] void remove_names() {
+  std::unique_lock lock(handles->mutex, std::defer_lock);
+  if (!host::try_lock_briefly(lock)) return;
+  for (const auto& [address, variables] : handles->by_address) {
+    for (const auto& variable : variables) variable->remove_if_last();
+  }
+}
+
+void remove_what_killed_processes_left() {
+  for (const SegmentInfo& segment : Domain::list()) {
+    try {
+      if (!segment.in_use && segment.name.starts_with(kNamePrefix)) Domain::remove_if_abandoned(segment.name);
+    } catch (const Error&) {
+      continue;  // another user's
+    }
+  }
+}
+
+// As for DPDK's own control threads. Empty, which gives the default, if the lcores have every core.
+std::vector<unsigned> cores_without_lcores() {
+  std::vector<unsigned> cores = host::service_cores({}).list;
+  for (const LcoreRole role : {LcoreRole::worker, LcoreRole::service, LcoreRole::registered_thread}) {
+    for (unsigned lcore = 0; lcore < CPU_SETSIZE; ++lcore) {
+      if (rte_eal_lcore_role(lcore) != role) continue;
+      const cpu_set_t own = rte_lcore_cpuset(lcore);
+      const auto is_taken = [&](unsigned core) { return CPU_ISSET(core, &own); };
+      // The other roles are often left to float over all the spare cores.
+      if (role == LcoreRole::worker || !std::ranges::all_of(cores, is_taken)) std::erase_if(cores, is_taken);
+    }
+  }
+  return cores;
+}
+
+Options options_for(const rte_rcu_qsbr& shared) {
+  Options options = compat::options_from_environment();
+  if (options.housekeeping_cores.empty()) options.housekeeping_cores = cores_without_lcores();
+  options.heap_bytes = 1;
+  options.max_processors = Variable::places_for(shared.max_threads);
+  options.sharing = Sharing::never_yield;
+  options.housekeeping = false;  // until some reader has gone online
+  return options;
+}
+
+bool is_private_memory(const void* address) {
+  const auto sought = reinterpret_cast<std::uintptr_t>(address);
+  std::ifstream maps("/proc/thread-self/maps");
+  maps.imbue(std::locale::classic());
+  std::uintptr_t begin = 0;
+  std::uintptr_t end = 0;
+  char dash = 0;
+  for (std::string rights; maps >> std::hex >> begin >> dash >> end >> rights;) {
+    if (begin <= sought && sought < end) return rights.ends_with('p');
+    maps.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
+  throw Error("cannot find the variable in /proc/thread-self/maps");
+}
+
+// No earlier domain has given out a token past this, since each start takes more than a nanosecond.
+Ticket ticket_of_this_moment() {
+  if (!host::learn_clock_offset()) host::throw_errno("cannot read the clock's offset", errno);
+  return Ticket{static_cast<std::uint64_t>(host::now().time_since_epoch().count())};
+}
+
+// The caller holds the SharedLock. If it is killed here, `home_lock` tells the next to begin again.
+Domain make_domain(rte_rcu_qsbr& shared) {
+  const std::atomic_ref tokens(shared.tokens);
+  // Pairs with the swap of a start that needs no domain, so that readers see what was unlinked before that.
+  const std::uint64_t before = tokens.fetch_or(kHasDomain);
+  std::atomic_ref(shared.home_lock).store(0);
+  try {
+    Options options = options_for(shared);
+    options.first_ticket = (before & kHasDomain) != 0 ? ticket_of_this_moment() : Ticket{before};
+    const std::string name =
+        std::string(kNamePrefix) + std::to_string(getpid()) + "." + std::to_string(random_number() >> 32);
+    Domain domain = Domain::open(name, options);
+    const host::FileId home =
+        host::Attachment::of(domain).tracker.segment.rely_on_home().value_or(host::FileId{});
+    shared.domain_name[name.copy(shared.domain_name, sizeof shared.domain_name - 1)] = '\0';
+    shared.home_device = home.device;
+    shared.home_inode = home.inode;
+    for (Reader& reader : readers_of(shared)) reader.place = 0;
+    std::atomic_ref(shared.home_lock).store(host::identity_lock_offset(domain.id()));
+    return domain;
+  } catch (const std::exception&) {
+    tokens.store(before);
+    throw;
+  }
+}
+
+// Only with proof, or a process with another /dev/shm would read in a domain of its own, unprotected.
+bool has_no_user(const rte_rcu_qsbr& shared) try {
+  return !host::Home::is_locked(kDefaultDirectory, {shared.home_device, shared.home_inode}, shared.home_lock);
+} catch (const Error&) {
+  return false;
+}
+
+Domain open_domain(rte_rcu_qsbr& shared) {
+  const SharedLock lock(shared);
+  Options options = options_for(shared);
+  options.create = false;
+  for (const host::Instant begin = host::now(); shared.home_lock != 0;) {
+    try {
+      return Domain::open(shared.domain_name, options);
+    } catch (const Error&) {
+      if (has_no_user(shared)) break;
+      if (host::now() - begin > kExitPatience) throw;
+    }
+    host::back_off(host::now() - begin, kExitPatience);
+  }
+  return make_domain(shared);
+}
+
+// Another thread may have held the original's mutex as it was copied.
+void part_from_original(rte_rcu_qsbr& copy) {
+  host::make_robust(mutex_of(copy));
+  copy.home_lock = 0;
+}
+
+void end_handle(std::unique_ptr<Variable>& variable) {
+  variable->remove_if_last();
+  handles->lender->run([&] { variable.reset(); });
+}
+
+}  // namespace
+
+void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
+  shared.max_threads = ids;
+  shared.tokens = kFirstToken;
+  shared.maker = gracetree_dpdk_view(&shared);
+  host::make_robust(mutex_of(shared));
+  shared.magic = kMagic;
+  const host::CancellationHeld held;
+  const std::scoped_lock lock(handles->mutex);
+  if (auto earlier = handles->by_address.extract(&shared))
+    std::ranges::for_each(earlier.mapped(), end_handle);
+}
+
+Variable& find_handle(rte_rcu_qsbr& shared) {
+  if (shared.magic != kMagic)
+    throw Error(
+        "the variable was not made by gracetree's rte_rcu_qsbr_init; link gracetree-dpdk before DPDK's "
+        "shared libraries");
+  const std::scoped_lock lock(handles->mutex);
+  auto& known = handles->by_address[&shared];
+  for (const auto& variable : known) {
+    if (host::identity_lock_offset(variable->domain().id()) == shared.home_lock) return *variable;
+  }
+
+  const host::CancellationHeld held;
+  const std::uint64_t view = gracetree_dpdk_view(&shared);
+  const bool is_copy = shared.maker != view && is_private_memory(&shared);
+  if (is_copy) part_from_original(shared);
+  if (handles->lender == nullptr) {
+    remove_what_killed_processes_left();
+    handles->lender = new Lender(host::service_cores(options_for(shared).housekeeping_cores));
+  }
+  auto made =
+      std::make_unique<Variable>(open_domain(shared), shared.max_threads, *handles->lender, handles->mutex);
+  if (is_copy) made->inherit_online_ids(shared);
+  Variable& variable = *known.emplace_back(std::move(made));
+  if (is_copy || shared.maker == view) {
+    shared.maker = view;
+    shared.handle = &variable;
+    std::atomic_ref(shared.handle_in).store(view, host::kRelease);
+  }
+  return variable;
+}
+
+}  // namespace gracetree::dpdk

@@ -1,0 +1,50 @@
+// An rte_rcu_qsbr's own memory, which says which domain serves it and where each id is online.
+//
+// A program may share that memory between processes, copy it by fork(), or move it. So its pointers and marks
+// each name a *view*, which is one address in one process, and mean nothing in any other.
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <cerrno>
+#include <span>
+
+#include "gracetree/dpdk/gracetree-qsbr.h"
+
+namespace gracetree::dpdk {
+
+using Reader = gracetree_dpdk_reader;
+
+inline constexpr std::uint64_t kMagic = 0x32'6b'64'70'64'2d'74'67;
+// In `tokens`, from the first registration on. The domain then counts them.
+inline constexpr std::uint64_t kHasDomain = std::uint64_t{1} << 63;
+
+inline std::span<Reader> readers_of(rte_rcu_qsbr& shared) {
+  return {reinterpret_cast<Reader*>(&shared + 1), shared.max_threads};
+}
+
+// Held to open or make the domain, and to take a place or evict one. Lies where DPDK has a bit for each id.
+inline pthread_mutex_t& mutex_of(rte_rcu_qsbr& shared) {
+  return *reinterpret_cast<pthread_mutex_t*>(std::to_address(readers_of(shared).end()));
+}
+
+class SharedLock {
+ public:
+  explicit SharedLock(rte_rcu_qsbr& shared) : mutex_(mutex_of(shared)) {
+    if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+  }
+  ~SharedLock() { pthread_mutex_unlock(&mutex_); }
+  SharedLock(const SharedLock&) = delete;
+  SharedLock& operator=(const SharedLock&) = delete;
+
+ private:
+  pthread_mutex_t& mutex_;
+};
+
+// Whether no id has ever been registered, so that every token is over.
+inline bool lacks_domain(rte_rcu_qsbr& shared) {
+  return (std::atomic_ref(shared.tokens).load() & kHasDomain) == 0 && shared.magic == kMagic;
+}
+
+}  // namespace gracetree::dpdk
