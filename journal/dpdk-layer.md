@@ -8,11 +8,11 @@ comes first in the link can take their place. The interface differs from a domai
 | A program has many variables, and a writer may wait on one while it is online in another | One default domain, as for liburcu, would deadlock there | A named domain for each. The variable holds the name, so a secondary process finds it |
 | An id belongs to no thread. DPDK's own tests register on one thread, report on a second and unregister on a third | A processor for each thread and id loses a section that passes between threads, and ends one whose thread ends | One library thread takes all the places and lends them. Only the process's end is then a death |
 | A writer may report once and then wait while it is online | A starter that was paused can set a copy of the number back. The writer would miss its own token and wait for itself | Lent processors read the original number, one line for all, as DPDK's readers do |
-| A check that does not wait must see every report made so far, or `rte_hash_add_key` fails with a free slot due | A poll samples lingering processors more and more rarely | Each check samples at once, up to 128 places |
+| A check that does not wait must see every report made so far, or `rte_hash_add_key` fails with a free slot due | A poll samples lingering processors more and more rarely | Each check descends at once, as far as the first id that is late |
 
 The defer queue is not a kind of free. A table's free function is only as thread-safe as the table's writers, so it cannot run on a library thread.
 
-Two mistakes would leave readers unprotected, so both are refused. A process that cannot find the domain does not make another. And our header registers
+Two mistakes would leave readers unprotected, so both are refused. A process that cannot find the domain makes another only with proof that no process has it. And our header registers
 under a symbol of its own, so a call of DPDK's symbol shows a reader whose inlined reports we would never see.
 
 **Checked** by hand with DPDK 22.11's `rcu_qsbr_autotest`, `hash_autotest` and `lpm_autotest`, unchanged, on five lcores with Debian's libraries. All pass,
