@@ -107,7 +107,8 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                                   resume_.restoring != 0,
                                   membership_.state() == State::joined,
                                   applier_.cached(),
-                                  {context_.is_coordinator() ? 0 : folder_.identity().lineage}},
+                                  {context_.is_coordinator() ? 0 : folder_.identity().lineage},
+                                  applier_.stands_by_cache()},
                                  *this, now());
   if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
