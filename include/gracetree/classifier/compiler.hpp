@@ -13,7 +13,8 @@ namespace gracetree::classifier {
 
 // Compiles the table, unless that would gain little. It takes about 2 µs a rule, mostly outside sections, and
 // delays no writer. Gives Status::conflict if changes got in the way, and Status::heap_full if the form would
-// take over half of the heap's free room.
+// take over half of the heap's free room. Status::memory_full means that its plan would take too much private
+// memory.
 Status compile(const Table& table, Processor& processor);
 
 // Calls compile() on a thread of its own, for at most a third of the time, whenever changes have made that

@@ -5,6 +5,7 @@
 #include "classifier/forest/link_log.hpp"
 #include "classifier/table/directory.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
+#include "host/os/memory_limits.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -57,6 +58,14 @@ std::uint64_t largest_forest(const Domain& domain, std::uint64_t rules) {
   if (!is_members(domain)) return kReachOfEdge;
   const std::uint64_t lent = rules <= kMostRulesOfBorrower ? kLentBytes : 0;
   return std::min(std::max(room_for_forests(domain), lent) / 2, kReachOfEdge);
+}
+
+// A member's heap has room for two tables and their old versions. A program's own may just hold its rules.
+std::uint64_t room_for_plans(const Domain& domain) {
+  constexpr std::uint64_t kForSmallTables = 32 << 20;
+  const std::uint64_t heap = domain.counters().heap_bytes - room_for_forests(domain);
+  const std::uint64_t share = is_members(domain) ? heap / 4 * 3 : 2 * heap;
+  return std::min(std::max(share, kForSmallTables), host::MemoryLimits().room());
 }
 
 ForestClaim::ForestClaim(const Table& table, std::uint64_t rules, std::uint64_t bytes) : table_(table) {

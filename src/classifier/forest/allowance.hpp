@@ -18,6 +18,9 @@ std::uint64_t room_for_forests(const Domain& domain);
 // The most that one forest may take. That leaves room for its successor.
 std::uint64_t largest_forest(const Domain& domain, std::uint64_t rules);
 
+// The private memory that the plans of all the domain's tables may take together.
+std::uint64_t room_for_plans(const Domain& domain);
+
 // Counts a forest from before its block is allocated until it is in its table, or has been given up.
 class ForestClaim {
  public:

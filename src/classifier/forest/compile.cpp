@@ -32,6 +32,12 @@ bool may_fit(const Domain& domain, const Division& division, std::uint64_t rules
   return least < largest_forest(domain, rules) && heap_can_spare(domain, least + sizeof(LinkLog));
 }
 
+ForestDraft begin_draft(const Domain& domain, const Index& index, const Division& division,
+                        std::uint64_t rules) {
+  limit_scratch(room_for_plans(domain));
+  return {index, division, std::min(largest_forest(domain, rules), domain.counters().heap_bytes / 2)};
+}
+
 Draft allocate(const Table& table, Processor& processor, Structure structure, std::size_t bytes) {
   return TableAccess::takes_extent(table, bytes) ? processor.allocate_extent(bytes, structure)
                                                  : processor.allocate(bytes, structure);
@@ -64,16 +70,17 @@ class Compilation {
         processor_(processor),
         stop_(stop) {}
 
-  Status run() {
+  Status run() try {
     if (const Status status = begin(); status != Status::ok || !draft_) return status;
     for (unsigned part = 0; part < parts_; ++part) {
       const Guard guard(processor_);
       if (!read_log()) return Status::conflict;
-      draft_->copy_part(index_, part, parts_);
+      if (!draft_->copy_part(index_, part, parts_)) return give_up(Status::heap_full);
     }
     draft_->plan([this] { return poll(); });
     if (!poll()) return Status::conflict;
     const std::uint64_t bytes = draft_->capacity(changed_.size());
+    if (bytes > largest_forest(domain_, table_.totals().rules)) return give_up(Status::heap_full);
     const ForestClaim claim(table_, table_.totals().rules, bytes);
     if (!claim.is_granted() || !heap_can_spare(domain_, bytes)) return Status::heap_full;
     Draft block = allocate(table_, processor_, structure_, bytes);
@@ -89,11 +96,19 @@ class Compilation {
         return Status::conflict;
     } while (!changed_.empty());
     return publish(block);
+  } catch (const std::bad_alloc&) {
+    return give_up(Status::memory_full);
   }
 
   bool is_divided() const { return draft_ && draft_->is_divided(); }
+  bool is_too_large() const { return is_too_large_; }
 
  private:
+  Status give_up(Status shortage) {
+    is_too_large_ = true;
+    return shortage;
+  }
+
   // Leaves no draft if there is nothing to compile.
   Status begin() {
     const Guard guard(processor_);
@@ -123,7 +138,7 @@ class Compilation {
     structure_ = root->structure;
     parts_ = index.bucket_count / kBucketsInSection + 1;
     most_changed_ = 4 * rules + (1 << 16);
-    draft_.emplace(index, *division);
+    draft_.emplace(begin_draft(domain_, index, *division, rules));
     return Status::ok;
   }
 
@@ -212,6 +227,7 @@ class Compilation {
   std::uint64_t most_changed_ = 0;  // after this many more records, writers are taken to be faster
   std::vector<SlotPosition> changed_;
   bool ended_ = false;
+  bool is_too_large_ = false;
 };
 
 }  // namespace
@@ -221,8 +237,8 @@ std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& 
   const Index index = root.index_in(table.domain().base());
   const std::optional<Division> division = Division::of(index, rules);
   if (!division || !may_fit(table.domain(), *division, rules)) return nullptr;
-  ForestDraft draft(index, *division);
-  draft.copy_all(index, rules, threads);
+  ForestDraft draft = begin_draft(table.domain(), index, *division, rules);
+  if (!draft.copy_all(index, rules, threads)) return nullptr;
   draft.plan([] { return true; }, threads);
   const std::uint64_t bytes = draft.capacity(0);
   auto claim = std::make_unique<ForestClaim>(table, rules, bytes);
@@ -248,7 +264,7 @@ void drop_compiled_form(const Table& table, Processor& processor, std::uint64_t 
 Compiled compile(const Table& table, Processor& processor, const std::stop_token& stop) {
   if (table.domain().inherited()) return {Status::invalid};
   Compilation compilation(table, processor, stop);
-  return {compilation.run(), compilation.is_divided()};
+  return {compilation.run(), compilation.is_divided(), compilation.is_too_large()};
 }
 
 Status compile(const Table& table, Processor& processor) { return compile(table, processor, {}).status; }

@@ -55,7 +55,8 @@ class Compiler::Impl {
   static constexpr auto kLongestNap = 100ms;     // huge pages cannot wait for the end of a rest
   static constexpr int kRestForLittleGain = 19;  // times the work
   static constexpr auto kLongestRest = 60s;
-  static constexpr auto kIdleLife = 10s;  // a process may keep hundreds of tables
+  static constexpr auto kIdleLife = 10s;           // a process may keep hundreds of tables
+  static constexpr unsigned kTriesIfTooLarge = 3;  // other tables' plans may have had the memory
 
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
@@ -74,17 +75,19 @@ class Compiler::Impl {
     running_ = false;
   }
 
-  // A divided forest gains little, and its plan reads the whole table.
+  // A divided forest gains little, and its plan reads the whole table. False if the work must be repeated
+  // even though the table stays as it is.
   bool compile_and_set_rest(const std::stop_token& stop) {
     const Clock::time_point start = Clock::now();
     const auto work_before = host::thread_cpu_time();
-    const auto [status, is_divided] = compile_once(stop);
+    const auto [status, is_divided, is_too_large] = compile_once(stop);
     const Clock::duration work(host::thread_cpu_time() - work_before);
     const Clock::time_point end = Clock::now();
     const bool lacks_memory = status == Status::heap_full || status == Status::memory_full;
     rest_ = lacks_memory ? std::min<Clock::duration>(1s + 2 * rest_, kLongestRest) : 2 * (end - start);
     next_ = end + (is_divided || lacks_memory ? std::max(rest_, kRestForLittleGain * work) : rest_);
-    return status == Status::ok;
+    times_too_large_ = is_too_large ? times_too_large_ + 1 : 0;
+    return status == Status::ok || times_too_large_ >= kTriesIfTooLarge;
   }
 
   Compiled compile_once(const std::stop_token& stop) const {
@@ -101,8 +104,9 @@ class Compiler::Impl {
 
   const Table table_;
   const TableHeader& header_;
-  Clock::time_point next_;  // only the thread uses these two
+  Clock::time_point next_;  // only the thread uses these three
   Clock::duration rest_{};
+  unsigned times_too_large_ = 0;
   bool notified_ = false;
   std::atomic<bool> due_ = false;
   std::mutex mutex_;

@@ -15,7 +15,8 @@ std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& 
 
 struct Compiled {
   Status status;
-  bool is_divided = false;  // nearly all the rules that were read are left to hashing
+  bool is_divided = false;    // nearly all the rules that were read are left to hashing
+  bool is_too_large = false;  // the forest or its plan, however much of the heap is free
 };
 
 // As the public compile(). It gives Status::conflict if it is stopped.

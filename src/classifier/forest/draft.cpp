@@ -129,16 +129,24 @@ void ForestDraft::copy(const Index& index, const IndexEntry& indexed) {
   keys_.push_back(index.rule(indexed.held)->key);
 }
 
-void ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
+// Each entry takes a lane, and capacity() adds at least half.
+bool ForestDraft::may_fit(std::array<std::size_t, 2> entries) const {
+  const std::uint64_t lanes =
+      (entries[0] * sizeof(Leaf<kIpv4Words>) + entries[1] * sizeof(Leaf<kIpv6Words>)) / kLeafLanes;
+  return lanes + lanes / 2 <= most_bytes_;
+}
+
+bool ForestDraft::copy_part(const Index& index, unsigned part, unsigned parts) {
   const auto take = [&](const IndexEntry& indexed) {
     ++rules_;
     if (!sift(index, indexed.held)) copy(index, indexed);
   };
   for_each_indexed(index, take, part, parts);
+  return may_fit({std::get<0>(families_).copied.size(), std::get<1>(families_).copied.size()});
 }
 
 // Each thread lists the rules of its part that belong in trees, and then copies them to their places.
-void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned threads) {
+bool ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned threads) {
   constexpr std::uint64_t kRulesWorthAThread = 1 << 15;
   struct alignas(64) Part {
     Scratch<IndexEntry> indexed;
@@ -159,11 +167,15 @@ void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
   });
   std::size_t keys = 0;
   for (Part& part : parts) part.first_key = std::exchange(keys, keys + part.indexed.size());
+  std::array<std::size_t, 2> entries{};
+  for (std::size_t family = 0; std::size_t & count : entries) {
+    for (Part& part : parts) count += std::exchange(part.entries[family], count);
+    ++family;
+  }
+  if (!may_fit(entries)) return false;
   keys_.resize(keys);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
-    std::size_t count = 0;
-    for (Part& part : parts) count += std::exchange(part.entries[Forest::family_of(kWords)], count);
-    family.copied.resize(count);
+    family.copied.resize(entries[Forest::family_of(kWords)]);
   });
   in_parallel(parts.size(), {}, [&](unsigned number) {
     Part& part = parts[number];
@@ -180,6 +192,7 @@ void ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
   });
   rules_ = rules;
   takes_updates_ = false;
+  return true;
 }
 
 void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {
@@ -229,6 +242,7 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
 bool ForestDraft::update(Forest& forest, const Index& index, SlotPosition position) {
   protocol::ensure(takes_updates_ && index.id() == index_id_,
                    "a draft knows the entries of each slot that it updates");
+  forest.credit_rule();
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     const auto below = [](SlotPosition limit) {
       return [limit](const Entry<kWords>& entry) { return entry.position < limit; };
@@ -240,6 +254,7 @@ bool ForestDraft::update(Forest& forest, const Index& index, SlotPosition positi
       erase_entry(forest, node.mapped(), Identity::kWithPosition);
   });
   bool fits = true;
+  forest.credit_rule();
   forest.take_in(index, {position, index.held_at(position)}, [&](const auto& entry) {
     family_of(entry).added.emplace(position, entry);
     fits = fits && insert_entry(forest, entry, Identity::kWithPosition);

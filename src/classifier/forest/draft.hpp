@@ -11,16 +11,21 @@ namespace gracetree::classifier {
 
 class ForestDraft {
  public:
-  ForestDraft(const Index& index, const Division& division)
-      : index_id_(index.id()), division_(division), cells_(division.sieve().cells()) {}
+  // The forest may take `most_bytes`. Any call throws std::bad_alloc at the limit of scratch.hpp.
+  ForestDraft(const Index& index, const Division& division, std::uint64_t most_bytes)
+      : most_bytes_(most_bytes),
+        index_id_(index.id()),
+        division_(division),
+        cells_(division.sieve().cells()) {}
 
   std::uint64_t index_id() const { return index_id_; }
   bool is_divided() const { return !division_.hashed().empty(); }
 
-  // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section.
-  void copy_part(const Index& index, unsigned part, unsigned parts);
+  // Copies the rules of one of `parts` of the index. The parts come in order, each in a read section. False
+  // once the forest is sure to be too large.
+  bool copy_part(const Index& index, unsigned part, unsigned parts);
   // The same for a whole index that nobody changes. No update() may follow.
-  void copy_all(const Index& index, std::uint64_t rules, unsigned threads);
+  bool copy_all(const Index& index, std::uint64_t rules, unsigned threads);
   // If the work is ended, the draft is of no use.
   // write() uses as many threads.
   void plan(const KeepGoing& keep_going, unsigned threads = 1);
@@ -29,7 +34,7 @@ class ForestDraft {
   // The forest is marked as lost, and has no log.
   Forest& write(std::byte* block, std::uint64_t capacity);
   // Gives the written forest the rule that the slot has now, in place of any that was copied from there.
-  // False if the forest is full. The caller is in a read section.
+  // False if the forest is full or overworked. The caller is in a read section.
   bool update(Forest& forest, const Index& index, SlotPosition position);
 
  private:
@@ -41,6 +46,7 @@ class ForestDraft {
     std::multimap<SlotPosition, Entry<kWords>> added;
   };
 
+  bool may_fit(std::array<std::size_t, 2> entries) const;
   bool sift(const Index& index, Ref held);
   void copy(const Index& index, const IndexEntry& indexed);
 
@@ -53,6 +59,7 @@ class ForestDraft {
     return std::get<Family<kWords>>(families_);
   }
 
+  const std::uint64_t most_bytes_;
   const std::uint64_t index_id_;
   const Division division_;
   std::vector<PrefixSieve::Cell> cells_;

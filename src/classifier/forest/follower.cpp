@@ -9,9 +9,10 @@ Identity identity_in(const Forest& forest, const Index& index) {
   return forest.index_id == index.id() ? Identity::kWithPosition : Identity::kWithoutPosition;
 }
 
-// False if the forest has no room, or the process no memory.
+// False if the forest has no room or is overworked, or the process has no memory.
 bool insert_rule(Forest& forest, const Index& index, SlotPosition position) noexcept try {
   bool fits = true;
+  forest.credit_rule();
   forest.take_in(index, {position, index.held_at(position)}, [&](const auto& entry) {
     fits = fits && insert_entry(forest, entry, identity_in(forest, index));
   });
@@ -23,11 +24,13 @@ bool insert_rule(Forest& forest, const Index& index, SlotPosition position) noex
 
 // Without positions, one lane may serve two rules whose entries are alike.
 template <std::size_t kWords>
-bool may_have_twin(const Forest& forest, const Index& index, const Entry<kWords>& entry) {
+bool may_have_twin(Forest& forest, const Index& index, const Entry<kWords>& entry) {
+  if (forest.is_overworked()) return true;
   bool found = false;
   const bool searched = forest.for_each_scored(index, entry.score, [&](Ref held) {
     forest.for_each_entry_of(index, {entry.position, held},
                              [&]<std::size_t kOther>(const Entry<kOther>& other) {
+                               forest.charge(1);
                                if constexpr (kOther == kWords) found = found || other == entry;
                              });
   });
@@ -36,6 +39,7 @@ bool may_have_twin(const Forest& forest, const Index& index, const Entry<kWords>
 
 void erase_rule(Forest& forest, const Index& index, const IndexEntry& indexed) {
   const Identity identity = identity_in(forest, index);
+  forest.credit_rule();
   forest.for_each_entry_of(index, indexed, [&](const auto& entry) {
     if (identity == Identity::kWithPosition || !may_have_twin(forest, index, entry))
       erase_entry(forest, entry, identity);

@@ -16,6 +16,8 @@ inline constexpr unsigned kMostTrees = 16;
 
 struct alignas(64) Forest {
   static constexpr std::uint64_t kLost = UINT64_MAX / 4;
+  // To insert or erase one rule's entries. A step reads one edge, leaf or lane.
+  static constexpr std::uint64_t kStepsForRule = 512;
 
   // The roots in use come first, and have a target.
   using Roots = std::array<SharedEdge, kMostTrees>;
@@ -39,6 +41,16 @@ struct alignas(64) Forest {
   // Another index has other tuples, so a division is good only for its own.
   bool serves(const Index& index) const { return index_id == index.id() || division.hashed().empty(); }
 
+  // Among many rules that no cut separates, an edit reads them all. So steps are counted, and edits may take
+  // kStepsForRule on average. Past most_debt() a new plan is cheaper, and the forest takes no more edits.
+  std::uint64_t most_debt() const { return (1 << 23) + planned_bytes / 16; }
+  bool is_overworked() const { return debt.load(host::kRelaxed) > most_debt(); }
+  void charge(std::uint64_t steps) { debt.store(debt.load(host::kRelaxed) + steps, host::kRelaxed); }
+  void credit_rule() {
+    if (!is_overworked())
+      debt.store(std::max(debt.load(host::kRelaxed), kStepsForRule) - kStepsForRule, host::kRelaxed);
+  }
+
   // Whether it is time for a new plan, since edits give worse trees.
   bool is_worn(const Index& index, std::uint64_t rules) const {
     constexpr std::uint64_t kFewBytes = 4096, kFewInsertions = 1 << 16;
@@ -46,7 +58,7 @@ struct alignas(64) Forest {
     const std::uint64_t most_insertions = (sieve() ? planned_rules / 2 : 2 * planned_rules) + kFewInsertions;
     return is_lost() || index_id != index.id() || has_strays || division.is_outdated(index) ||
            used_bytes > planned_bytes + planned_bytes / 4 + kFewBytes || insertions > most_insertions ||
-           rules < planned_rules / 2;
+           rules < planned_rules / 2 || debt > most_debt() / 2;
   }
 
   // Calls `visit(entry)` for each entry that the forest should have for what a slot holds.
@@ -99,6 +111,7 @@ struct alignas(64) Forest {
   std::uint64_t capacity = 0, planned_bytes = 0, planned_rules = 0;
   // For each tree, the leaf that takes the first entries of empty cells.
   std::array<std::array<std::uint32_t, kMostTrees>, 2> open_leaves{};
+  host::Word debt = 0;  // in steps; any value in a forest of release 0.6
 };
 
 }  // namespace gracetree::classifier

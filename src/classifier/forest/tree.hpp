@@ -137,16 +137,21 @@ struct alignas(64) Leaf {
 
   Score score(unsigned lane) const { return scores[lane].load(host::kRelaxed); }
 
-  // Bit i is set if lane i has the score.
-  std::uint32_t lanes_with(Score wanted) const {
+  // Bit i is set if lane i has the score, or the position.
+  std::uint32_t lanes_with(Score wanted) const { return lanes_with(scores, wanted); }
+  std::uint32_t lanes_with(SlotPosition wanted) const { return lanes_with(positions, wanted); }
+
+  template <typename T>
+  static std::uint32_t lanes_with(const Lanes<T>& values, T wanted) {
 #ifdef GRACETREE_CLASSIFIER_X86
-    const auto* const halves = reinterpret_cast<const __m128i*>(&scores);
+    const auto* const halves = reinterpret_cast<const __m128i*>(&values);
     const __m128i all = _mm_set1_epi32(static_cast<int>(wanted));
     const __m128i same = _mm_packs_epi32(_mm_cmpeq_epi32(halves[0], all), _mm_cmpeq_epi32(halves[1], all));
     return static_cast<std::uint32_t>(_mm_movemask_epi8(_mm_packs_epi16(same, __m128i{})));
 #else
     std::uint32_t lanes = 0;
-    for (unsigned lane = 0; lane < kLeafLanes; ++lane) lanes |= (score(lane) == wanted ? 1U : 0U) << lane;
+    for (unsigned lane = 0; lane < kLeafLanes; ++lane)
+      lanes |= (values[lane].load(host::kRelaxed) == wanted ? 1U : 0U) << lane;
     return lanes;
 #endif
   }

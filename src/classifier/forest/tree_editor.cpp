@@ -51,6 +51,8 @@ class TreeEditor {
     }
   }
 
+  std::uint64_t steps() const { return steps_; }
+
  private:
   using Cell = Pattern<kWords>;
   using OwnLeaf = Leaf<kWords>;
@@ -61,6 +63,7 @@ class TreeEditor {
   template <typename Visit>
   bool for_each_edge(SharedEdge& top, Cell cell, std::size_t most, const Visit& visit) const {
     for (SharedEdge* edge = &top;;) {
+      ++steps_;
       const Edge seen = edge->load();
       if (!visit(*edge, cell)) return false;
       if (!seen.is_node()) return true;
@@ -162,7 +165,9 @@ class TreeEditor {
 
   // kLeafLanes if the leaf lacks the entry.
   unsigned lane_of_entry(const OwnLeaf& leaf) const {
-    for (std::uint32_t lanes = leaf.lanes_with(entry_.score); lanes != 0; lanes &= lanes - 1) {
+    std::uint32_t lanes = leaf.lanes_with(entry_.score);
+    if (lanes != 0 && identity_ == Identity::kWithPosition) lanes &= leaf.lanes_with(entry_.position);
+    for (++steps_; lanes != 0; lanes &= lanes - 1, ++steps_) {
       const unsigned lane = std::countr_zero(lanes);
       Entry<kWords> other = leaf.get(lane);
       if (identity_ == Identity::kWithoutPosition) other.position = entry_.position;
@@ -301,18 +306,26 @@ class TreeEditor {
   const Identity identity_;
   std::uint32_t* open_leaf_ = nullptr;  // of the tree that takes the entry
   const OwnLeaf* last_leaf_ = nullptr;  // known to have the entry; neighbouring cells often share it
+  mutable std::uint64_t steps_ = 0;
 };
 
 }  // namespace
 
 template <std::size_t kWords>
 bool insert_entry(Forest& forest, const Entry<kWords>& entry, Identity identity) {
-  return TreeEditor(forest, entry, identity).insert();
+  if (forest.is_overworked()) return false;
+  TreeEditor editor(forest, entry, identity);
+  const bool fits = editor.insert();
+  forest.charge(editor.steps());
+  return fits;
 }
 
 template <std::size_t kWords>
 void erase_entry(Forest& forest, const Entry<kWords>& entry, Identity identity) {
-  TreeEditor(forest, entry, identity).erase();
+  if (forest.is_overworked()) return forest.has_strays.store(true, host::kRelaxed);
+  TreeEditor editor(forest, entry, identity);
+  editor.erase();
+  forest.charge(editor.steps());
 }
 
 template bool insert_entry(Forest&, const Entry<kIpv4Words>&, Identity);

@@ -141,6 +141,12 @@ class NumberIndex {
     const Census census = search(root, visit);
     return census.stopped || (census.forks != 0 && any_below(root, visit));
   }
+  // The same for the root's own group alone, in constant time. True also if there are groups below.
+  template <typename Visit>
+  bool any_in_root(const Group& root, Visit visit) const {
+    const Census census = search(root, visit);
+    return census.stopped || census.forks != 0;
+  }
 
  private:
   static constexpr unsigned kRulesInGroup = NumberBucket::kEntries / 2;

@@ -4,8 +4,8 @@ gracetree_add_test(rules_test
   SOURCES change_stream_test.cpp codec_test.cpp load_test.cpp replica_test.cpp room_test.cpp text_test.cpp
           catch_up_test.cpp notes_test.cpp tables_test.cpp words_test.cpp
   LIBRARIES gracetree_classifier fmt::fmt PROCESSORS 2)
-gracetree_add_test(rules_crash_test SOURCES compact_test.cpp crash_test.cpp large_change_test.cpp
-  LIBRARIES gracetree_classifier LABELS no-tsan PROCESSORS 2)
+gracetree_add_test(rules_crash_test SOURCES compact_test.cpp crash_test.cpp large_change_test.cpp odd_policy_test.cpp
+  LIBRARIES gracetree_classifier fmt::fmt LABELS no-tsan PROCESSORS 2)
 gracetree_add_test(rules_command_test SOURCES c_calls.c command_test.cpp mitigation_test.cpp rivals_test.cpp
   LIBRARIES gracetree_classifier fmt::fmt PROCESSORS 4)
 add_dependencies(rules_command_test gracetree_cli)

@@ -18,6 +18,7 @@ constexpr unsigned kFormat = 4;  // a byte says whether it has sizes
 constexpr std::uint64_t kMeanBlockRules = 1024;
 constexpr std::uint64_t kLongBlockRules = 16 * kMeanBlockRules;
 constexpr std::uint64_t kPieceRules = 32 * 1024;
+constexpr std::uint64_t kPieceBytes = 2 << 20;  // Long lists and comments end a piece sooner.
 constexpr std::uint64_t kMostRuleBytes = 128 + 6 * kMaxRangesInRule + kMaxCommentBytes;
 
 // A rule's first byte says which fields follow its match. The step and the size default to the last rule's.
@@ -253,12 +254,13 @@ BlockSizes ImageReader::read_sizes() {
 ImagePiece ImageReader::next() {
   ImagePiece piece{.blocks = {}, .vocabulary = vocabulary_, .notes = notes_};
   const std::uint64_t end = std::min(rules_read_ + kPieceRules, totals_.rules);
-  while (rules_read_ < end) {
+  for (std::uint64_t bytes = 0; rules_read_ < end && bytes < kPieceBytes;) {
     ImagePiece::Block block{static_cast<std::uint32_t>(number(totals_.rules - rules_read_)), last_number_};
     require_format(block.rules != 0, "a block is empty");
     block.last_number = last_number_ += static_cast<std::uint32_t>(number(kMaxRuleNumber - last_number_));
     block.bytes = read(number(block.rules * kMostRuleBytes));
     rules_read_ += block.rules;
+    bytes += block.bytes.size();
     piece.blocks.push_back(std::move(block));
   }
   if (piece.blocks.empty() && ending_ == Ending::kWithStream) {

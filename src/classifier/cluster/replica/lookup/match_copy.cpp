@@ -19,7 +19,7 @@ bool has_many_tuples(const Table& table, Processor& processor) {
 
 }  // namespace
 
-std::optional<MatchCopy> MatchCopy::of(const Table& live, std::uint64_t searches, Processor& processor) {
+std::optional<MatchCopy> MatchCopy::of(const Table& live, std::uint64_t searches, Processor& processor) try {
   const std::uint64_t rules = live.totals().rules;
   if (rules > std::min(kMostCopied, searches * kCopiesForASearch) || !has_many_tuples(live, processor))
     return std::nullopt;
@@ -37,6 +37,8 @@ std::optional<MatchCopy> MatchCopy::of(const Table& live, std::uint64_t searches
   }
   copy.hash_rules();
   return copy;
+} catch (const std::bad_alloc&) {
+  return std::nullopt;
 }
 
 void MatchCopy::hash_rules() {

@@ -18,8 +18,8 @@ struct RulesWithMatch {
 
 class MatchCopy {
  public:
-  // Nothing unless the copy pays for so many searches, or if the index is replaced meanwhile. The caller is
-  // in no section.
+  // Nothing unless the copy pays for so many searches, or if memory is short or the index is replaced
+  // meanwhile. The caller is in no section.
   static std::optional<MatchCopy> of(const Table& live, std::uint64_t searches, Processor& processor);
 
   void prefetch(std::span<const Match> matches) const;

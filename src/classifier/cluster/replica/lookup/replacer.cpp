@@ -40,11 +40,11 @@ void clear_rest(const Draft& draft, std::size_t bytes) {
     numbers_[i] = edits[i].number;
     positions_[i] = {};
     unsigned candidates = 0;
-    by_number.any_for_number(roots[i], [&](SlotPosition position) {
+    const bool may_be_several = by_number.any_in_root(roots[i], [&](SlotPosition position) {
       (candidates == 0 ? positions_[i] : seconds[second_count++]) = position;
       return ++candidates == 2;
     });
-    if (candidates != 1 || !keeps_block(edits[i])) without_draft |= host::bit(i);
+    if (candidates == 0 || may_be_several || !keeps_block(edits[i])) without_draft |= host::bit(i);
   }
   std::array<Ref, kMostPrefetched> blocks;
   const auto fetch = [&](std::span<const SlotPosition> positions) {
