@@ -53,8 +53,10 @@ class ProgressLines {
 };
 
 LoadOptions options_of(const Arguments& arguments, ProgressLines& lines) {
-  return {arguments.if_revision, arguments.rule_bytes,
-          [&lines](const cluster::LoadProgress& now) { lines.show(now); }};
+  return {.if_revision = arguments.if_revision,
+          .rule_bytes = arguments.rule_bytes,
+          .progress = [&lines](const cluster::LoadProgress& now) { lines.show(now); },
+          .allow_empty = arguments.allow_empty};
 }
 
 void load(const Arguments& arguments) {
@@ -63,11 +65,6 @@ void load(const Arguments& arguments) {
   const std::vector<RuleLine> lines =
       read_rule_file(arguments.file, arguments.step,
                      [&](std::uint64_t rules) { progress.show(fmt::format("read {} rules", rules)); });
-  if (lines.empty() && !arguments.allow_empty) {
-    throw InputError(
-        arguments.file +
-        ": the file has no rules, and loading it would delete them all; if you mean that, add --allow-empty");
-  }
   RulesSession session(arguments);
   const std::string what = "load " + arguments.file;
   LoadPreview preview;
@@ -75,12 +72,15 @@ void load(const Arguments& arguments) {
     return session.service().load(lines, options_of(arguments, progress),
                                   arguments.dry_run ? &preview : nullptr);
   });
-  if (!arguments.dry_run) return session.finish(receipt, what, fmt::format("loaded {} rules", lines.size()));
+  std::string rules = fmt::format("{} rules", lines.size() - receipt.expired);
+  if (receipt.expired != 0) rules += fmt::format(" (leaving out {} expired)", receipt.expired);
+  if (!arguments.dry_run) return session.finish(receipt, what, "loaded " + rules);
   RulesSession::require_applied(receipt, "cannot " + what);
   fmt::print(
-      "would load {} rules over revision {}: {} inserted, {} deleted, {} with another action, {} "
-      "renumbered\n",
-      lines.size(), preview.revision, preview.inserted, preview.deleted, preview.changed, preview.renumbered);
+      "would load {} over revision {}: {} inserted, {} deleted, {} with another action, {} renumbered, "
+      "{} with another deadline, counter, comment or version\n",
+      rules, preview.revision, preview.inserted, preview.deleted, preview.changed, preview.renumbered,
+      preview.amended);
 }
 
 void roll_back(const Arguments& arguments) {
@@ -115,7 +115,8 @@ void add_rules_load_commands(CLI::App& rules) {
       ->check(CLI::Range(kMinRuleBytes, kMaxRuleBytes))
       ->capture_default_str();
   command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
-  command.add_flag("--allow-empty", arguments->allow_empty, "Let a file with no rules empty the table");
+  command.add_flag("--allow-empty", arguments->allow_empty,
+                   "Let a file with no rules, or only expired ones, empty the table");
   add("rollback", "Return to the table from before the last load", roll_back);
 }
 

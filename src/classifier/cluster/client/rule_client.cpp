@@ -6,6 +6,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/listing.hpp"
+#include "classifier/cluster/client/load_forecast.hpp"
 #include "classifier/cluster/client/slabs.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
@@ -268,8 +269,8 @@ class RuleClient::Impl {
   Impl& operator=(const Impl&) = delete;
 
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
-  ChangeReceipt check_load(RuleClient& self, const std::optional<Contents>& contents,
-                           const LoadOptions& options) {
+  ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines,
+                           const std::optional<Contents>& contents, const LoadOptions& options) {
     ChangeReceipt now = self.catch_up();
     if (!now) return not_begun(now);
     const Table current = current_table();
@@ -277,8 +278,12 @@ class RuleClient::Impl {
     if (!contents) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
+    const LineCounts counts = count_lines(lines, time_of_catch_up(current), options.allow_empty);
+    now.expired = counts.expired;
+    if (counts.counters > counters_left_for(current))
+      return refusal(Rejection::kTooManyCounters, live.revision);
     const std::uint64_t used = SharedState::of(current).footprint(live);
-    const std::uint64_t next = contents->sizes.footprint();
+    const std::uint64_t next = contents->sizes.footprint() + footprint_of_counters(counts.counters);
     Conditions room = limits.now();
     for (const TableInfo& other : list_tables(current.domain()))
       room.room -= other.id != current.id() ? std::min(room.room, other.used_bytes) : 0;
@@ -542,7 +547,8 @@ ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()
 
 ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
   const std::optional<Contents> contents = contents_of(lines, options.rule_bytes);
-  if (ChangeReceipt checked = impl_->check_load(*this, contents, options); !checked) return checked;
+  ChangeReceipt checked = impl_->check_load(*this, lines, contents, options);
+  if (!checked) return checked;
   const auto write = [&](std::ostream& out) {
     const auto rule_at = [&](std::uint64_t index) {
       return ImageRule{lines[index], block_bytes(options.rule_bytes, lines[index].details.get())};
@@ -550,13 +556,16 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     write_image(out, contents->totals, rule_at, 0, 0, contents->sizes);
   };
   const std::string header = impl_->header(options.if_revision);
-  return interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id()}));
+  ChangeReceipt receipt =
+      interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id()}));
+  receipt.expired = checked.expired;
+  return receipt;
 }
 
 ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
                                   const LoadOptions& options) {
-  ChangeReceipt checked = impl_->check_load(*this, contents_of(lines, options.rule_bytes), options);
-  if (checked) preview = compare(list(), lines);
+  ChangeReceipt checked = impl_->check_load(*this, lines, contents_of(lines, options.rule_bytes), options);
+  if (checked) preview = compare(list(), lines, time_of_catch_up(impl_->current_table()));
   return checked;
 }
 
