@@ -13,6 +13,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <stop_token>
 
 #include "gracetree/cluster_config.hpp"
 #include "gracetree/cluster_types.hpp"
@@ -32,6 +33,10 @@ struct ClientOptions {
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
   /// Otherwise it is refused at once by a cap, or within 1 s by overload or a log that has just filled.
   bool wait_for_room = false;
+  /// A stop parts the client from its agent for good, as its process's death would. The agent drops the
+  /// requests that wait in it. Every call returns soon, and a request that was sent ends as kUnknown.
+  /// The client copies the token.
+  const std::stop_token* stop = nullptr;
 };
 
 /// Two amounts that a replica has counted under a key of its own choosing.

@@ -1,22 +1,45 @@
 """The calls of the remote API."""
-from collections.abc import Iterable, Iterator, Sequence
+import contextlib
+import itertools
+import queue
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import grpc
 
 from .link import Link, message, value_of
-from .values import Count, Counters, Event, Listing, Receipt, Table, Waited
+from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Waited
 
-CHANGES_IN_MESSAGE = 256
 PACKETS_IN_CALL = 4096
 PIECE_BYTES = 1 << 20
+BATCH_BYTES = 64 << 10
+MOST_CHANGE_BYTES = 62 << 20  # A message has 64 MiB.
+TOO_LARGE = Receipt("refused", reason="the change's record is too long; make it in parts")
+
+KEYWORD = re.compile(r"\ufeff?\s*(begin|commit)\b", re.IGNORECASE)
+NO_EDIT = re.compile(r"\ufeff?\s*(#[^\r\n]*[\r\n]*)?")
+
+
+def in_batches(changes: Iterable[Any]) -> list[Any]:
+    batches: list[Any] = []
+    size = BATCH_BYTES
+    for change in changes:
+        if size >= BATCH_BYTES:
+            batches.append(message("Changes"))
+            size = 0
+        batches[-1].changes.append(change)
+        size += change.ByteSize() + 2
+    return batches
 
 
 class Client:
     """Reads and changes one table, through the first of the servers that answers. It is for one thread at a time.
 
     `credentials` is a folder from `gracetree certificates client`. `timeout` is in seconds, for each wait.
+    The client is bound to the table that has the name when it is first used. Once that table is deleted, changes are
+    refused as `no_table` and reads raise Error. A later table of the name needs a new client.
     """
 
     def __init__(self, servers: str | Sequence[str], credentials: str | Path, table: str = "main", author: str = "",
@@ -40,11 +63,15 @@ class Client:
         return self._apply([{"edits": edits, "if_revision": if_revision, "emergency": emergency}])[0]
 
     def apply(self, changes: Iterable[str | Sequence[str]]) -> list[Receipt]:
-        """Makes many changes in order, without waiting for each. A change is one edit, or a list of them."""
-        listed = list(changes)
-        if isinstance(changes, str) or any(isinstance(each, str) and each.strip().lower() == "begin" for each in listed):
+        """Makes many changes in order, without waiting for each. A change is one edit, or a list of them.
+
+        An edit may be a line of a file. Blank lines and comments are left out, and have no receipts.
+        """
+        listed = [each for each in changes if not (isinstance(each, str) and NO_EDIT.fullmatch(each))]
+        if isinstance(changes, str) or any(isinstance(each, str) and KEYWORD.match(each) for each in listed):
             raise ValueError("give a list of changes, with the edits of one change as a list and not after `begin`")
-        return self._apply([{"edits": [each] if isinstance(each, str) else each} for each in listed])
+        return self._apply([{"edits": [each] if isinstance(each, str) else itertools.filterfalse(NO_EDIT.fullmatch, each)}
+                            for each in listed])
 
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
@@ -52,17 +79,13 @@ class Client:
         lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in rules)
         text = "\n".join(lines).encode() + b"\n"
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
-
-        def attempt(scope: dict[str, Any]) -> list[Any]:
-            pieces = [message("LoadPiece", text=text[start:start + PIECE_BYTES], last=start + PIECE_BYTES >= len(text),
-                              options={**options, "scope": scope} if start == 0 else None)
-                      for start in range(0, len(text), PIECE_BYTES)]
-            return [self._link.call("Load", iter(pieces)).receipt]
-        return self._link.send(attempt)[0]
+        return self._switch(lambda scope: [
+            {"piece": {"text": text[start:start + PIECE_BYTES], "last": start + PIECE_BYTES >= len(text),
+                       "options": {**options, "scope": scope} if start == 0 else None}}
+            for start in range(0, len(text), PIECE_BYTES)])
 
     def roll_back(self, if_revision: int | None = None) -> Receipt:
-        return self._link.send(lambda scope: [
-            self._link.call("RollBack", message("RollBackRequest", scope=scope, if_revision=if_revision))])[0]
+        return self._switch(lambda scope: [{"roll_back": {"scope": scope, "if_revision": if_revision}}])
 
     def wait(self, position: int, healthy: bool = False) -> Waited:
         """Waits until a change is in force, or with `healthy` as `--wait-healthy` does."""
@@ -70,6 +93,7 @@ class Client:
 
     def list_rules(self) -> Listing:
         pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope))))
+        self._link.bind(pieces[-1])
         lines = b"".join(piece.text for piece in pieces).decode().split("\n")
         return Listing(pieces[-1].revision, [line for line in lines if line and not line.startswith("#")])
 
@@ -78,38 +102,56 @@ class Client:
         numbers: list[int] = []
         for start in range(0, len(packets), PACKETS_IN_CALL):
             some = [{"text": text} for text in packets[start:start + PACKETS_IN_CALL]]
-            numbers += self._ask("LookUp", "LookUpRequest", packets=some).numbers
+            numbers += self._look_up(some)
         return numbers
 
     def watch(self, after_revision: int | None = None) -> Iterator[Event]:
-        """Each change after the revision, or after this call, with no gap or repeat through a change of server."""
+        """Each change after the revision, or after this call, with no gap or repeat through a change of server.
+
+        Raises Error once the next change is forgotten or the table is deleted, and Unavailable if no server's host
+        gets changes.
+        """
         request = message("WatchRequest", scope=self._link.scope, after_revision=after_revision)
 
         def begin() -> Any:
             stream = self._link.call("Watch", request)
             first = next(stream)
             request.after_revision, request.table_id = first.revision, first.table_id
+            self._link.scope.setdefault("table_id", first.table_id)
             return stream
 
-        def events(stream: Any) -> Iterator[Event]:
+        def resume() -> tuple[Any, list[Any]]:
+            """The first message comes before the server has looked for changes, so only the second shows success."""
+            stream = begin()
+            return stream, [next(stream)]
+
+        def events(stream: Any, taken: list[Any]) -> Iterator[Event]:
             while True:
                 try:
-                    for watched in stream:
+                    for watched in itertools.chain(taken, stream):
                         request.after_revision = watched.revision
                         yield from (value_of(Event, event) for event in watched.events)
-                except grpc.RpcError:
-                    pass  # If the cause lasts, begin() meets it too.
+                except grpc.RpcError as failure:
+                    if failure.code() == grpc.StatusCode.OUT_OF_RANGE:
+                        raise Error(failure.details()) from None
+                    if failure.code() == grpc.StatusCode.UNAVAILABLE:
+                        self._link.move()
                 finally:
                     stream.cancel()
-                stream = self._link.ask(begin)
-        return events(self._link.ask(begin))
+                stream, taken = self._link.ask(resume)
+        return events(self._link.ask(begin), [])
 
     def counters(self) -> Counters:
         answer = self._ask("ReadCounters")
+        self._link.bind(answer)
         return Counters([value_of(Count, count) for count in answer.rules], list(answer.missing_hosts))
 
     def tables(self) -> list[Table]:
-        return [value_of(Table, table) for table in self._ask("ListTables").tables]
+        listed = self._ask("ListTables").tables
+        for table in listed:
+            if table.name == self._link.scope["table"]:  # Its revision may come back as `if_revision`.
+                self._link.scope.setdefault("table_id", table.id)
+        return [value_of(Table, table) for table in listed]
 
     def create_table(self, name: str) -> Receipt:
         return self._change_tables("CreateTable", name)
@@ -121,14 +163,50 @@ class Client:
         request = message(kind, scope=self._link.scope, **fields) if kind else message("Scope", **self._link.scope)
         return self._link.ask(lambda: self._link.call(method, request))
 
-    def _apply(self, changes: list[dict[str, Any]]) -> list[Receipt]:
-        def attempt(scope: dict[str, Any]) -> Any:
-            batches = [message("Changes", scope=scope if start == 0 else None,
-                               changes=changes[start:start + CHANGES_IN_MESSAGE])
-                       for start in range(0, len(changes), CHANGES_IN_MESSAGE)]
-            return (receipt for some in self._link.call("Apply", iter(batches)) for receipt in some.receipts)
-        return self._link.send(attempt, len(changes))
+    def _look_up(self, packets: list[dict[str, str]]) -> list[int]:
+        """A host that gets no changes answers only if no other server's host does better."""
+        request = message("LookUpRequest", scope=self._link.scope, packets=packets)
+        servers, tries = len(self._link.targets), itertools.count(1)
+
+        def attempt() -> Any:
+            request.only_if_current = servers > 1 and next(tries) <= servers
+            with self._link.uploading([request]):
+                return self._link.call("LookUp", request)
+        answer = self._link.ask(attempt)
+        self._link.bind(answer)
+        return list(answer.numbers)
+
+    def _apply(self, given: list[dict[str, Any]]) -> list[Receipt]:
+        changes = [message("Change", **each) for each in given]
+        fits = [change.ByteSize() <= MOST_CHANGE_BYTES for change in changes]
+        batches = in_batches(itertools.compress(changes, fits))
+
+        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
+            batches[0].scope.CopyFrom(message("Scope", **scope))
+            with self._link.uploading(batches), self._link.stream("Apply", iter(batches)) as answers:
+                for answer in answers:
+                    for receipt in answer.receipts:
+                        take(receipt)
+        receipts = iter(self._link.send(attempt, sum(fits)) if batches else [])
+        return [next(receipts) if is_sent else TOO_LARGE for is_sent in fits]
+
+    def _switch(self, steps: Callable[[dict[str, Any]], list[dict[str, Any]]]) -> Receipt:
+        """Begins a load or a rollback, and then shows the server that this caller still waits for it."""
+        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
+            opening = [message("SwitchRequest", **step) for step in steps(scope)]
+            answers: queue.SimpleQueue[Any] = queue.SimpleQueue()
+            with contextlib.ExitStack() as stack:
+                stack.callback(answers.put, None)
+                stack.enter_context(self._link.uploading(opening))
+                requests = itertools.chain(opening, iter(answers.get, None))
+                for reply in stack.enter_context(self._link.stream("Switch", requests)):
+                    if reply.HasField("loaded"):
+                        take(reply.loaded.receipt)
+                    else:
+                        answers.put(message("SwitchRequest", answer=reply.question))
+        return self._link.send(attempt)[0]
 
     def _change_tables(self, method: str, name: str) -> Receipt:
-        return self._link.send(lambda scope: [self._link.call(method, message("Scope", **{**scope, "table": name}))],
-                               own_table=False)[0]
+        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
+            take(self._link.call(method, message("Scope", **{**scope, "table": name, "table_id": None})))
+        return self._link.send(attempt, own_table=False)[0]

@@ -1,9 +1,11 @@
 """A client's way to its servers, and its session. src/remote/link.hpp says why there is one."""
+import contextlib
 import dataclasses
-import functools
 import itertools
+import ssl
+import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -22,9 +24,12 @@ METHODS = {method.name: method for method in API.service[0].method}
 MISTAKES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
 OPTIONS: dict[str, Any] = {
     "max_receive_message_length": 64 << 20, "enable_http_proxy": 0, "enable_retries": 0,
-    "keepalive_time_ms": 1000, "keepalive_timeout_ms": 3000, "http2.ping_timeout_ms": 3000,
+    "keepalive_time_ms": 2000, "keepalive_timeout_ms": 2000, "http2.ping_timeout_ms": 2000,
+    "http2.bdp_probe": 0, "http2.lookahead_bytes": 8 << 20,  # Such a probe is a ping, and could wait behind an upload.
     "http2.max_pings_without_data": 0, "min_reconnect_backoff_ms": 3000,
     "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500, "use_local_subchannel_pool": 1}
+CREDENTIAL_FILES = ("ca.crt", "client.key", "client.crt", "server-name")
+SHORT_UPLOAD_BYTES = 4096
 
 
 def message(kind: str, **fields: Any) -> Any:
@@ -42,20 +47,67 @@ def value_of(kind: type[T], given: Any) -> T:
     return kind(*(field(each.name) for each in dataclasses.fields(kind)))
 
 
+def rejection_of(failure: Any) -> str | None:
+    """Why a call failed, if it is known to have changed nothing but what its receipts say."""
+    named = dict(failure.trailing_metadata() or ()).get("gracetree-rejection")
+    if named is not None:
+        return str(named).lower()
+    if failure.code() == grpc.StatusCode.UNIMPLEMENTED:
+        return "not_judged"
+    return "malformed" if failure.code() in MISTAKES else None
+
+
+def drain(stream: Any) -> None:
+    with contextlib.suppress(grpc.RpcError, ValueError):  # The call is cancelled, or its channel closed.
+        for _ in stream:
+            pass
+
+
 class Link:
     def __init__(self, servers: Sequence[str], credentials: Path, table: str, author: str, timeout: float) -> None:
-        tls = grpc.ssl_channel_credentials(
-            *((credentials / name).read_bytes() for name in ("ca.crt", "client.key", "client.crt")))
-        options = {**OPTIONS, "ssl_target_name_override": (credentials / "server-name").read_text().strip()}
-        pairs = [(f"grpc.{name}", value) for name, value in options.items()]
-        self._dial = functools.partial(grpc.secure_channel, credentials=tls, options=pairs)
-        self._targets = [f"dns:///{server}" for server in servers]
-        self._channels = [self._dial(target) for target in self._targets]
+        self._folder = credentials.absolute()
+        self._files = self._read_credentials()
+        self._files_read_at = time.monotonic()
+        self.targets = [f"dns:///{server}" for server in servers]
+        self._channels = [self._dial(target) for target in self.targets]
         self._timeout = timeout
         self._heard_at = 0.0
         self._session = 0
         self._has_unknown = False
-        self.scope = {"table": table, "author": author, "timeout_ms": max(1, round(1000 * timeout))}
+        self.scope: dict[str, Any] = {"table": table, "author": author, "timeout_ms": max(1, round(1000 * timeout))}
+
+    def _read_credentials(self) -> list[bytes]:
+        return [(self._folder / name).read_bytes() for name in CREDENTIAL_FILES]
+
+    def _dial(self, target: str) -> Any:
+        *pems, server_name = self._files
+        options = {**OPTIONS, "ssl_target_name_override": server_name.decode().strip()}
+        return grpc.secure_channel(target, grpc.ssl_channel_credentials(*pems),
+                                   [(f"grpc.{name}", value) for name, value in options.items()])
+
+    def _follow_credentials(self, fresh: float = 1) -> bool:
+        """Reads the folder unless that was done within `fresh` seconds. If it has changed, dials anew and says so."""
+        if time.monotonic() < self._files_read_at + fresh:
+            return False
+        self._files_read_at = time.monotonic()
+        try:
+            files = self._read_credentials()
+            if files == self._files:
+                return False
+            trial = ssl.create_default_context(cafile=self._folder / "ca.crt")
+            trial.load_cert_chain(self._folder / "client.crt", self._folder / "client.key")
+        except OSError:
+            return False  # The folder is being written.
+        self._files = files
+        self.close()
+        self._channels = [self._dial(target) for target in self.targets]
+        self._heard_at = 0.0
+        return True
+
+    def bind(self, answer: Any) -> None:
+        """The first answer that gives the table's id binds the client to that table."""
+        if answer.HasField("table_id"):
+            self.scope.setdefault("table_id", answer.table_id)
 
     def close(self) -> None:
         for channel in self._channels:
@@ -69,8 +121,27 @@ class Link:
             f"/{API.package}.Rules/{name}", lambda each: each.SerializeToString(),
             MESSAGES[method.output_type[1:]].FromString)(request)
 
+    @contextlib.contextmanager
+    def stream(self, name: str, request: Any) -> Iterator[Any]:
+        """Gives a call's answers. The call ends with the block, so that an interrupted caller's work ends too."""
+        answers = self.call(name, request)
+        try:
+            yield answers
+        finally:
+            answers.cancel()
+
+    @contextlib.contextmanager
+    def uploading(self, messages: Iterable[Any]) -> Iterator[None]:
+        """Keeps a slow upload from being taken for a dead server. src/remote/connection.hpp says how."""
+        if sum(each.ByteSize() for each in messages) <= SHORT_UPLOAD_BYTES:
+            yield
+            return
+        with self.stream("Heartbeat", message("Beat")) as beats:
+            threading.Thread(target=drain, args=(beats,), daemon=True).start()
+            yield
+
     def move(self) -> None:
-        self._targets.append(self._targets.pop(0))
+        self.targets.append(self.targets.pop(0))
         self._channels.append(self._channels.pop(0))
         self._heard_at = 0.0
 
@@ -79,37 +150,51 @@ class Link:
         deadline = time.monotonic() + self._timeout
         tries = itertools.count(1)
         while True:
+            self._follow_credentials()
             try:
                 return attempt()
             except grpc.RpcError as failure:
+                if failure.code() == grpc.StatusCode.UNAUTHENTICATED and self._follow_credentials(fresh=0):
+                    continue
                 if failure.code() in (*MISTAKES, grpc.StatusCode.OUT_OF_RANGE):
                     raise Error(failure.details()) from None
                 # The old channel would connect again in the background, which stalls while no call waits for it.
                 self._channels[0].close()
-                self._channels[0] = self._dial(self._targets[0])
+                self._channels[0] = self._dial(self.targets[0])
                 self.move()
                 if next(tries) % len(self._channels) == 0:
                     if time.monotonic() >= deadline:
                         raise Unavailable(failure.details()) from None
                     time.sleep(0.1)
 
-    def send(self, attempt: Callable[[dict[str, Any]], Any], count: int = 1, own_table: bool = True) -> list[Receipt]:
-        """Sends changes once. `attempt` is given the scope, and gives their receipts as they come."""
+    def _begin(self, own_table: bool) -> bool:
+        """Starts a session, and returns whether the table exists."""
+        ending = message("Scope", **self.scope, session=self._session if self._has_unknown else 0)
+        if not own_table:
+            ending.ClearField("table")
+        begun = self.ask(lambda: self.call("Begin", ending))
+        self._session, self._has_unknown = begun.id, False
+        self.bind(begun)
+        return not begun.no_table
+
+    def send(self, attempt: Callable[[dict[str, Any], Callable[[Any], None]], None], count: int = 1,
+             own_table: bool = True) -> list[Receipt]:
+        """Sends changes once. `attempt` is given the scope, and a function that takes their receipts as they come."""
+        self._follow_credentials()
         # After a pause the server may be gone, and it is better to learn that before a change is sent.
-        if self._has_unknown or not self._heard_at or time.monotonic() > self._heard_at + 1:
-            ending = message("Scope", **self.scope, session=self._session if self._has_unknown else 0)
-            if not own_table:
-                ending.ClearField("table")
-            self._session = self.ask(lambda: self.call("Begin", ending)).id
+        has_paused = not self._heard_at or time.monotonic() > self._heard_at + 1
+        must_bind = own_table and "table_id" not in self.scope
+        if (self._has_unknown or has_paused or must_bind) and not self._begin(own_table):
+            return [Receipt("refused", "no_table", reason=f'there is no table "{self.scope["table"]}"')] * count
         self._has_unknown = True  # also if the caller is interrupted
         receipts: list[Receipt] = []
-        rest = Receipt("unknown", reason="contact with the server was lost")
+        rest = Receipt("unknown", reason="the server gave no receipt")
         try:
-            for receipt in attempt({**self.scope, "session": self._session}):
-                receipts.append(value_of(Receipt, receipt))
+            attempt({**self.scope, "session": self._session}, lambda given: receipts.append(value_of(Receipt, given)))
         except grpc.RpcError as failure:
-            if failure.code() in MISTAKES:
-                rest = Receipt("refused", "malformed", reason=failure.details())
+            rejection = rejection_of(failure)
+            rest = (Receipt("refused", rejection, reason=failure.details()) if rejection is not None else
+                    Receipt("unknown", reason=f"contact with the server was lost: {failure.details()}"))
         receipts += [rest] * (count - len(receipts))
         self._has_unknown = any(receipt.effect == "unknown" for receipt in receipts)
         self._heard_at = time.monotonic()

@@ -21,6 +21,7 @@ class Receipt:
     position: int = 0
     discarded: int = 0
     reason: str = ""
+    expired: int = 0
 
     def __bool__(self) -> bool:
         return self.effect == "applied"

@@ -161,8 +161,13 @@ std::string RulesSession::holders_line() try {
 
 void RulesSession::wait_if_asked(cluster::Position position) {
   if (!wait_ && !wait_healthy_) return;
-  const service::Waited waited = or_broken(
-      [&] { return service_->wait(position, wait_ ? service::Hosts::kAll : service::Hosts::kHealthy); });
+  service::Waited waited;
+  try {
+    waited = service_->wait(position, wait_ ? service::Hosts::kAll : service::Hosts::kHealthy);
+  } catch (const std::runtime_error& error) {
+    throw Broken(fmt::format("accepted at position {}, but not known to be in force: {}",
+                             static_cast<std::uint64_t>(position), error.what()));
+  }
   awaited_through_ = waited.through;
   if (std::exchange(left_out_, waited.left_out) != waited.left_out && !left_out_.empty())
     std::cerr << fmt::format("gracetree: did not wait for {}\n", fmt::join(left_out_, ", "));

@@ -14,14 +14,11 @@ void serve(const RulesOptions& options, const std::string& listen) {
   const cluster::Config config = options.cluster.config();
   const std::string& host = config.members[choose_host(options, config)].name;
   const StopSignals stop;
-  bool announced = false;
   api.serve({options.cluster.file, host, listen, [&](int port) {
-               if (!std::exchange(announced, true)) {
-                 std::cout << "serving on " << listen.substr(0, listen.rfind(':')) << ':' << port
-                           << ", through " << host << std::endl;
-                 announce_readiness();
-               }
-               return stop.wait_for(std::chrono::seconds(1)) == 0;
+               std::cout << "serving on " << listen.substr(0, listen.rfind(':')) << ':' << port
+                         << ", through " << host << std::endl;
+               announce_readiness();
+               stop.wait();
              }});
 }
 

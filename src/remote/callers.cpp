@@ -22,23 +22,6 @@ cluster::ClientRights Callers::rights_of(std::string_view pem) {
   return rights_.emplace(pem, *rights).first->second;
 }
 
-std::shared_ptr<service::HostService> Callers::connect(const classifier::RuleScope& scope,
-                                                       std::chrono::milliseconds timeout) {
-  constexpr std::size_t kMostKept = 64;
-  const Key key{scope.table, scope.author, scope.session, timeout};
-  std::unique_lock lock(mutex_);
-  if (const auto known = services_.find(key); known != services_.end()) {
-    const classifier::Table& table = known->second->table();
-    if (table.exists() && table.domain().membership().admits_readers()) return known->second;
-  }
-  lock.unlock();
-  std::shared_ptr<service::HostService> made = service::connect_to_host(config_, host_, timeout, scope);
-  ask_for_revocations();  // The host may only now have come back.
-  lock.lock();
-  if (services_.size() < kMostKept) services_.emplace(key, made);
-  return made;
-}
-
 void Callers::ask_for_revocations() try {
   const nlohmann::json times = agent_.call({{"verb", "revoked-clients"}});
   const std::lock_guard lock(mutex_);
@@ -49,12 +32,14 @@ void Callers::ask_for_revocations() try {
 } catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): a silent agent passes on no change
 }
 
-void Callers::forget() {
+void Callers::refresh() {
+  constexpr std::chrono::milliseconds kRightsLast{500};
   ask_for_revocations();
-  decltype(services_) dropped;  // Their threads are joined after the lock is released.
   const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (now - rights_known_since_ < kRightsLast) return;
   rights_.clear();
-  services_.swap(dropped);
+  rights_known_since_ = now;
 }
 
 }  // namespace gracetree::remote

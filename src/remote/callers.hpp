@@ -1,4 +1,4 @@
-// Who calls a server, and the connections to its host that their calls use. Any thread may call.
+// Who calls a server. Any thread may call.
 #pragma once
 
 #include <mutex>
@@ -6,7 +6,6 @@
 #include "cluster/client/session.hpp"
 #include "cluster/config/client_rights.hpp"
 #include "cluster/config/revocations.hpp"
-#include "service/service.hpp"
 
 namespace gracetree::remote {
 
@@ -21,14 +20,10 @@ class Callers {
 
   // For a certificate that a handshake has verified. Throws Stranger.
   cluster::ClientRights rights_of(std::string_view pem);
-  std::shared_ptr<service::HostService> connect(const classifier::RuleScope& scope,
-                                                std::chrono::milliseconds timeout);
-  // Makes the next calls look again at revocations, the authority, and the host's domain and tables.
-  void forget();
+  // Looks again at revocations and the authority. To be called a few times a second.
+  void refresh();
 
  private:
-  using Key = std::tuple<std::string, std::string, std::uint64_t, std::chrono::milliseconds>;
-
   // The agent knows of a revocation before its disk does, and the disk may fail.
   void ask_for_revocations();
 
@@ -38,7 +33,7 @@ class Callers {
   std::mutex mutex_;  // Guards the rest.
   cluster::Revocations revocations_{config_, host_};
   std::map<std::string, cluster::ClientRights, std::less<>> rights_;
-  std::map<Key, std::shared_ptr<service::HostService>> services_;
+  std::chrono::steady_clock::time_point rights_known_since_;
 };
 
 }  // namespace gracetree::remote

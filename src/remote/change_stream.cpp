@@ -31,10 +31,8 @@ void ChangeStream::run(const std::stop_token& stop) {
   while (await_work()) {
     try {
       send_on(link_.route(), stop);
-    } catch (const InputError& error) {
-      refuse_unsent({.effect = Effect::kRefused, .rejection = Rejection::kMalformed, .reason = error.what()});
-    } catch (const std::exception& error) {
-      refuse_unsent({.effect = Effect::kRefused, .reason = error.what()});
+    } catch (const std::exception&) {
+      refuse_unsent(refusal_for_no_route());
     }
   }
 }
@@ -50,18 +48,23 @@ void ChangeStream::refuse_unsent(const ChangeReceipt& refusal) {
 
 void ChangeStream::send_on(const Link::Route& route, const std::stop_token& stop) {
   grpc::ClientContext context;
-  const std::unique_ptr<Stream> stream = route.stub.Apply(&context);
+  const std::unique_ptr<Stream> stream = route.connection->stub().Apply(&context);
   std::unique_lock lock(mutex_);
   stream_is_over_ = false;
   std::jthread receiver([&] { receive_from(*stream); });
   const auto has_news = [this] { return stream_is_over_ || !unsent_.empty(); };
-  for (bool first = true, written = true; written && changed_.wait(lock, stop, has_news) && !stream_is_over_;
-       first = false) {
+  std::size_t bytes = 0;
+  for (bool first = true, written = true; written && changed_.wait(lock, stop, has_news); first = false) {
+    // The first batch goes even on a stream that the server has refused, and so gets that refusal.
+    if (!first && (stream_is_over_ || link_.is_outdated(route))) break;
     Batch batch = std::move(unsent_.front());
     unsent_.pop_front();
     std::ranges::move(batch.dones, std::back_inserter(unanswered_));
     lock.unlock();
     if (first) *batch.message.mutable_scope() = route.scope;
+    bytes += batch.bytes;
+    if (bytes > Connection::kShortUploadBytes && bytes - batch.bytes <= Connection::kShortUploadBytes)
+      route.connection->follow_heartbeat();
     written = stream->Write(std::exchange(batch.message, {}));
     lock.lock();
   }
@@ -70,7 +73,7 @@ void ChangeStream::send_on(const Link::Route& route, const std::stop_token& stop
   receiver.join();
   const grpc::Status status = stream->Finish();
   if (status.ok() && unanswered_.empty()) return;
-  const ChangeReceipt lost = link_.lose(status);
+  const ChangeReceipt lost = link_.lose(status, context);
   for (const Done& done : std::exchange(unanswered_, {})) done(lost);
 }
 

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/details/details.hpp"
 #include "classifier/text/input.hpp"
 #include "classifier/text/print_answers.hpp"
+#include "cluster/client/settings.hpp"
 #include "remote/change_stream.hpp"
 #include "remote/convert.hpp"
 
@@ -11,7 +13,7 @@ namespace {
 
 using namespace classifier;
 using grpc::ClientContext;
-using Stub = Link::Stub;
+using Stub = v1::Rules::Stub;
 
 class GrpcClient final : public Client {
  public:
@@ -23,36 +25,37 @@ class GrpcClient final : public Client {
   }
 
   ChangeReceipt load(Lines lines, const LoadOptions& options, LoadPreview* preview) override {
-    const Link::Route route = link_.route();
-    v1::LoadPiece piece;
-    v1::LoadPiece::Options& asked = *piece.mutable_options();
-    *asked.mutable_scope() = route.scope;
-    if (options.if_revision) asked.set_if_revision(*options.if_revision);
-    asked.set_rule_bytes(options.rule_bytes);
-    asked.set_dry_run(preview != nullptr);
-    asked.set_allow_empty(true);
-    ClientContext context;
     v1::Loaded out;
-    const auto writer = route.stub.Load(&context, &out);
-    for (auto next = lines.begin();; piece.Clear()) {
-      while (next != lines.end() && piece.text().size() < kPieceBytes)
-        append_rule_line(*piece.mutable_text(), *next++);
-      piece.set_last(next == lines.end());
-      if (!writer->Write(piece) || piece.last()) break;
-    }
-    writer->WritesDone();
-    if (const grpc::Status status = writer->Finish(); !status.ok()) return link_.lose(status);
+    ChangeReceipt receipt = switch_table(out, [&](const v1::Scope& scope, SwitchStream& stream) {
+      v1::SwitchRequest request;
+      v1::LoadPiece& piece = *request.mutable_piece();
+      v1::LoadPiece::Options& asked = *piece.mutable_options();
+      *asked.mutable_scope() = scope;
+      if (options.if_revision) asked.set_if_revision(*options.if_revision);
+      asked.set_rule_bytes(options.rule_bytes);
+      asked.set_dry_run(preview != nullptr);
+      asked.set_allow_empty(options.allow_empty);
+      for (auto next = lines.begin();; piece.Clear()) {
+        while (next != lines.end() && piece.text().size() < kPieceBytes)
+          append_rule_line(*piece.mutable_text(), *next++);
+        piece.set_last(next == lines.end());
+        if (!stream.Write(request) || piece.last()) break;
+      }
+    });
     if (preview != nullptr)
-      *preview = {out.receipt().revision(), out.inserted(), out.deleted(), out.changed(), out.renumbered()};
-    return link_.receive(out.receipt());
+      *preview = {out.receipt().revision(), out.inserted(), out.deleted(), out.changed(),
+                  out.renumbered(),         out.amended()};
+    return receipt;
   }
 
   ChangeReceipt roll_back(const LoadOptions& options) override {
-    const Link::Route route = link_.route();
-    v1::RollBackRequest request;
-    *request.mutable_scope() = route.scope;
-    if (options.if_revision) request.set_if_revision(*options.if_revision);
-    return send_once(route.stub, &Stub::RollBack, request);
+    v1::Loaded out;
+    return switch_table(out, [&](const v1::Scope& scope, SwitchStream& stream) {
+      v1::SwitchRequest request;
+      *request.mutable_roll_back()->mutable_scope() = scope;
+      if (options.if_revision) request.mutable_roll_back()->set_if_revision(*options.if_revision);
+      stream.Write(request);
+    });
   }
 
   service::Waited wait(cluster::Position position, service::Hosts hosts) override {
@@ -65,22 +68,27 @@ class GrpcClient final : public Client {
 
   std::uint64_t revision() override {
     const std::vector<TableInfo> all = tables();
-    const auto own = std::ranges::find(all, link_.scope().table(), &TableInfo::name);
-    if (own == all.end()) refuse_table(link_.scope().table());
+    const v1::Scope scope = link_.scope();
+    const auto own = std::ranges::find(all, scope.table(), &TableInfo::name);
+    if (own == all.end() || (scope.has_table_id() && own->id != scope.table_id()))
+      refuse_table(scope.table());
+    link_.bind(own->id);
     return own->revision;
   }
 
   // Once a part has been written, another server's list could not follow it.
   std::uint64_t list(const Write& write) override {
     v1::ListPiece piece;
-    link_.ask([&](Stub& stub, ClientContext& context) {
-      const auto reader = stub.List(&context, link_.scope());
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      connection.follow_heartbeat();
+      const auto reader = connection.stub().List(&context, link_.scope());
       bool begun = false;
       for (; reader->Read(&piece); begun = true) write(piece.text());
       grpc::Status status = reader->Finish();
       if (begun && !status.ok()) fail(status);
       return status;
     });
+    link_.bind_to_table_of(piece);
     return piece.revision();
   }
 
@@ -113,21 +121,24 @@ class GrpcClient final : public Client {
     auto request = scoped<v1::WatchRequest>();
     if (after) request.set_after_revision(*after);
     for (bool wanted = true; wanted;) {
-      link_.ask([&](Stub& stub, ClientContext& context) {
-        const auto reader = stub.Watch(&context, request);
-        bool begun = false;
-        for (v1::Watched in; wanted && reader->Read(&in); begun = true) {
+      link_.ask([&](Connection& connection, ClientContext& context) {
+        const auto reader = connection.stub().Watch(&context, request);
+        std::uint64_t messages = 0;  // The first comes before the server has looked for changes.
+        for (v1::Watched in; wanted && reader->Read(&in); ++messages) {
           std::vector<service::PrintedChange> changes;
           for (const auto& event : in.events()) changes.push_back(value_of(event));
           request.set_after_revision(in.revision());
           request.set_table_id(in.table_id());
+          link_.bind(in.table_id());
           wanted = watcher(in.revision(), changes);
         }
         if (!wanted) context.TryCancel();
         grpc::Status status = reader->Finish();
-        // A stream that has worked earns a whole new timeout.
-        return !wanted || (begun && status.error_code() == grpc::StatusCode::UNAVAILABLE) ? grpc::Status::OK
-                                                                                          : status;
+        if (!wanted) return grpc::Status::OK;
+        if (messages < 2 || status.error_code() == grpc::StatusCode::OUT_OF_RANGE) return status;
+        // A stream that has worked earns a whole new timeout. If the cause lasts, the next call meets it too.
+        link_.move();
+        return grpc::Status::OK;
       });
     }
   }
@@ -152,17 +163,35 @@ class GrpcClient final : public Client {
     return {out.values().begin(), out.values().end()};
   }
 
+  // A request that may have been logged is only ever sent again with the same version, so it is logged once.
   void set_setting(std::string_view key, std::string_view value) override {
     auto request = scoped<v1::SettingRequest>();
     request.set_key(std::string(key));
     request.set_value(std::string(value));
-    link_.ask([&](Stub& stub, ClientContext& context) {
-      ClientContext reading;
+    bool may_be_logged = false;
+    bool is_replaced = false;
+    const auto attempt = [&](Connection& connection, ClientContext& context) {
       v1::Settings out;
-      if (grpc::Status status = stub.GetSettings(&reading, link_.scope(), &out); !status.ok()) return status;
-      request.set_version(out.version());
-      return stub.SetSetting(&context, request, &out);
-    });
+      if (!may_be_logged) {
+        ClientContext reading;
+        if (grpc::Status status = connection.stub().GetSettings(&reading, request.scope(), &out);
+            !status.ok())
+          return status;
+        request.set_version(out.version());
+      }
+      const grpc::Status status = connection.stub().SetSetting(&context, request, &out);
+      const bool aborted = status.error_code() == grpc::StatusCode::ABORTED;
+      is_replaced = aborted && may_be_logged;
+      if (!aborted && !rejection_of(status, context)) may_be_logged = true;
+      return is_replaced ? grpc::Status::OK : status;
+    };
+    try {
+      link_.ask(attempt);
+    } catch (const std::runtime_error& error) {
+      if (!may_be_logged) throw;
+      throw cluster::Error(fmt::format("the setting may have been made: {}", error.what()));
+    }
+    if (is_replaced) throw cluster::Error(cluster::kSettingIsUnknown);
   }
 
   Texts add_hosts(std::span<const cluster::Member> hosts) override {
@@ -179,6 +208,7 @@ class GrpcClient final : public Client {
   }
 
  private:
+  using SwitchStream = grpc::ClientReaderWriter<v1::SwitchRequest, v1::SwitchReply>;
   template <typename In, typename Out>
   using Method = grpc::Status (Stub::*)(ClientContext*, const In&, Out*);
 
@@ -192,29 +222,60 @@ class GrpcClient final : public Client {
   template <typename In, typename Out>
   Out ask(Method<In, Out> method, const In& in) {
     Out out;
-    link_.ask([&](Stub& stub, ClientContext& context) { return (stub.*method)(&context, in, &out); });
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      return (connection.stub().*method)(&context, in, &out);
+    });
     return out;
   }
 
-  template <typename In>
-  ChangeReceipt send_once(Stub& stub, Method<In, v1::Receipt> method, const In& in) {
+  // Has `send` begin a load or a rollback, and then shows the server that this process lives.
+  ChangeReceipt switch_table(v1::Loaded& out,
+                             const std::function<void(const v1::Scope&, SwitchStream&)>& send) {
+    const Link::Route route = link_.route();
+    route.connection->follow_heartbeat();
     ClientContext context;
-    v1::Receipt out;
-    const grpc::Status status = (stub.*method)(&context, in, &out);
-    return status.ok() ? link_.receive(out) : link_.lose(status);
+    const auto stream = route.connection->stub().Switch(&context);
+    send(route.scope, *stream);
+    v1::SwitchRequest answer;
+    for (v1::SwitchReply reply; stream->Read(&reply);) {
+      if (reply.has_loaded()) {
+        out = reply.loaded();
+      } else {
+        answer.set_answer(reply.question());
+        stream->Write(answer);
+      }
+    }
+    const grpc::Status status = stream->Finish();
+    return out.has_receipt() ? link_.receive(out.receipt()) : link_.lose(status, context);
   }
 
   ChangeReceipt change_tables(Method<v1::Scope, v1::Receipt> method, std::string_view name) {
+    if (!is_printable(name)) throw InputError("a table's name has only letters, digits, '.', '_' and '-'");
     Link::Route route = link_.route_for("");
     route.scope.set_table(std::string(name));
-    return send_once(route.stub, method, route.scope);
+    route.scope.clear_table_id();
+    ClientContext context;
+    v1::Receipt out;
+    const grpc::Status status = (route.connection->stub().*method)(&context, route.scope, &out);
+    return status.ok() ? link_.receive(out) : link_.lose(status, context);
   }
 
+  // A host that gets no changes answers only if no other server's host does better.
   v1::Answers answers_for(std::span<const WidePacket> packets, bool whole_rules) {
     auto request = scoped<v1::LookUpRequest>();
     request.set_whole_rules(whole_rules);
     for (const WidePacket& packet : packets) fill(*request.add_packets(), packet);
-    return ask(&Stub::LookUp, request);
+    const bool is_long = request.ByteSizeLong() > Connection::kShortUploadBytes;
+    v1::Answers out;
+    std::size_t tries = 0;
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      ++tries;
+      request.set_only_if_current(link_.servers() > 1 && tries <= link_.servers());
+      if (is_long) connection.follow_heartbeat();
+      return connection.stub().LookUp(&context, request, &out);
+    });
+    link_.bind_to_table_of(out);
+    return out;
   }
 
   Link link_;
@@ -225,7 +286,9 @@ class GrpcClient final : public Client {
 
 std::unique_ptr<Client> connect(const Servers& target, std::chrono::milliseconds timeout,
                                 const RuleScope& scope) {
-  if (scope.table.empty()) refuse_table(scope.table);  // The API would take it for `main`.
+  // The API would take an empty name for `main`, and carries only UTF-8.
+  if (scope.table.empty() || !is_printable(scope.table)) refuse_table(scope.table);
+  require_author(scope.author);
   return std::make_unique<GrpcClient>(target, timeout, scope);
 }
 

@@ -37,6 +37,7 @@ void fill(v1::Receipt& out, const ChangeReceipt& receipt) {
   out.set_revision(receipt.revision);
   out.set_position(static_cast<std::uint64_t>(receipt.position));
   out.set_discarded(receipt.discarded);
+  out.set_expired(receipt.expired);
   if (!receipt.reason.empty()) out.set_reason(receipt.reason);
 }
 
@@ -49,7 +50,8 @@ ChangeReceipt value_of(const v1::Receipt& receipt) {
           .revision = receipt.revision(),
           .position = cluster::Position{receipt.position()},
           .discarded = receipt.discarded(),
-          .reason = receipt.reason()};
+          .reason = receipt.reason(),
+          .expired = receipt.expired()};
 }
 
 void fill(v1::Packet& out, const WidePacket& packet) {

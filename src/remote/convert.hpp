@@ -10,8 +10,7 @@ namespace gracetree::remote {
 inline constexpr int kMaxMessageBytes = 64 << 20;
 inline constexpr std::size_t kPieceBytes = 1 << 20;
 inline constexpr int kMaxPackets = 4096;
-// Each end gives up a peer that leaves a ping unanswered.
-inline constexpr int kPingMilliseconds = 1000;
+inline constexpr const char* kRejectionTrailer = "gracetree-rejection";
 
 void fill(v1::Receipt& out, const classifier::ChangeReceipt& receipt);
 classifier::ChangeReceipt value_of(const v1::Receipt& receipt);

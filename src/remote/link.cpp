@@ -1,9 +1,9 @@
 #include "remote/link.hpp"
 
 #include <fmt/format.h>
-#include <grpcpp/create_channel.h>
+#include <grpcpp/channel.h>
 
-#include "cluster/config/client_rights.hpp"
+#include "classifier/cluster/client/host_tables.hpp"
 #include "host/os/clock.hpp"
 #include "remote/convert.hpp"
 
@@ -13,8 +13,9 @@ namespace {
 using namespace classifier;
 using grpc::StatusCode;
 
-// A server that is paused takes connections, and never answers.
-constexpr int kPatienceMilliseconds = 3 * kPingMilliseconds;
+constexpr std::chrono::seconds kCredentialsLast{1};
+// After a longer pause the server may be gone, and it is better to learn that before a change is sent.
+constexpr std::chrono::seconds kRouteLasts{1};
 constexpr std::chrono::milliseconds kRetryPause{100};
 
 bool is_mistake(const grpc::Status& status) {
@@ -30,71 +31,131 @@ void fail(const grpc::Status& status) {
   throw cluster::Error(status.error_message());
 }
 
-Link::Link(const Servers& target, std::chrono::milliseconds timeout, const RuleScope& scope) {
+ChangeReceipt refusal_for_no_route() try { throw; } catch (const NoTable& error) {
+  return {.effect = Effect::kRefused, .rejection = Rejection::kNoTable, .reason = error.what()};
+} catch (const InputError& error) {
+  return {.effect = Effect::kRefused, .rejection = Rejection::kMalformed, .reason = error.what()};
+} catch (const std::exception& error) {
+  return {.effect = Effect::kRefused, .reason = error.what()};
+}
+
+// A server answers all that it has passed on before it blames the caller.
+std::optional<Rejection> rejection_of(const grpc::Status& status, const grpc::ClientContext& context) {
+  const auto& trailers = context.GetServerTrailingMetadata();
+  const auto named = trailers.find(kRejectionTrailer);
+  v1::Receipt::Rejection rejection{};
+  if (named != trailers.end() &&
+      v1::Receipt::Rejection_Parse(std::string(named->second.data(), named->second.size()), &rejection))
+    return static_cast<Rejection>(rejection);
+  if (is_mistake(status)) return Rejection::kMalformed;
+  if (status.error_code() == StatusCode::UNIMPLEMENTED) return Rejection::kNone;
+  return std::nullopt;
+}
+
+Link::Link(Servers target, std::chrono::milliseconds timeout, const RuleScope& scope)
+    : target_(std::move(target)) {
   scope_.set_table(scope.table);
   scope_.set_author(scope.author);
   scope_.set_timeout_ms(static_cast<std::uint32_t>(timeout.count()));
-  const auto files = cluster::ClientCredentials::read(target.credentials);
-  const auto credentials = grpc::SslCredentials({files.authority, files.key, files.certificate});
-  grpc::ChannelArguments arguments;
-  arguments.SetSslTargetNameOverride(files.server_name);
-  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingMilliseconds);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPatienceMilliseconds);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kPatienceMilliseconds);  // the time to connect in
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
-  for (const std::string& address : target.addresses) {
-    const auto channel = grpc::CreateCustomChannel("dns:///" + address, credentials, arguments);
-    servers_.push_back({address, channel, v1::Rules::NewStub(channel)});
-  }
+  if (scope.table == kMainTableName) scope_.set_table_id(kMainTable);
+  dial(cluster::ClientCredentials::read(target_.credentials));
 }
 
-void Link::ask(const Call& call) {
-  using Clock = std::chrono::steady_clock;
-  const auto deadline = Clock::now() + std::chrono::milliseconds(scope_.timeout_ms());
+void Link::dial(cluster::ClientCredentials files) {
+  files_ = std::move(files);
+  connections_.clear();
+  for (const std::string& address : target_.addresses)
+    connections_.push_back(std::make_shared<Connection>(address, files_));
+}
+
+void Link::follow_credentials(Clock::duration fresh) try {
+  if (Clock::now() - files_read_at_ < fresh) return;
+  files_read_at_ = Clock::now();
+  auto files = cluster::ClientCredentials::read(target_.credentials);
+  if (files.authority != files_.authority || files.certificate != files_.certificate ||
+      files.server_name != files_.server_name)
+    dial(std::move(files));
+} catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): the folder is being written
+}
+
+std::shared_ptr<Connection> Link::connection_at(std::size_t place) {
+  const std::lock_guard lock(mutex_);
+  follow_credentials(kCredentialsLast);
+  return connections_[place];
+}
+
+bool Link::is_outdated(const Route& route) {
+  const std::lock_guard lock(mutex_);
+  follow_credentials(kCredentialsLast);
+  return std::ranges::count(connections_, route.connection) == 0;
+}
+
+v1::Scope Link::scope() const {
+  const std::lock_guard lock(mutex_);
+  return scope_;
+}
+
+void Link::bind(TableId table) {
+  const std::lock_guard lock(mutex_);
+  if (!scope_.has_table_id()) scope_.set_table_id(table);
+}
+
+void Link::ask(const Attempt& attempt) {
+  const auto deadline = Clock::now() + std::chrono::milliseconds(scope().timeout_ms());
   for (std::size_t tries = 1;; ++tries) {
     std::size_t place = current_;
+    const std::shared_ptr<Connection> connection = connection_at(place);
     grpc::ClientContext context;
-    const grpc::Status status = call(*servers_[place].stub, context);
+    const grpc::Status status = attempt(*connection, context);
     if (status.ok()) return;
+    if (status.error_code() == StatusCode::UNAUTHENTICATED) {
+      const std::lock_guard lock(mutex_);
+      follow_credentials({});
+      if (connections_[place] != connection) continue;
+    }
     if (is_mistake(status) || status.error_code() == StatusCode::OUT_OF_RANGE) fail(status);
-    const std::string& address = servers_[place].address;
-    current_.compare_exchange_strong(place, (place + 1) % servers_.size());
-    if (tries >= servers_.size() && Clock::now() >= deadline)
+    const std::string& address = target_.addresses[place];
+    current_.compare_exchange_strong(place, (place + 1) % servers());
+    if (tries >= servers() && Clock::now() >= deadline)
       throw cluster::Error(fmt::format("no server can answer; {}: {}", address, status.error_message()));
     // A channel makes its connection again only while some thread waits in gRPC.
-    if (tries >= servers_.size()) {
+    if (tries >= servers()) {
       const auto until = std::chrono::system_clock::now() + kRetryPause;
-      if (servers_[current_].channel->WaitForConnected(until)) host::sleep_for(kRetryPause);
+      if (connection_at(current_)->channel().WaitForConnected(until)) host::sleep_for(kRetryPause);
     }
   }
 }
 
 Link::Route Link::route_for(const std::string& table) {
   const std::lock_guard lock(session_mutex_);
-  v1::Scope scope = scope_;
-  scope.set_table(table);
-  const Server& server = servers_[current_];
-  const bool moves = wants_to_move_.exchange(false) && server.stub.get() == session_began_at_;
-  if (moves) current_ = (current_ + 1) % servers_.size();
-  if (moves || server.stub.get() != session_began_at_ ||
-      server.channel->GetState(false) != GRPC_CHANNEL_READY) {
-    session_began_at_ = nullptr;
-    scope.set_session(has_unknown_ ? session_ : 0);
-    ask([&](Stub& stub, grpc::ClientContext& context) {
-      v1::Session session;
-      grpc::Status status = stub.Begin(&context, scope, &session);
-      if (status.ok()) std::tie(session_, session_began_at_) = std::pair(session.id(), &stub);
-      return status;
+  const auto scope_with = [&](std::uint64_t session) {
+    v1::Scope made = scope();
+    made.set_table(table);
+    made.set_session(session);
+    return made;
+  };
+  std::shared_ptr<Connection> connection = connection_at(current_);
+  const bool has_session = connection == session_began_at_.lock();
+  const bool moves = wants_to_move_.exchange(false) && has_session;
+  if (moves) move();
+  const bool must_bind = !table.empty() && !scope().has_table_id();
+  if (moves || !has_session || has_unknown_ || must_bind || Clock::now() - routed_at_ > kRouteLasts ||
+      connection->channel().GetState(false) != GRPC_CHANNEL_READY) {
+    session_began_at_.reset();
+    const v1::Scope ending = scope_with(has_unknown_ ? session_ : 0);
+    v1::Session session;
+    ask([&](Connection& tried, grpc::ClientContext& context) {
+      connection = tried.shared_from_this();
+      return tried.stub().Begin(&context, ending, &session);
     });
+    session_ = session.id();
+    session_began_at_ = connection;
     has_unknown_ = false;
+    if (session.no_table()) refuse_table(table);
+    bind_to_table_of(session);
   }
-  scope.set_session(session_);
-  return {*session_began_at_, std::move(scope)};
+  routed_at_ = Clock::now();
+  return {connection, scope_with(session_)};
 }
 
 ChangeReceipt Link::receive(const v1::Receipt& receipt) {
@@ -105,11 +166,14 @@ ChangeReceipt Link::receive(const v1::Receipt& receipt) {
   return value_of(receipt);
 }
 
-// A server answers all that it has passed on before it blames the caller.
-ChangeReceipt Link::lose(const grpc::Status& status) {
+ChangeReceipt Link::lose(const grpc::Status& status, const grpc::ClientContext& context) {
   wants_to_move_ = true;
-  if (is_mistake(status))
-    return {.effect = Effect::kRefused, .rejection = Rejection::kMalformed, .reason = status.error_message()};
+  if (const std::optional<Rejection> rejection = rejection_of(status, context)) {
+    const bool is_older = status.error_code() == StatusCode::UNIMPLEMENTED;
+    return {.effect = Effect::kRefused,
+            .rejection = *rejection,
+            .reason = is_older ? "the server is of an earlier release" : status.error_message()};
+  }
   has_unknown_ = true;
   return {.reason = "contact with the server was lost: " + status.error_message()};
 }

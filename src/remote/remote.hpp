@@ -29,9 +29,8 @@ struct Serving {
   std::filesystem::path cluster_file;
   std::string host;
   std::string listen;  // ADDRESS:PORT
-  // Called with the port once the server is ready, and then again each time that it returns true. It should
-  // wait for about a second.
-  std::function<bool(int port)> goes_on;
+  // Called with the port once the server is ready. The server stops when it returns.
+  std::function<void(int port)> await_end;
 };
 
 void serve(const Serving& serving);

@@ -36,12 +36,12 @@ PrintedChange printed(WatchedChange change) {
 class LocalService final : public HostService {
  public:
   LocalService(const cluster::Config& config, cluster::MemberIndex host, std::chrono::milliseconds timeout,
-               const RuleScope& scope)
-      : client_(config, host, {.timeout = timeout, .wait_for_room = true}, scope),
+               const RuleScope& scope, const std::stop_token& stop)
+      : client_(config, host, {.timeout = timeout, .wait_for_room = true, .stop = &stop}, scope),
         timeout_(timeout),
         name_(scope.table) {}
 
-  const Table& table() const override { return client_.table(); }
+  RuleClient& client() override { return client_; }
 
   void submit(std::span<const RuleEdit> edits, RuleClient::Done done, const ChangeOptions& options) override {
     client_.submit(edits, std::move(done), options);
@@ -79,8 +79,7 @@ class LocalService final : public HostService {
   }
   std::vector<TableInfo> tables() override {
     catch_up(" (--local lists its tables as they are)");
-    return list_tables(
-        Domain::open(client_.table().domain().name(), {.create = false, .housekeeping = false}));
+    return tables_here();
   }
 
   std::vector<RuleLine> look_up(std::span<const WidePacket> packets) override {
@@ -101,25 +100,13 @@ class LocalService final : public HostService {
   void print_answers(const std::filesystem::path& packets) override {
     Processor processor(client_.table().domain(), processor_name());
     classifier::print_answers(client_.table(), processor, packets, stdout, timeout_);
+    if (!client_.table().exists()) refuse_table(name_);
   }
 
-  void watch(std::optional<std::uint64_t> after, const Watcher& watcher) override {
-    constexpr std::size_t kEditsAtOnce = 256;
+  OpenWatch open_watch(std::optional<std::uint64_t> after) override {
     const std::uint64_t latest = after && after <= client_.table().revision() ? *after : revision();
     if (after > latest) throw InputError(fmt::format("the table is only at revision {}", latest));
-    std::uint64_t through = after.value_or(latest);
-    const std::unique_ptr<RuleWatch> changes = client_.watch(through);
-    for (std::vector<PrintedChange> ready; watcher(through, ready);) try {
-        ready.clear();
-        for (std::size_t edits = 0; edits < kEditsAtOnce; edits += 1 + ready.back().edits.size()) {
-          std::optional<WatchedChange> change = changes->next(ready.empty() ? 200ms : 0ms);
-          if (!change) break;
-          through = ready.emplace_back(printed(*std::move(change))).revision;
-        }
-      } catch (const cluster::Error&) {
-        watcher(through, ready);
-        throw;
-      }
+    return {client_.watch(after.value_or(latest)), after.value_or(latest)};
   }
   RuleCounts counters() override { return client_.counters(); }
 
@@ -144,8 +131,29 @@ class LocalService final : public HostService {
 }  // namespace
 
 std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, cluster::MemberIndex host,
-                                             std::chrono::milliseconds timeout, const RuleScope& scope) {
-  return std::make_unique<LocalService>(config, host, timeout, scope);
+                                             std::chrono::milliseconds timeout, const RuleScope& scope,
+                                             const std::stop_token& stop) {
+  return std::make_unique<LocalService>(config, host, timeout, scope, stop);
+}
+
+std::vector<TableInfo> HostService::tables_here() {
+  return list_tables(Domain::open(table().domain().name(), {.create = false, .housekeeping = false}));
+}
+
+void OpenWatch::follow(const Service::Watcher& watcher) const {
+  constexpr std::size_t kEditsAtOnce = 256;
+  std::uint64_t through = after;
+  for (std::vector<PrintedChange> ready; watcher(through, ready);) try {
+      ready.clear();
+      for (std::size_t edits = 0; edits < kEditsAtOnce; edits += 1 + ready.back().edits.size()) {
+        std::optional<WatchedChange> change = changes->next(ready.empty() ? 200ms : 0ms);
+        if (!change) break;
+        through = ready.emplace_back(printed(*std::move(change))).revision;
+      }
+    } catch (const cluster::Error&) {
+      if (!ready.empty()) watcher(through, ready);
+      throw;
+    }
 }
 
 void write_listing(const RuleClient::Listing& listing, const Service::Write& write) {

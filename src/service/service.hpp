@@ -73,16 +73,34 @@ class Service {
   virtual ChangeReceipt delete_table(std::string_view name) = 0;
 };
 
+// A watch that needs its service no more.
+struct OpenWatch {
+  std::unique_ptr<classifier::RuleWatch> changes;
+  std::uint64_t after = 0;
+
+  // As Service::watch() does.
+  void follow(const Service::Watcher& watcher) const;
+};
+
 class HostService : public Service {
  public:
-  virtual const classifier::Table& table() const = 0;
+  virtual classifier::RuleClient& client() = 0;
+  const classifier::Table& table() { return client().table(); }
+  // As this host has them now.
+  std::vector<classifier::TableInfo> tables_here();
+  virtual OpenWatch open_watch(std::optional<std::uint64_t> after) = 0;
+  void watch(std::optional<std::uint64_t> after, const Watcher& watcher) final {
+    open_watch(after).follow(watcher);
+  }
   virtual Waited wait_for(cluster::Position position, Hosts hosts, std::chrono::milliseconds timeout) = 0;
 };
 
-// Waits until the host has joined. Any number of threads may share the result.
+// Waits until the host has joined. Any number of threads may share the result. `stop` is as in
+// cluster::ClientOptions.
 std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, cluster::MemberIndex host,
                                              std::chrono::milliseconds timeout,
-                                             const classifier::RuleScope& scope);
+                                             const classifier::RuleScope& scope,
+                                             const std::stop_token& stop = {});
 
 // As Service::list() does.
 void write_listing(const classifier::RuleClient::Listing& listing, const Service::Write& write);

@@ -52,7 +52,8 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_NO_TABLE,
   GRACETREE_REJECTED_TABLE_EXISTS,
   GRACETREE_REJECTED_TOO_MANY_TABLES,
-  GRACETREE_REJECTED_TOO_MANY_COUNTERS
+  GRACETREE_REJECTED_TOO_MANY_COUNTERS,
+  GRACETREE_REJECTED_SESSION_ENDED /* this client has an outdated table, so connect again */
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.

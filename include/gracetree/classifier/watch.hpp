@@ -23,6 +23,12 @@ struct WatchedChange {
   std::vector<RuleEdit> edits;  // they repeat the change on a copy; a load or a rollback has none
 };
 
+// A watch cannot go on from its revision: the host no longer has the next change, or the table is deleted.
+class WatchEnded : public cluster::Error {
+ public:
+  using cluster::Error::Error;
+};
+
 class RuleWatch {
  public:
   // Gives the changes after `revision`. Throws InputError if the host has no such table. The agent is needed
@@ -35,7 +41,7 @@ class RuleWatch {
   RuleWatch& operator=(const RuleWatch&) = delete;
 
   // The change with the next revision, or nothing if this host has not made it within `timeout`. Throws
-  // cluster::Error if the host no longer has that change, or the table has been deleted.
+  // WatchEnded, or another cluster::Error if the host has been fenced, or stays out after a leave.
   std::optional<WatchedChange> next(std::chrono::milliseconds timeout);
 
  private:

@@ -13,6 +13,16 @@ LoggedSettings::LoggedSettings(Context& context, ResumeState& resume, std::funct
     set(request);
     answer(nullptr);
   };
+  context.verbs["recall-settings"] = [this](const nlohmann::json& request, const GiveResult& answer) {
+    answer(recall(request.at("version")));
+  };
+}
+
+// Null until this member has come so far, and empty if it has not seen that version.
+nlohmann::json LoggedSettings::recall(std::uint64_t version) const {
+  if (sets_ < version) return nullptr;
+  const auto found = recent_.find(version);
+  return found != recent_.end() ? found->second : protocol::Settings{};
 }
 
 void LoggedSettings::follow() {
@@ -29,6 +39,10 @@ void LoggedSettings::follow() {
         "the cluster's {} is {}, so {} in the cluster file is not used; `gracetree settings set` changes it",
         key, spell_setting(key, logged->second), spell_setting(key, in_file));
   }
+  constexpr std::size_t kVersionsKept = 256;
+  recent_.erase(recent_.lower_bound(sets_), recent_.end());  // The log may have been put back.
+  recent_.emplace(sets_, known_);
+  if (recent_.size() > kVersionsKept) recent_.erase(recent_.begin());
   Config next;
   assign(next, known_);
   context_.logged.take(next);

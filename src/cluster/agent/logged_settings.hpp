@@ -20,12 +20,14 @@ class LoggedSettings {
 
  private:
   void set(const nlohmann::json& request);
+  [[nodiscard]] nlohmann::json recall(std::uint64_t version) const;
 
   Context& context_;
   ResumeState& resume_;
   std::function<protocol::Host*()> host_;
   protocol::Settings known_;
   std::uint64_t sets_ = 0;
+  std::map<std::uint64_t, protocol::Settings> recent_;  // By version: the latest that follow() has seen.
 };
 
 }  // namespace gracetree::cluster

@@ -192,7 +192,7 @@ bool Client::wait_until_joined(std::chrono::milliseconds timeout) {
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     if (session_->wait(std::min<std::chrono::milliseconds>(left, kPoll), joined)) return true;
     if (!session_->view().membership && session_->domain_admits_readers()) return true;
-    if (left <= kPoll) return false;
+    if (left <= kPoll || session_->is_stopped()) return false;
   }
 }
 

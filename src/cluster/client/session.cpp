@@ -58,13 +58,16 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
       longest_linger_(config.submit_period != 0us ? config.submit_period
                                                   : protocol::Config{}.submit_interval),
       options_(bounded(options)),
-      ticker_(io_, kTick, [this] {
-        if (!connection_) connect();
-        if (watch_ticks_ > 0) --watch_ticks_;
-        if (has_waiters() || blocked_for_force_ > 0) watch();
-        requests_.tick(Clock::now());
-        requests_.give_up(Clock::now(), Outcome::kNoQuorum);
-      }) {
+      stop_(options.stop != nullptr ? *options.stop : std::stop_token{}),
+      ticker_(io_, kTick,
+              [this] {
+                if (!connection_) connect();
+                if (watch_ticks_ > 0) --watch_ticks_;
+                if (has_waiters() || blocked_for_force_ > 0) watch();
+                requests_.tick(Clock::now());
+                requests_.give_up(Clock::now(), Outcome::kNoQuorum);
+              }),
+      on_stop_(stop_, [this] { asio::post(io_, [this] { hang_up(); }); }) {
   const auto run = [this] {
     host::request_short_slice();
     connect();
@@ -107,6 +110,7 @@ void Session::collect() {
 
 void Session::send_requests() {
   if (view_.log_lost) return requests_.give_up(Clock::time_point::max(), Outcome::kLogLost);
+  if (is_stopped()) return requests_.give_up(Clock::time_point::max(), Outcome::kNoQuorum);
   if (view_.membership == Membership::State::left)
     return requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
   if (view_.takes_records) requests_.send({connection_, trusted_incarnation_, view_.progress.accepted});
@@ -186,6 +190,7 @@ bool Session::domain_admits_readers() const {
 }
 
 void Session::connect() {
+  if (is_stopped()) return hang_up();
   std::string obstacle;
   try {
     if (auto socket = connect_to_agent(io_, folder_)) {
@@ -216,6 +221,14 @@ void Session::disconnected() {
   watch_ticks_ = 0;
   if (trust_ != Trust::kLogLost) trust_ = Trust::kNone;
   update_view();
+}
+
+void Session::hang_up() {
+  if (connection_) connection_->close();
+  disconnected();
+  send_requests();
+  for (const auto& [id, call] : std::exchange(calls_, {}))
+    call.answered(to_text({{"error", "the client has been stopped"}}));
 }
 
 void Session::receive(Frame frame) {
@@ -255,7 +268,8 @@ void Session::update_view() {
       .log_lost = trust_ == Trust::kLogLost, .progress = view_.progress, .unconfirmed = view_.unconfirmed};
   if (agent_) view.membership = agent_->membership;
   // A coordinator is no member either, but follows the log.
-  view.ended = view.log_lost || (view.membership == Membership::State::left && !on_coordinator_);
+  view.ended =
+      view.log_lost || is_stopped() || (view.membership == Membership::State::left && !on_coordinator_);
   if (agent_ && trust_ == Trust::kConfirmed) {
     view.takes_records = agent_->takes_records;
     trusted_incarnation_ = agent_->incarnation;

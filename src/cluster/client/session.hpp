@@ -30,7 +30,8 @@ class Session {
     /// The domain's word. Empty while no agent is connected.
     std::optional<Membership::State> membership;
     bool takes_records = false;
-    /// No more of the log will come: the host has left, or the log that the session knew is lost.
+    /// No more of the log will come: the host has left, the log that the session knew is lost, or the
+    /// session is stopped.
     bool ended = false;
     bool log_lost = false;
     Progress progress;
@@ -65,6 +66,7 @@ class Session {
   bool wait(std::chrono::milliseconds timeout, const std::function<bool(const View&)>& reached);
   /// Reads the word of the member's domain, without its agent. False if that cannot be done.
   [[nodiscard]] bool domain_admits_readers() const;
+  [[nodiscard]] bool is_stopped() const { return stop_.stop_requested(); }
   [[nodiscard]] const ClientOptions& options() const { return options_; }
 
  private:
@@ -79,6 +81,7 @@ class Session {
 
   void connect();
   void disconnected();
+  void hang_up();
   void receive(Frame frame);
   void note_state(const AgentState& state);
   void note_log_check(std::string_view answer);
@@ -103,6 +106,7 @@ class Session {
   /// After a send, further requests gather for a SendGap, up to this. A steady writer then wakes nobody.
   std::chrono::microseconds longest_linger_;
   ClientOptions options_;
+  const std::stop_token stop_;
   std::uint64_t client_ = random_id();
   ClientRequests requests_{options_};
 
@@ -124,6 +128,7 @@ class Session {
   unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.
   std::map<std::uint64_t, Call> calls_;
   Ticker ticker_;
+  std::stop_callback<std::function<void()>> on_stop_;
   host::OwnThread thread_;
 };
 

@@ -11,6 +11,18 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kRootPoll{50};
 constexpr std::chrono::milliseconds kCommitPoll{10};
 
+// A request for `version` can only have made the next one, so that tells whether it was logged.
+SetOutcome recall_outcome(Session& session, std::string_view key, std::uint64_t wanted, std::uint64_t version,
+                          Clock::time_point deadline) {
+  for (; Clock::now() <= deadline; host::sleep_for(kCommitPoll)) {
+    const nlohmann::json next = session.call({{"verb", "recall-settings"}, {"version", version + 1}});
+    if (next.is_null()) continue;
+    if (next.empty()) break;
+    return next.at(std::string(key)) == wanted ? SetOutcome::kSet : SetOutcome::kOtherVersion;
+  }
+  return SetOutcome::kUnknown;
+}
+
 }  // namespace
 
 Status confirmed_status(Session& session, Clock::time_point deadline) {
@@ -21,14 +33,18 @@ Status confirmed_status(Session& session, Clock::time_point deadline) {
   }
 }
 
-bool set_at_version(Session& session, std::string_view key, std::string_view value, std::uint64_t version,
-                    Clock::time_point deadline) {
+SetOutcome set_at_version(Session& session, std::string_view key, std::string_view value,
+                          std::uint64_t version, Clock::time_point deadline) {
   const std::uint64_t wanted = parse_setting(key, value);
-  for (;; host::sleep_for(kCommitPoll)) {
+  for (bool sent = false;; sent = true, host::sleep_for(kCommitPoll)) {
     const Status root = confirmed_status(session, deadline);
     protocol::Settings settings = settings_of({});
     for (auto& [name, number] : settings) number = parse_setting(name, root.settings.at(name));
-    if (root.settings_version != version) return settings.at(std::string(key)) == wanted;
+    if (root.settings_version != version) {
+      if (settings.at(std::string(key)) == wanted) return SetOutcome::kSet;
+      if (!sent || root.settings_version == version + 1) return SetOutcome::kOtherVersion;
+      return recall_outcome(session, key, wanted, version, deadline);
+    }
     if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
     settings.at(std::string(key)) = wanted;
     session.call({{"verb", "set"}, {"key", key}, {"version", version}, {"settings", settings}});
@@ -40,12 +56,13 @@ std::map<std::string, std::string> Client::settings() {
 }
 
 void Client::set_setting(std::string_view key, std::string_view value) {
-  const std::uint64_t wanted = parse_setting(key, value);
+  parse_setting(key, value);  // A mistake is named without a root.
   for (const auto deadline = Clock::now() + session_->options().timeout;;) {
     const Status root = confirmed_status(*session_, deadline);
-    if (parse_setting(key, root.settings.at(std::string(key))) == wanted) return;
     if (Clock::now() > deadline) throw Error("the root has not committed that yet; try again");
-    if (set_at_version(*session_, key, value, root.settings_version, deadline)) return;
+    const SetOutcome outcome = set_at_version(*session_, key, value, root.settings_version, deadline);
+    if (outcome == SetOutcome::kSet) return;
+    if (outcome == SetOutcome::kUnknown) throw Error(kSettingIsUnknown);
   }
 }
 

@@ -113,6 +113,7 @@ class Attempt {
   }
 
   void confirm(std::string_view position) {
+    if (options_.confirm) options_.confirm();
     try {
       link_->send(LoaderFrame::kConfirm, position, silence_);
     } catch (const LinkLost&) {

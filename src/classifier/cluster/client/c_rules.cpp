@@ -23,6 +23,7 @@ static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
               static_cast<int>(Rejection::kOvertaken) == GRACETREE_REJECTED_OVERTAKEN &&
               static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN &&
               static_cast<int>(Rejection::kTooManyCounters) == GRACETREE_REJECTED_TOO_MANY_COUNTERS &&
+              static_cast<int>(Rejection::kSessionEnded) == GRACETREE_REJECTED_SESSION_ENDED &&
               static_cast<int>(ChangeKind::kRollback) == GRACETREE_ROLLBACK);
 
 gracetree_receipt to_c(const ChangeReceipt& receipt) {

@@ -15,6 +15,9 @@ class NoTable : public InputError {
 // Throws that, or std::invalid_argument if the member has no table for lookups.
 Table open_hosts_table(const cluster::Member& member, std::string_view name);
 
+// Throws InputError unless a RuleScope may have this author.
+void require_author(std::string_view author);
+
 using MemberNames = std::map<cluster::MemberId, std::string>;
 MemberNames names_in(const cluster::Config& config);
 

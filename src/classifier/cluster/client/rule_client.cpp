@@ -113,16 +113,15 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
 // Another host may have just given the name to a new table. With no root this soon gives up, so that the
 // host's own rules can still be read.
 bool learn_latest_table(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
-                        std::chrono::milliseconds timeout, std::string_view name) {
+                        const cluster::ClientOptions& options, std::string_view name) {
   if (name == kMainTableName) return true;
-  open_when_joined(config.members[host], client, timeout, kMainTableName);
-  return static_cast<bool>(cluster::Client(config, host, {.timeout = timeout}).submit({}));
+  open_when_joined(config.members[host], client, options.timeout, kMainTableName);
+  return static_cast<bool>(
+      cluster::Client(config, host, {.timeout = options.timeout, .stop = options.stop}).submit({}));
 }
 
 RuleScope checked(RuleScope scope) {
-  if (scope.author.size() > kMaxNameBytes || !is_printable(scope.author))
-    throw InputError(
-        fmt::format("an author is up to {} bytes of UTF-8, with no control characters", kMaxNameBytes));
+  require_author(scope.author);
   return scope;
 }
 
@@ -246,6 +245,12 @@ class BlocksOnTheirWay {
 
 }  // namespace
 
+void require_author(std::string_view author) {
+  if (author.size() > kMaxNameBytes || !is_printable(author))
+    throw InputError(
+        fmt::format("an author is up to {} bytes of UTF-8, with no control characters", kMaxNameBytes));
+}
+
 class RuleClient::Impl {
  public:
   Impl(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options,
@@ -258,7 +263,7 @@ class RuleClient::Impl {
         owned_client(std::make_unique<cluster::Client>(config, host, options)),
         client(*owned_client),
         loader(config, host),
-        has_latest_table(learn_latest_table(config, host, client, timeout, scope.table)),
+        has_latest_table(learn_latest_table(config, host, client, options, scope.table)),
         table(open_when_joined(member, client, timeout, scope.table)),
         shared(SharedState::of(table)),
         limits(table.domain(), config) {}
@@ -463,6 +468,7 @@ RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
 RuleClient::~RuleClient() = default;
 
 const Table& RuleClient::table() const { return impl_->table; }
+bool RuleClient::has_latest_table() const { return impl_->has_latest_table; }
 cluster::Client& RuleClient::cluster() { return impl_->client; }
 
 // The heap holds the table as of the last free, and all that has been allocated since. So it is the new
@@ -556,8 +562,8 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     write_image(out, contents->totals, rule_at, 0, 0, contents->sizes);
   };
   const std::string header = impl_->header(options.if_revision);
-  ChangeReceipt receipt =
-      interpret_load(impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id()}));
+  ChangeReceipt receipt = interpret_load(
+      impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
   receipt.expired = checked.expired;
   return receipt;
 }
@@ -583,8 +589,8 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
     host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
   const std::string header = impl_->header(options.if_revision);
-  ChangeReceipt receipt =
-      interpret_load(impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id()}));
+  ChangeReceipt receipt = interpret_load(
+      impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
   impl_->explain_missing_table(receipt);
   if (!receipt) return receipt;
   const RollbackValue value = RollbackValue::unpack(receipt.revision);
@@ -601,10 +607,19 @@ RuleClient::Listing RuleClient::list() {
 }
 
 std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
-  return std::make_unique<RuleWatch>(impl_->cluster_file, impl_->host_index, revision, impl_->scope.table);
+  auto changes =
+      std::make_unique<RuleWatch>(impl_->cluster_file, impl_->host_index, revision, impl_->scope.table);
+  // A name never returns to a table, so if it is this client's now, it was when the watch opened it.
+  impl_->require_own(open_hosts_table(impl_->member, impl_->scope.table));
+  return changes;
 }
 
-RuleCounts RuleClient::counters() { return add_up_counters(impl_->client, impl_->current_table()); }
+RuleCounts RuleClient::counters() {
+  const Table current = impl_->current_table();
+  RuleCounts counts = add_up_counters(impl_->client, current);
+  impl_->require_own(current);
+  return counts;
+}
 
 ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
   const std::string update =

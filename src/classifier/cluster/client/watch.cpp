@@ -21,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPoll = 5ms;
 constexpr auto kLookForNewDomain = 500ms;
 constexpr auto kAgentTimeout = 500ms;
+// A host that is being stopped leaves first, and its agent runs on for less than this.
+constexpr auto kLongestStop = 10s;
 
 }  // namespace
 
@@ -70,16 +72,15 @@ class RuleWatch::Impl {
       ++revision_;
       return change_of(head);
     }
-    if (!exists) throw cluster::Error(fmt::format("the table {} has been deleted", name_));
+    if (!exists) throw WatchEnded(fmt::format("the table {} has been deleted", name_));
     if (recorded > revision_) refuse_gap(recorded);
     if (state == Membership::State::fenced) throw cluster::Error(member_.name + " has been fenced");
     return std::nullopt;
   }
 
   [[noreturn]] void refuse_gap(std::uint64_t oldest) const {
-    throw cluster::Error(
-        fmt::format("revision {} is too old: {} remembers only the changes after revision {}", revision_,
-                    member_.name, oldest));
+    throw WatchEnded(fmt::format("revision {} is too old: {} remembers only the changes after revision {}",
+                                 revision_, member_.name, oldest));
   }
 
   WatchedChange change_of(const History::Head& head) {
@@ -109,10 +110,28 @@ class RuleWatch::Impl {
     return names_[id] = fmt::format("member-{}", id);
   }
 
+  // A watch outlasts a restart of its host. A host that stays out would show it a quiet table for good.
+  void require_member() {
+    if (!stays_out()) return out_since_.reset();
+    if (!out_since_) out_since_ = Clock::now();
+    if (Clock::now() - *out_since_ > kLongestStop)
+      throw cluster::Error(member_.name + " has left the cluster");
+  }
+
+  bool stays_out() const try {
+    if (source_->table.domain().membership().state != Membership::State::left) return false;
+    cluster::Session agent(config_, config_.index_of(member_.name), {});
+    return agent.wait(10 * kPoll,
+                      [](const auto& view) { return view.membership == Membership::State::left; });
+  } catch (const std::exception&) {
+    return false;
+  }
+
   // A host that is started anew has another domain, whose history begins at a checkpoint.
   void follow_host() {
     if (Clock::now() - looked_at_ < kLookForNewDomain) return;
     looked_at_ = Clock::now();
+    require_member();
     std::optional<Table> table;
     try {
       const Domain domain = Domain::open(member_.domain, {.create = false, .housekeeping = false});
@@ -124,7 +143,7 @@ class RuleWatch::Impl {
       return;
     }
     if (!table || table->id() != source_->table.id())
-      throw cluster::Error(fmt::format("the table {} has been deleted", name_));
+      throw WatchEnded(fmt::format("the table {} has been deleted", name_));
     const cluster::ResumeState* const agent = cluster::ResumeState::find(table->domain());
     if (agent == nullptr || agent->cluster != config_.id)
       throw cluster::Error(member_.name + " now belongs to another cluster");
@@ -138,6 +157,7 @@ class RuleWatch::Impl {
   std::uint64_t revision_;
   std::unique_ptr<Source> source_;
   Clock::time_point looked_at_ = Clock::now();
+  std::optional<Clock::time_point> out_since_;
   std::string record_;
 };
 
