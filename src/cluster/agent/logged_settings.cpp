@@ -57,9 +57,10 @@ void LoggedSettings::set(const nlohmann::json& request) {
   assign(next, settings);
   next.validate();
   if (next.reclaim == Reclaim::kHost && !context_.private_blocks) throw Error(kBlocksAreShared);
-  if (key == "retired_limit_bytes" && next.retired_limit_bytes > next.heap_bytes / 4)
-    throw Error(
-        fmt::format("{} must be at most a quarter of heap_bytes, which is {}", key, next.heap_bytes / 4));
+  if (const auto most = resume_.heap_bytes / 4;
+      key == "retired_limit_bytes" && next.retired_limit_bytes > most)
+    throw Error(fmt::format("{} must be at most {}, a quarter of heap_bytes on the member that has least",
+                            key, most));
   protocol::Host* host = host_();
   if (host == nullptr) throw Error(context_.member().name + " does not follow the log; ask another member");
   host->request(protocol::Set{request.at("version"), settings});

@@ -234,6 +234,7 @@ Incarnation Client::fence(std::string_view host, std::optional<Incarnation> inca
 }
 
 std::vector<HostStatus> Client::fence_site(std::string_view site) {
+  if (site.empty()) throw Error("name the site to fence");
   const auto deadline = Clock::now() + session_->options().timeout;
   std::vector<HostStatus> hosts;
   for (const auto patience = Clock::now() + kSilenceWait;; host::sleep_for(kPoll)) {

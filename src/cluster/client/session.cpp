@@ -233,9 +233,19 @@ void Session::hang_up() {
 
 void Session::receive(Frame frame) {
   if (frame.type == code(Local::kState)) return note_state(AgentState::decode(frame.body));
-  if (frame.type == code(Local::kReceipts)) return requests_.settle(Receipts::decode(frame.body));
+  if (frame.type == code(Local::kReceipts)) return note_receipts(Receipts::decode(frame.body));
   if (frame.type == code(Local::kLogCheck)) return note_log_check(frame.body);
   if (auto call = calls_.extract(take<std::uint64_t>(frame.body))) call.mapped().answered(frame.body);
+}
+
+// The agent tells of its progress only after the receipts, and may end in between. A later log must hold what
+// they confirmed all the same.
+void Session::note_receipts(const Receipts& receipts) {
+  if (receipts.count > 0 && trust_ == Trust::kConfirmed) {
+    const std::lock_guard lock(mutex_);
+    view_.progress.accepted = std::max(view_.progress.accepted, receipts[receipts.count - 1].position);
+  }
+  requests_.settle(receipts);
 }
 
 void Session::note_state(const AgentState& state) {

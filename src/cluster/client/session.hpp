@@ -83,6 +83,7 @@ class Session {
   void disconnected();
   void hang_up();
   void receive(Frame frame);
+  void note_receipts(const Receipts& receipts);
   void note_state(const AgentState& state);
   void note_log_check(std::string_view answer);
   void update_view();
