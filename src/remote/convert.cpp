@@ -64,6 +64,7 @@ void fill(v1::Packet& out, const WidePacket& packet) {
   out.set_flags_clear(packet.basic.tcp_flags.clear);
   out.set_first_fragment(packet.first_fragment);
   out.set_later_fragment(packet.basic.later_fragment);
+  out.set_cut_short(packet.cut_short);
   if (packet.length >= 0) out.set_length(packet.length);
   if (packet.interface >= 0) out.set_interface(packet.interface);
   if (packet.dscp >= 0) out.set_dscp(packet.dscp);
@@ -75,7 +76,7 @@ WidePacket value_of(const v1::Packet& packet) {
   const std::size_t size = packet.source().size();
   if ((size != 4 && size != 16) || packet.destination().size() != size)
     throw InputError("a packet's addresses both have 4 bytes, or both 16");
-  if (packet.first_fragment() && packet.later_fragment())
+  if (packet.first_fragment() && packet.later_fragment() && !packet.cut_short())
     throw InputError("a fragment is the first or a later one");
   const Address source = address_in(packet.source());
   const Address destination = address_in(packet.destination());
@@ -89,6 +90,7 @@ WidePacket value_of(const v1::Packet& packet) {
   take(out.basic.tcp_flags.clear, packet.flags_clear(), UINT8_MAX);
   out.first_fragment = packet.first_fragment();
   out.basic.later_fragment = packet.later_fragment();
+  out.cut_short = packet.cut_short();
   if (packet.has_length()) take(out.length, packet.length(), highest_value(Field::kLength));
   if (packet.has_interface()) take(out.interface, packet.interface(), highest_value(Field::kInterface));
   if (packet.has_dscp()) take(out.dscp, packet.dscp(), highest_value(Field::kDscp));
