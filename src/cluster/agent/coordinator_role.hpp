@@ -28,6 +28,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
 
  private:
   void store(protocol::StoreRequest request) override;
+  protocol::Duration store_allowance() override { return store_->allowance(); }
   [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
   [[nodiscard]] const protocol::Ledger* checkpointer_ledger() const override {
     return context_.current_ledger();

@@ -19,6 +19,7 @@ enum class Service : std::uint8_t {
   kVouch,
   kRoster,
   kSummary,
+  kFlushTime,
 };
 
 class Requests {

@@ -4,6 +4,7 @@
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/etcd/backlog.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -363,22 +364,24 @@ void Archiver::append(std::uint64_t erased, const Batches& batches) {
 
 // The first coordinator that keeps up does this for all. Doing it twice would be harmless.
 void Archiver::evict() {
-  auto through = current_end().value_or(0);
-  if (through <= evicted_) return;
-  int copies = 1;
+  const bool is_pressed = supervisor_.bytes_in_use() > etcd::kBacklogOfLaggard;
+  std::vector ends{current_end().value_or(0)};
+  if (ends.front() <= evicted_) return;
   bool first = true;
   for (MemberIndex peer = 0; peer < kCoordinators && first; ++peer) {
     if (peer == self_) continue;
     const auto reply = requests_.call_and_wait(peer, Service::kArchiveEnd, {}, kAskTimeout);
     if (!reply) continue;
     std::string_view in = *reply;
-    through = std::min(through, take<std::uint64_t>(in));
-    ++copies;
-    first = self_ < peer;
+    ends.push_back(take<std::uint64_t>(in));
+    first = self_ < peer || is_pressed;
   }
   evicted_at_ = Clock::now();
   copied_bytes_ = 0;
-  if (!first || copies < 2 || through <= evicted_) return;
+  if (!first || ends.size() < 2) return;
+  std::ranges::sort(ends, std::greater());
+  const auto through = is_pressed ? ends[1] : ends.back();
+  if (through <= evicted_) return;
   client_.erase(protocol::batches_between(0, through));
   evicted_ = through;
 }

@@ -4,7 +4,9 @@
 
 #include "cluster/store/archiver.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
-#include "cluster/store/etcd/election.hpp"
+#include "cluster/store/etcd/backlog.hpp"
+#include "cluster/store/etcd/call_watch.hpp"
+#include "cluster/store/etcd/padding.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -17,7 +19,6 @@ using namespace std::chrono_literals;
 /// A request waits this long for etcd to start, so that none has to be repeated first.
 constexpr auto kStartPatience = 100ms;
 constexpr auto kStartPoll = 5ms;
-constexpr auto kOverdueAfter = 300ms;
 /// glibc starts from this value, but raises it to the largest block that has been freed unless it is set.
 constexpr int kLeastMappedBytes = 128 << 10;
 
@@ -65,6 +66,7 @@ class EtcdStore : public Store {
             config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
             is_log_lost, [&context] { return context.is_quiet.load(); }),
+        calls_(context.requests, self_, supervisor_),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
@@ -80,14 +82,21 @@ class EtcdStore : public Store {
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     if (request.deposit) return {.reference = archiver_.deposit(request.deposit)};
+    etcd::CallWatch::Call call(calls_, !request.puts.empty());
     await_service();
-    // A coordinator keeps reading the head while it gets no answer, and no such read is urgent.
-    if (request.puts.empty() && !request.read && is_overdue()) tie_breaker_.look();
+    std::uint64_t bytes = 0;
+    for (const auto& [key, value] : request.puts) bytes += value->size();
+    // A write of the head alone is always taken, since only a root compacts.
+    if (request.puts.size() > 1)
+      std::this_thread::sleep_for(etcd::pause_before_write(supervisor_.bytes_in_use(), bytes));
+    if (bytes > 0) padding_.before_write(bytes);
     auto reply = transact(request);
-    tie_breaker_.note_answer();
+    call.succeed();
     if (request.read) archiver_.complete(*request.read, reply);
     return reply;
   }
+
+  std::chrono::milliseconds allowance() override { return calls_.poll(); }
 
   [[nodiscard]] StoreHealth health() const override {
     auto health = supervisor_.health();
@@ -118,7 +127,6 @@ class EtcdStore : public Store {
       auto reply = client->transact(request);
       const std::lock_guard lock(mutex_);
       idle_.push_back(std::move(client));
-      answered_at_ = std::chrono::steady_clock::now();
       return reply;
     } catch (const etcd::Unavailable&) {
       const std::lock_guard lock(mutex_);
@@ -128,17 +136,11 @@ class EtcdStore : public Store {
     }
   }
 
-  bool is_overdue() {
-    const std::lock_guard lock(mutex_);
-    return idle_.size() < clients_ && std::chrono::steady_clock::now() - answered_at_ > kOverdueAfter;
-  }
-
   std::unique_ptr<etcd::Client> take_client() {
     const std::lock_guard lock(mutex_);
-    if (idle_.empty()) {
-      idle_.push_back(std::make_unique<etcd::Client>(config_, self_, self_));
-      ++clients_;
-    }
+    if (idle_.empty())
+      return std::make_unique<etcd::Client>(config_, self_, self_, nullptr,
+                                            [this] { return calls_.allowance(); });
     auto client = std::move(idle_.back());
     idle_.pop_back();
     return client;
@@ -146,12 +148,11 @@ class EtcdStore : public Store {
 
   const Config& config_;
   MemberIndex self_;
-  std::mutex mutex_;  // Guards the next three.
+  std::mutex mutex_;  // Guards idle_.
   std::vector<std::unique_ptr<etcd::Client>> idle_;
-  std::size_t clients_ = 0;  // With those in use.
-  std::chrono::steady_clock::time_point answered_at_;
-  etcd::TieBreaker tie_breaker_{config_, self_, 50ms};
+  etcd::Padding padding_{config_, self_};
   etcd::Supervisor supervisor_;
+  etcd::CallWatch calls_;
   Archiver archiver_;
 };
 

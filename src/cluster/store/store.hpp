@@ -29,6 +29,9 @@ class Store {
   virtual protocol::StoreReply execute(const protocol::StoreRequest& request) = 0;
   /// The current head, if that takes no wait.
   [[nodiscard]] virtual std::optional<std::string> head_at_hand() { return std::nullopt; }
+  /// As protocol::CoordinatorDriver::store_allowance(). For the event loop, which calls it at least once a
+  /// heartbeat while a request is open.
+  virtual std::chrono::milliseconds allowance() { return {}; }
   [[nodiscard]] virtual StoreHealth health() const = 0;
   /// Looks at the disk, and says which batch's file has gone from it. Empty if none has.
   [[nodiscard]] virtual std::string find_vanished_file() const { return {}; }

@@ -4,49 +4,82 @@
 #include <fstream>
 
 #include "cluster/store/etcd/fields.hpp"
+#include "cluster/store/etcd/protobuf.hpp"
 #include "cluster/store/etcd_fixture.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
 
-TEST_F(Etcd, ATieIsBrokenOnceAndALeaderIsLeftAlone) {
-  const fs::path patient = folder_.path() / "patient-etcd";
-  std::ofstream(patient) << "#!/bin/sh\nexec " << config_.etcd_program
-                         << " \"$@\" --election-timeout=50000 --initial-election-tick-advance=false\n";
-  fs::permissions(patient, fs::perms::owner_all);
-  config_.etcd_program = patient;
-  start_all();
-  put(0, "kept");
-  std::array clients{Client(config_, 0, 0), Client(config_, 1, 1), Client(config_, 2, 2)};
-  const auto settled_term = [&] {
+class Elections : public Etcd {
+ protected:
+  void SetUp() override {
+    const fs::path patient = folder_.path() / "patient-etcd";
+    std::ofstream(patient) << "#!/bin/sh\nexec " << config_.etcd_program
+                           << " \"$@\" --election-timeout=50000 --initial-election-tick-advance=false\n";
+    fs::permissions(patient, fs::perms::owner_all);
+    config_.etcd_program = patient;
+    start_all();
+    put(0, "kept");
+  }
+
+  OwnStatus status(MemberIndex member) { return Client(config_, member, member).status(30s); }
+
+  MemberIndex leader() {
+    MemberIndex member = 0;
+    EXPECT_TRUE(eventually([&] {
+      member = (member + 1) % 3;
+      return Client(config_, member, member).leads(30s);
+    }));
+    return member;
+  }
+
+  std::uint64_t settled_term() {
     for (MemberIndex member = 0; member < 3; ++member) EXPECT_EQ(get(member), "kept");
-    return clients[1].status().term;
-  };
-  // As after a split vote, every member is in a term that has no leader.
-  const auto tie = [&](std::uint64_t term) {
-    for (MemberIndex member = 0; member < 3; ++member) {
-      tell_own_member(config_, member, clients[member].status(), raftpb::MessageType::kMsgVoteResp, term);
-      ASSERT_TRUE(eventually([&] { return clients[member].status().leader == MemberId{}; }));
-    }
-  };
+    return status(1).term;
+  }
+};
 
-  // No other member's log can be longer than the leader's.
-  MemberIndex leader = 0;
-  while (clients[0].status().leader != identity(leader)) ++leader;
-  TieBreaker breaker(config_, leader, 5s);
-  breaker.note_answer();
+TEST_F(Elections, ALeaderIsLeftAlone) {
   const std::uint64_t term = settled_term();
-  breaker.look();
+  for (int alarm = 0; alarm < 20; ++alarm) {
+    for (const auto& supervisor : supervisors_) supervisor->note_trouble();
+    std::this_thread::sleep_for(50ms);
+  }
   EXPECT_EQ(settled_term(), term);
+  EXPECT_EQ(status(0).leader, identity(leader()));
+}
 
-  tie(term + 1);
-  breaker.look();
-  const std::uint64_t next = settled_term();
-  EXPECT_EQ(next, term + (leader == 0 ? 3 : 5));
+TEST_F(Elections, EachTieIsBroken) {
+  for (int tie = 0; tie < 2; ++tie) {
+    // As after a split vote, every member is in a term that has no leader.
+    const std::uint64_t term = settled_term() + 1;
+    for (MemberIndex member = 0; member < 3; ++member) {
+      PeerPort port(config_, member, member, Deadline::clock::now() + 30s);
+      port.deliver(raftpb::MessageType::kMsgVoteResp, port.voter(), port.voter(),
+                   field(raftpb::Message::kTerm, term));
+    }
+    EXPECT_GT(settled_term(), term);
+  }
+}
 
-  tie(next + 1);
-  breaker.look();
-  EXPECT_FALSE(eventually([&] { return clients[1].has_quorum(); }, 200ms));
+TEST_F(Elections, APausedLeaderIsReplaced) {
+  const MemberIndex paused = leader();
+  ::kill(supervisors_[paused]->health().pid, SIGSTOP);
+  put((paused + 1) % 3, "next");
+  EXPECT_EQ(get((paused + 2) % 3), "next");
+}
+
+TEST_F(Elections, AMemberThatCannotWinDoesNotStand) {
+  const std::uint64_t term = settled_term();
+  const MemberIndex alone = (leader() + 1) % 3;
+  // The leader is the last to pause, and the first to go on.
+  const std::array others{supervisors_[(alone + 1) % 3]->health().pid,
+                          supervisors_[(alone + 2) % 3]->health().pid};
+  for (const pid_t each : others) ::kill(each, SIGSTOP);
+  ASSERT_TRUE(comes_to_say(alone, "no quorum"));
+  std::this_thread::sleep_for(2s);
+  for (const pid_t each : {others[1], others[0]}) ::kill(each, SIGCONT);
+  EXPECT_EQ(settled_term(), term);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace gracetree::protocol {
 namespace {
 
 constexpr Duration kLongestTolerance = std::chrono::seconds(32);
+/// Nobody can take over from a lone coordinator, so it waits for a store that has not failed.
+constexpr Duration kLoneAllowance = std::chrono::seconds(30);
 
 class CoordinatorMachine final : public Coordinator {
  public:
@@ -81,12 +83,15 @@ class CoordinatorMachine final : public Coordinator {
 
   Time poll(Time now) override {
     PollClock clock(now);
+    store_.allow(driver_.store_allowance(), now);
     if (leading()) {
-      if (clock.due(std::max(store_.confirmed_at(), claimed_at_) + config_.store_timeout)) {
+      const bool waits_alone = config_.coordinators == 1 && store_.error().empty();
+      const Duration timeout = config_.store_timeout + (waits_alone ? kLoneAllowance : store_.allowance());
+      if (clock.due(std::max(store_.answered_at(), claimed_at_) + timeout)) {
         step_down("the store does not answer", now);
         // The standbys began to wait when this root stopped announcing itself, so its own wait is over.
         quiet_since_ -= patience();
-      } else if (store_.writing_for(now) > 2 * config_.store_timeout) {
+      } else if (store_.writing_for(now) > 2 * timeout) {
         step_down("the store does not take writes", now);
       } else if (root_ && root_->outdone_for(now) > tolerance(now)) {
         outdone_tolerance_ = std::min(2 * tolerance(now), kLongestTolerance);
@@ -191,6 +196,7 @@ class CoordinatorMachine final : public Coordinator {
     leader_ = leader;
     leader_epoch_ = epoch;
     quiet_since_ = now;
+    awaits_claimant_ = false;
   }
 
   /// The head has changed. That is a sign of life, unless it may date from before the silence, or comes from
@@ -209,7 +215,9 @@ class CoordinatorMachine final : public Coordinator {
       // The head may be of any age, and no root has been heard since this coordinator started.
       follow(head.owner, head.epoch, quiet_since_);
     } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
+      const bool is_claim = head.epoch != leader_epoch_;
       follow(head.owner, head.epoch, now);
+      awaits_claimant_ = is_claim;
     }
   }
 
@@ -218,7 +226,9 @@ class CoordinatorMachine final : public Coordinator {
     const std::uint32_t count = config_.coordinators;
     if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
     const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
-    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank;
+    // A slow store may tell the others of a claim long before it tells the claimant.
+    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank +
+           (awaits_claimant_ ? store_.allowance() : Duration(0));
   }
 
   void stand_by(PollClock& clock) {
@@ -275,7 +285,8 @@ class CoordinatorMachine final : public Coordinator {
     if (root_) root_->poll(clock);
     store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
     if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
-    const bool confirmed = now - std::max(store_.confirmed_at(), claimed_at_) < config_.link_timeout;
+    const bool confirmed =
+        now - std::max(store_.answered_at(), claimed_at_) < config_.link_timeout + store_.allowance();
     if (!confirmed) return;
     const bool sure = !root_ || root_->connected(now);
     const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
@@ -311,8 +322,9 @@ class CoordinatorMachine final : public Coordinator {
 
   std::optional<Address> leader_;
   Epoch leader_epoch_;
-  Time quiet_since_;        ///< The last sign of a root's life.
-  Time led_at_ = kLongAgo;  ///< The last word from another root.
+  Time quiet_since_;              ///< The last sign of a root's life.
+  Time led_at_ = kLongAgo;        ///< The last word from another root.
+  bool awaits_claimant_ = false;  ///< The store has shown a new root, which has yet to announce itself.
   Time claimed_at_ = kLongAgo;
   Time announced_at_ = kLongAgo;
   Time outdone_at_ = kLongAgo;  ///< When it last gave way to a standby that reached more hosts.

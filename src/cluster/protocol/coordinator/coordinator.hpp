@@ -101,6 +101,9 @@ class CoordinatorDriver : public Network {
   /// Answer through Coordinator::store_replied, in any order. Requests overlap, so one that hangs must not
   /// hold up the next. The coordinator retries by itself; a request may be dropped after a few seconds.
   virtual void store(StoreRequest request) = 0;
+  /// How much longer than usual a request may take just now though the store works, as when its disks are
+  /// known to be slow. It is asked at each poll.
+  virtual Duration store_allowance() { return {}; }
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
   /// The ledger of this machine's checkpointer, if it has one. A takeover that starts from it has little to

@@ -17,6 +17,7 @@ constexpr std::uint64_t kReplayCostPerBatch = 2048;
 constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
 /// Saving a large ledger slows one commit, so it is done less often.
 constexpr std::uint64_t kCostPerLedgerByte = 16;
+constexpr int kProbesPerAllowance = 12;
 constexpr std::size_t kMaxOpenRequests = 256;
 
 std::string checksum_of(std::string_view bytes) {
@@ -67,7 +68,8 @@ void LogStore::attempt(Pending& pending, Time now) {
   if (pending.attempts.size() > kMaxOpenRequests) pending.attempts.erase(pending.attempts.begin());
   // Waiting longer as it ages keeps a slow store from being buried in repeats.
   const Duration usual = std::max<Duration>(2 * config_.heartbeat, 3 * write_time_);
-  pending.retry_at = now + std::min(usual + (now - pending.since) / 4, config_.store_timeout);
+  pending.retry_at =
+      now + std::min(usual + (now - pending.since) / 4, config_.store_timeout) + allowance_ / 2;
 }
 
 void LogStore::write(const Head& head, StoreRequest request, Time now) {
@@ -125,7 +127,7 @@ void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t u
          "a deposit serves its own batch");
   if (batch != nullptr && !deposit_ && batch->has_large_run() &&
       batch->frame->size() > most_bytes(usual_bytes)) {
-    deposit_ = Deposit{batch->point, next_id_++, now + 2 * config_.store_timeout};
+    deposit_ = Deposit{batch->point, next_id_++, now + 2 * config_.store_timeout + allowance_};
     return driver_.store({.id = deposit_->request, .deposit = batch});
   }
   Head head = head_;
@@ -169,6 +171,12 @@ void LogStore::abandon() {
   unfinished_.reset();
 }
 
+void LogStore::allow(Duration allowance, Time now) {
+  if (allowance < allowance_ && now - allowed_at_ < config_.link_timeout) return;
+  allowance_ = allowance;
+  allowed_at_ = now;
+}
+
 void LogStore::note_failure(const StoreReply& reply, Time now) {
   error_ = reply.error.value_or("");
   // Requests that hang through an election fail when it ends.
@@ -207,7 +215,10 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
       head_known_from_ = next_id_;
     }
   }
-  if (reply.head == head_bytes_) confirmed_at_ = std::max(confirmed_at_, issued.mapped());
+  if (reply.head == head_bytes_) {
+    confirmed_at_ = std::max(confirmed_at_, issued.mapped());
+    answered_at_ = std::max(answered_at_, std::min(now, issued.mapped() + allowance_));
+  }
   if (news.head != HeadChange::kNone) error_.clear();
   if (read_ && read_->includes(reply.id)) {
     read_.reset();
@@ -228,6 +239,8 @@ void LogStore::poll(PollClock& clock, Duration probe_interval) {
     if (clock.now() >= pending->retry_at) attempt(*pending, clock.now());
     clock.wake_by(pending->retry_at);
   }
+  // Probes that wait for a slow store must not take all the driver's threads.
+  if (confirmed_at_ < issued_at_) probe_interval = std::max(probe_interval, allowance_ / kProbesPerAllowance);
   const Duration slack = std::min(config_.heartbeat_slack(), probe_interval / 2);
   if (clock.due(probe_at_) || clock.due(issued_at_ + probe_interval - slack, slack)) issue({}, clock.now());
   clock.wake_by(issued_at_ + probe_interval);

@@ -86,6 +86,9 @@ class LogStore {
   /// Reads about a window of them, or half of one for a reader that `can_wait`.
   void read_batches(std::uint64_t after, Time now, bool can_wait = false);
   void abandon();
+  /// See CoordinatorDriver::store_allowance(). A request that a slow disk has held up is answered only a
+  /// moment after the disk recovers, so a smaller allowance takes effect after a link timeout.
+  void allow(Duration allowance, Time now);
 
   /// Throws Malformed if the head cannot be read, or is another cluster's.
   News receive(StoreReply reply, Time now);
@@ -95,6 +98,9 @@ class LogStore {
   [[nodiscard]] const Head& head() const { return head_; }
   /// The head was current at some moment after this.
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }
+  /// confirmed_at(), but without the part of that request's time which was allowed for.
+  [[nodiscard]] Time answered_at() const { return answered_at_; }
+  [[nodiscard]] Duration allowance() const { return allowance_; }
   [[nodiscard]] bool writing() const { return write_ || (deposit_ && deposit_->awaited_until); }
   [[nodiscard]] Duration writing_for(Time now) const { return write_ ? now - write_->since : Duration(0); }
   [[nodiscard]] bool reading() const { return read_.has_value(); }
@@ -142,6 +148,9 @@ class LogStore {
   std::string head_bytes_;
   std::uint64_t head_known_from_ = 0;  ///< Replies to requests before this may show an older head.
   Time confirmed_at_ = kLongAgo;
+  Time answered_at_ = kLongAgo;
+  Duration allowance_{};
+  Time allowed_at_ = kLongAgo;
   std::string error_;
 
   std::uint64_t next_id_ = 1;

@@ -139,6 +139,16 @@ void Client::hand_leadership_to(MemberId member) {
                 field(MoveLeaderRequest::kTargetID, static_cast<std::uint64_t>(member)), 500ms);
 }
 
+// No member has the id zero. Only a leader gets as far as to say so.
+bool Client::leads(std::chrono::milliseconds timeout) {
+  try {
+    channel_.call("Maintenance/MoveLeader", {}, timeout);
+  } catch (const Refused& refusal) {
+    return std::string_view(refusal.what()).ends_with("transferee");
+  }
+  return true;
+}
+
 OwnStatus Client::status(std::chrono::milliseconds timeout) {
   const auto response = channel_.call("Maintenance/Status", {}, timeout);
   const auto header = bytes_at(response, StatusResponse::kHeader);

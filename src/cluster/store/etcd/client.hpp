@@ -21,9 +21,11 @@ struct OwnStatus {
 class Client {
  public:
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
-  Client(const Config& config, MemberIndex self, MemberIndex target, ShouldCancel should_cancel = {})
+  Client(const Config& config, MemberIndex self, MemberIndex target, ShouldCancel should_cancel = {},
+         Allowance allowance = {})
       : config_(config),
-        channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel)) {}
+        channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel),
+                 std::move(allowance)) {}
 
   /// The next call connects again.
   void disconnect() { channel_.disconnect(); }
@@ -41,6 +43,8 @@ class Client {
   /// Throws unless one does.
   void read(std::chrono::milliseconds timeout);
   OwnStatus status(std::chrono::milliseconds timeout = std::chrono::milliseconds(1500));
+  /// Whether the member takes itself for the leader. Unlike status(), it does not wait for the disk.
+  bool leads(std::chrono::milliseconds timeout);
   /// For the leader only.
   void hand_leadership_to(MemberId member);
 

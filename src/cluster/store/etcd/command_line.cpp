@@ -53,7 +53,7 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--listen-peer-urls=" +
           (launch.mode == Mode::kOutbound ? url("127.0.0.1", 0) : url(listen, member.etcd_peer_port)),
       "--initial-advertise-peer-urls=" + peer_url(config, self), "--pre-vote=true", "--heartbeat-interval=50",
-      "--election-timeout=400",
+      "--election-timeout=4000",        // A last resort: see election.hpp.
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
       "--enable-grpc-gateway=false",
       stable_in(Release::k3_6, "compaction-batch-limit=100"),  // Writes wait for each batch.

@@ -10,6 +10,7 @@
 #include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
+#include "cluster/store/etcd/spent_files.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -61,6 +62,8 @@ Disk::Disk(fs::path home, spdlog::logger& log) : home_(std::move(home)), log_(lo
 
 void Disk::require_space() const {
   make_directory(home_);
+  if (fs::space(home_).available >= kSpaceToStart) return;
+  for (const auto& folder : folders()) remove_spent_files(folder);
   if (fs::space(home_).available < kSpaceToStart)
     throw Error("the disk is too full to start etcd in " + home_.string());
 }

@@ -1,12 +1,8 @@
-// Clients are served only once there is a leader, so this uses the peers' port, as etcd's rafthttp does.
 #include "cluster/store/etcd/election.hpp"
 
-#include <fmt/format.h>
+#include <future>
 
-#include <nlohmann/json.hpp>
-#include <thread>
-
-#include "cluster/io/stream.hpp"
+#include "cluster/io/thread.hpp"
 #include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 
@@ -14,104 +10,176 @@ namespace gracetree::cluster::etcd {
 namespace {
 
 using namespace std::chrono_literals;
+using raftpb::MessageType;
+using std::chrono::milliseconds;
 
+/// A leader gets four times as long to answer as the second quickest member took, within these bounds.
+constexpr auto kShortestLook = 200ms;
+constexpr auto kLongestLook = 2s;
+/// Without a second answer by then, no election could be won.
+constexpr auto kLonelyLook = 400ms;
+constexpr auto kRetryPause = 25ms;
+constexpr auto kLookPause = 100ms;
+/// An election between healthy members takes less than this.
+constexpr milliseconds kTurn = 150ms;
+constexpr milliseconds kLongestTurn = 5s;
+/// The candidate flushes its vote, and then the voter does, which may be in the middle of another flush.
+constexpr int kFlushesPerElection = 3;
 /// A member that is starting takes connections before it answers them.
 constexpr auto kStartingTimeout = 250ms;
-constexpr auto kRunningTimeout = 3s;
-/// The lower of two members stands after the first wait. The other stands after the second, in case only its
-/// log is long enough to win.
-constexpr auto kFirstWait = 100ms;
-constexpr auto kSecondWait = 300ms;
-constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
-constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
-
-/// Reads the response until it has `ending`. The request must keep the connection alive, since a read fails
-/// if the end of the stream comes with the response.
-std::string exchange(const Config& config, MemberIndex self, std::string_view request,
-                     std::string_view ending, std::chrono::milliseconds timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  const auto& member = config.members[self];
-  TlsSource tls(config.credentials_of(self));
-  Stream stream(member, member.etcd_peer_port, &tls.current(), deadline);
-  stream.write(request, deadline);
-  std::string response;
-  while (!response.ends_with(ending)) stream.read(response, deadline);
-  return response;
-}
-
-std::string list_members(const Config& config, MemberIndex self, std::chrono::milliseconds timeout) {
-  return exchange(config, self, "GET /members HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "]\n", timeout);
-}
-
-void deliver(const Config& config, MemberIndex self, std::string_view listing, std::string_view version,
-             std::string_view message, std::chrono::milliseconds timeout) {
-  const auto cluster = listing.substr(listing.find(kClusterHeader));
-  exchange(config, self,
-           fmt::format("POST /raft HTTP/1.0\r\nConnection: keep-alive\r\n"
-                       "X-Server-Version: {}\r\n{}\r\nContent-Length: {}\r\n\r\n{}",
-                       version, cluster.substr(0, cluster.find('\r')), message.size(), message),
-           kEndOfHeaders, timeout);
-}
 
 }  // namespace
 
-bool hasten_election(const Config& config, MemberIndex self, Release release) {
+bool hasten_election(const Config& config, MemberIndex self) {
   try {
-    const auto listing = list_members(config, self, kStartingTimeout);
-    std::vector<std::uint64_t> voters;
-    for (const auto& member : nlohmann::json::parse(listing.substr(listing.find(kEndOfHeaders)))) {
-      if (!member.value("isLearner", false)) voters.push_back(member.at("id"));
-    }
+    PeerPort port(config, self, self, Deadline::clock::now() + kStartingTimeout);
+    const auto& voters = port.electorate().voters;
     if (voters.size() != 1) return false;
     // A voter that campaigned under an earlier membership ignores the first. The second makes it count its
     // votes again.
-    for (const auto type : {raftpb::MessageType::kMsgTimeoutNow, raftpb::MessageType::kMsgVoteResp}) {
-      const auto message = field(raftpb::Message::kType, type) + field(raftpb::Message::kTo, voters.front()) +
-                           field(raftpb::Message::kFrom, voters.front());
-      deliver(config, self, listing, fmt::format("3.{}.0", static_cast<int>(release)), message,
-              kStartingTimeout);
-    }
+    for (const auto type : {MessageType::kMsgTimeoutNow, MessageType::kMsgVoteResp})
+      port.deliver(type, voters.front(), voters.front());
     return true;
   } catch (const std::exception&) {
     return false;
   }
 }
 
-void tell_own_member(const Config& config, MemberIndex self, const OwnStatus& own, std::uint64_t type,
-                     std::uint64_t term) {
-  const auto id = static_cast<std::uint64_t>(own.id);
-  deliver(config, self, list_members(config, self, kRunningTimeout), own.version,
-          field(raftpb::Message::kType, type) + field(raftpb::Message::kTo, id) +
-              field(raftpb::Message::kFrom, id) + field(raftpb::Message::kTerm, term),
-          kRunningTimeout);
+Elector::Elector(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log)
+    : config_(config), self_(self), gauge_(gauge), log_(log) {
+  for (Coordinator each = 0; each < kCoordinators; ++each)
+    clients_[each] = std::make_unique<Client>(config, self, each, [this] { return look_is_over(); });
+  thread_ = start_thread("gt-elector", [this] { run(); });
 }
 
-std::optional<OwnStatus> TieBreaker::status_if_leaderless(Coordinator member) {
-  try {
-    if (!clients_[member]) clients_[member] = std::make_unique<Client>(config_, self_, member);
-    const OwnStatus status = clients_[member]->status(timeout_);
-    return status.leader == MemberId{} ? std::optional(status) : std::nullopt;
-  } catch (const std::exception&) {
-    return std::nullopt;
+Elector::~Elector() {
+  alarm_.stop();
+  thread_.join();
+}
+
+void Elector::run() {
+  while (alarm_.await()) {
+    try {
+      stand_while_leaderless();
+    } catch (const std::exception& error) {
+      log_.debug("cannot call an election: {}", error.what());
+    }
+    // Members that are slow to answer are asked less often.
+    alarm_.sleep(leader_found_ ? std::chrono::floor<milliseconds>(look_lasts_.load()) : kLookPause);
   }
 }
 
-void TieBreaker::look() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !may_call_ || !status_if_leaderless(self_)) return;
+void Elector::stand_while_leaderless() {
+  Findings found = look();
+  auto waits_since = Clock::now();
+  for (int tries = 0; const auto rank = rank_among(found); found = look()) {
+    const auto turn =
+        std::min(kTurn * (1 << std::min(tries, 8)), kLongestTurn) + kFlushesPerElection * gauge_.of_quorum();
+    const int turns = tries == 0 ? *rank : 1;
+    // A look that began before the last turn had ended may have missed its winner.
+    if (turns == 0 || look_began_ >= waits_since + turn * turns) {
+      ++tries;
+      waits_since = Clock::now();
+      stand(found[self_].electorate);
+    }
+    if (!alarm_.sleep(kTurn)) return;
+  }
+}
+
+Elector::Findings Elector::look() {
+  look_began_ = Clock::now();
+  look_lasts_ = kLonelyLook;
+  answers_ = 0;
+  leader_found_ = false;
+  std::array<std::future<Finding>, kCoordinators> pending;
+  for (Coordinator each = 0; each < kCoordinators; ++each)
+    pending[each] = std::async(std::launch::async, &Elector::examine, this, each);
+  Findings found;
+  for (Coordinator each = 0; each < kCoordinators; ++each) found[each] = pending[each].get();
+  return found;
+}
+
+bool Elector::look_is_over() const {
+  return alarm_.stopped() || Clock::now() - look_began_ >= look_lasts_.load();
+}
+
+void Elector::note_answer() {
+  if (++answers_ == 2)
+    look_lasts_ = std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook, kLongestLook);
+}
+
+// A call fails if its connection is from an earlier process, or the leader changes, so each is repeated.
+Elector::Finding Elector::examine(Coordinator member) {
+  Finding found;
+  const auto note = [&](Role role) {
+    if (found.role == Role::kAbsent) note_answer();
+    found.role = std::max(found.role, role);
+    if (role == Role::kFollower || (role == Role::kLeader && !has_slow_disk(member))) leader_found_ = true;
+  };
+  const auto goes_on = [&] { return alarm_.sleep(kRetryPause) && !leader_found_ && !look_is_over(); };
+  // The port for clients takes connections long before it answers them, so the other is asked meanwhile.
+  auto listed = std::async(std::launch::async, [&]() -> Finding {
+    while (goes_on()) {
+      try {
+        const PeerPort port(config_, self_, member, look_began_ + kLongestLook,
+                            [this] { return look_is_over(); });
+        return {Role::kStarting, port.electorate(), port.voter() != MemberId{}};
+      } catch (const std::exception&) {
+        // It may be about to listen.
+      }
+    }
+    return {};
+  });
+  do {
+    try {
+      note(clients_[member]->leads(kLongestLook) ? Role::kLeader : Role::kLeaderless);
+      if (found.role == Role::kLeader || !goes_on()) break;
+      clients_[member]->read(kLongestLook);
+      note(Role::kFollower);
+    } catch (const LocalFailure&) {
+      throw;
+    } catch (const Unavailable&) {
+      // What has been found so far stands.
+    }
+  } while (goes_on());
+  Finding all = listed.get();
+  all.role = std::max(all.role, found.role);
+  return all;
+}
+
+bool Elector::has_slow_disk(Coordinator member) const {
+  return gauge_.of(member).value_or(0ms) > 2 * kShortestLook + 4 * gauge_.of_quorum();
+}
+
+std::optional<int> Elector::rank_among(const Findings& found) {
+  const Finding& own = found[self_];
+  const bool is_steady = std::exchange(last_electorate_, own.electorate) == own.electorate;
+  // A look that lasted much longer than it should was paused, and gave the leader no time to answer.
+  if (leader_found_ || Clock::now() - look_began_ > look_lasts_.load() + kShortestLook) return std::nullopt;
+  if (!own.votes || own.electorate.voters.size() < 2 || has_slow_disk(self_)) return std::nullopt;
+  std::optional<int> rank;
   for (Coordinator peer = 0; peer < kCoordinators; ++peer) {
-    if (peer == self_ || !status_if_leaderless(peer)) continue;
-    const bool is_first = self_ < peer;
-    std::this_thread::sleep_for(is_first ? kFirstWait : kSecondWait);
-    const std::optional<OwnStatus> own =
-        status_if_leaderless(peer) ? status_if_leaderless(self_) : std::nullopt;
-    if (!own) return;
-    may_call_ = false;
-    // A candidate ignores the message, unless a later term makes it a follower first. The split vote took one
-    // term, and the first call takes two.
-    return tell_own_member(config_, self_, *own, raftpb::MessageType::kMsgTimeoutNow,
-                           own->term + (is_first ? 2 : 4));
+    const Finding& other = found[peer];
+    if (peer == self_ || other.electorate.cluster != own.electorate.cluster || has_slow_disk(peer)) continue;
+    // A member that is replaying its log may pass through a time when it was the only voter, and would then
+    // elect itself. Any two voters are two of the three coordinators, whatever the membership.
+    if (own.role == Role::kStarting && (!is_steady || other.electorate != own.electorate)) continue;
+    rank = rank.value_or(0) + (peer < self_ && other.votes ? 1 : 0);
   }
+  return rank;
+}
+
+// A candidate ignores the call, so it is first told that it has lost. A refused vote is always safe.
+void Elector::stand(const Electorate& expected) {
+  PeerPort port(config_, self_, self_, Clock::now() + kLongestLook, [this] { return alarm_.stopped(); });
+  if (port.electorate() != expected) return;
+  log_.info("etcd has no leader that keeps up, so this member stands for election");
+  for (const auto type : {MessageType::kMsgPreVoteResp, MessageType::kMsgVoteResp}) {
+    for (const MemberId voter : expected.voters) {
+      if (voter != port.voter()) port.deliver(type, voter, port.voter(), field(raftpb::Message::kReject, 1U));
+    }
+  }
+  port.deliver(MessageType::kMsgTimeoutNow, port.voter(), port.voter());
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -1,49 +1,79 @@
-// Spares etcd the election timeouts that serve nothing: a lone member's, and the one after a split vote.
-// Members still vote by Raft's rules, so a needless election costs only time.
+// Calls etcd's elections. etcd's own timeout cannot tell a leader that waits for its disk from a dead one,
+// and no election ends if a flush outlasts it. So that timeout is long, and the agents look for a leader by
+// questions that need no disk. Members still vote by Raft's rules, so a needless election costs only time.
 #pragma once
 
+#include <spdlog/logger.h>
+
 #include <atomic>
-#include <mutex>
 
 #include "cluster/store/etcd/client.hpp"
-#include "cluster/store/etcd/command_line.hpp"
+#include "cluster/store/etcd/flush_gauge.hpp"
+#include "cluster/store/etcd/peer_port.hpp"
 
 namespace gracetree::cluster::etcd {
 
 /// For a member that was started alone, and so has no rival. If it lists one voter, tells it to campaign now
 /// and returns true. The list changes while the member replays its log, so a repeat may be needed, and is
 /// harmless. Does not throw.
-bool hasten_election(const Config& config, MemberIndex self, Release release);
+bool hasten_election(const Config& config, MemberIndex self);
 
-/// Gives this coordinator's member a Raft message of that type, as from itself. Throws if the member does not
-/// answer.
-void tell_own_member(const Config& config, MemberIndex self, const OwnStatus& own, std::uint64_t type,
-                     std::uint64_t term);
-
-/// Two members that have lost their leader may each vote for itself. Both then wait out another timeout,
-/// which doubles the time of a takeover. See journal/quicker-takeover.md.
-class TieBreaker {
+/// Has this coordinator's member stand for election when it has no leader, and could win. That is when:
+///  - no member says that it leads, or the leader's disk is far slower than a quorum's;
+///  - no member can read, as one could that reaches a leader which this coordinator does not;
+///  - another voter answers.
+/// Members stand in the order of the cluster file, and each waits twice as long after each try.
+class Elector {
  public:
-  /// Members that take longer than `timeout` to answer may be slow to vote too, and are left alone.
-  TieBreaker(const Config& config, MemberIndex self, std::chrono::milliseconds timeout)
-      : config_(config), self_(self), timeout_(timeout) {}
+  Elector(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log);
+  ~Elector();
 
-  /// etcd has answered a request, so it has a leader.
-  void note_answer() { may_call_ = true; }
-  /// For when a request is overdue. If this member and another stay without a leader, this one stands, but
-  /// only once between two answers. Any thread may call it, and one at a time is held for about 0.3 s. Throws
-  /// as tell_own_member().
-  void look();
+  /// For when etcd is late. It looks on a thread of its own. Any thread may call it.
+  void look_soon() { alarm_.ring(); }
 
  private:
-  [[nodiscard]] std::optional<OwnStatus> status_if_leaderless(Coordinator member);
+  using Clock = std::chrono::steady_clock;
+
+  enum class Role : std::uint8_t {
+    kAbsent,
+    kStarting,    ///< It answers only its peers, as it does until it has applied a proposal of its own.
+    kLeaderless,  ///< It does not lead, and cannot read.
+    kFollower,
+    kLeader,
+  };
+  struct Finding {
+    Role role = Role::kAbsent;
+    Electorate electorate;
+    bool votes = false;
+  };
+  using Findings = std::array<Finding, kCoordinators>;
+
+  void run();
+  void stand_while_leaderless();
+  Findings look();
+  Finding examine(Coordinator member);
+  void note_answer();
+  [[nodiscard]] bool look_is_over() const;
+  [[nodiscard]] bool has_slow_disk(Coordinator member) const;
+  /// How many members stand before this one. Empty if it must not stand.
+  std::optional<int> rank_among(const Findings& found);
+  void stand(const Electorate& expected);
 
   const Config& config_;
   MemberIndex self_;
-  std::chrono::milliseconds timeout_;
-  std::atomic<bool> may_call_ = false;
-  std::mutex mutex_;  // Guards clients_.
+  const FlushGauge& gauge_;
+  spdlog::logger& log_;
+  Alarm alarm_;
   std::array<std::unique_ptr<Client>, kCoordinators> clients_;
+  Electorate last_electorate_;  // This member's, in the look before.
+
+  // Of the look that is under way, which has a thread for each member.
+  Clock::time_point look_began_;
+  std::atomic<Clock::duration> look_lasts_{};
+  std::atomic<int> answers_ = 0;
+  std::atomic<bool> leader_found_ = false;
+
+  std::thread thread_;
 };
 
 }  // namespace gracetree::cluster::etcd

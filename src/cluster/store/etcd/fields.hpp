@@ -34,6 +34,11 @@ namespace etcdserverpb {
 struct Metadata { enum : std::uint32_t { kNodeID = 1, kClusterID = 2 }; };
 }
 
+namespace etcdserverpb {
+struct RequestHeader { enum : std::uint32_t { kId = 1, kUsername = 2, kAuthRevision = 3 }; };
+struct InternalRaftRequest { enum : std::uint32_t { kHeader = 100, kId = 1, kV2 = 2, kRange = 3, kPut = 4, kDeleteRange = 5, kTxn = 6, kCompaction = 7, kLeaseGrant = 8, kLeaseRevoke = 9, kAlarm = 10, kLeaseCheckpoint = 11, kAuthEnable = 1000, kAuthDisable = 1011, kAuthenticate = 1012, kAuthUserAdd = 1100, kAuthUserDelete = 1101, kAuthUserGet = 1102, kAuthUserChangePassword = 1103, kAuthUserGrantRole = 1104, kAuthUserRevokeRole = 1105, kAuthUserList = 1106, kAuthRoleList = 1107, kAuthRoleAdd = 1200, kAuthRoleDelete = 1201, kAuthRoleGet = 1202, kAuthRoleGrantPermission = 1203, kAuthRoleRevokePermission = 1204 }; };
+}
+
 namespace mvccpb {
 struct KeyValue { enum : std::uint32_t { kKey = 1, kCreateRevision = 2, kModRevision = 3, kVersion = 4, kValue = 5, kLease = 6 }; };
 }

@@ -156,10 +156,12 @@ class GrpcChannel::Link {
   Owned<nghttp2_session, nghttp2_session_del> session_;
 };
 
-GrpcChannel::GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel)
+GrpcChannel::GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel,
+                         Allowance allowance)
     : target_(std::move(target)),
       credentials_(std::move(credentials)),
-      should_cancel_(std::move(should_cancel)) {}
+      should_cancel_(std::move(should_cancel)),
+      allowance_(std::move(allowance)) {}
 
 GrpcChannel::~GrpcChannel() = default;
 
@@ -174,6 +176,7 @@ std::string GrpcChannel::call(std::string_view method, std::string_view request,
 
 void GrpcChannel::stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
                          const Receive& receive) {
+  if (allowance_) timeout += allowance_();
   // A distant member could not be connected to and called in one timeout, and a failure ends the connection.
   const auto deadline = [&] { return std::chrono::steady_clock::now() + timeout; };
   try {

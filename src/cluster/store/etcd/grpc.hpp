@@ -28,11 +28,15 @@ class LocalFailure : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+/// Says how much to add to each timeout just now. It may be empty.
+using Allowance = std::function<std::chrono::milliseconds()>;
+
 class GrpcChannel {
  public:
   /// Connects at the first call, and again after a failure. Only a benchmark's own etcd needs no
   /// `credentials`.
-  GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel = {});
+  GrpcChannel(Member target, std::optional<Credentials> credentials, ShouldCancel should_cancel = {},
+              Allowance allowance = {});
   ~GrpcChannel();
   GrpcChannel(const GrpcChannel&) = delete;
   GrpcChannel& operator=(const GrpcChannel&) = delete;
@@ -54,6 +58,7 @@ class GrpcChannel {
   std::optional<Credentials> credentials_;
   std::optional<TlsSource> tls_;
   ShouldCancel should_cancel_;
+  Allowance allowance_;
   std::unique_ptr<Link> link_;
 };
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/io/thread.hpp"
-#include "cluster/store/etcd/election.hpp"
 #include "cluster/store/etcd/redial.hpp"
+#include "cluster/store/etcd/spent_files.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -31,6 +31,11 @@ constexpr auto kBloatPatience = 5s;
 /// A lone member sheds this much unused space, or more, in less time than it takes to copy.
 constexpr std::uint64_t kWorthShedding = 8 << 20;
 
+/// The RestartMachine's waits have room for flushes of this length, and grow in proportion beyond it.
+constexpr std::chrono::milliseconds kUsualFlush = 250ms;
+/// A compaction holds up writes for several flushes.
+constexpr int kFlushesBetweenCompactions = 30;
+
 RestartMachine::Names names_of(const Config& config) {
   return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
 }
@@ -52,13 +57,15 @@ Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& l
       is_quiet_(std::move(is_quiet)),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
+      gauge_(config.directory_of(self), self),
+      elector_(config, self, gauge_, log),
       lone_patience_(kLonePatience),
       machine_(self, names_of(config), random_id()) {
   fit_for_3_6_.set().set(self, process_.version().is_fit_for_3_6());
   for (Coordinator each = 0; each < kCoordinators; ++each) {
     // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
-    clients_[each] =
-        std::make_unique<Client>(config, self, each, [this] { return stop_.raised() || is_stranded(); });
+    clients_[each] = std::make_unique<Client>(
+        config, self, each, [this] { return stop_.raised() || is_stranded(); }, allowance());
   }
   thread_ = start_thread("gt-etcd", [this] { run(); });
 }
@@ -90,6 +97,28 @@ StoreHealth Supervisor::health() const {
   return health_;
 }
 
+void Supervisor::note_trouble() {
+  gauge_.measure();
+  if (state().phase == Phase::kVoting) elector_.look_soon();
+}
+
+// A member that does not serve may be joining any other, or be joined by it.
+std::chrono::milliseconds Supervisor::flush_time() const {
+  return machine_.serving() ? std::max(gauge_.of(self_).value_or(0ms), gauge_.of_quorum())
+                            : gauge_.of_slowest();
+}
+
+Allowance Supervisor::allowance() const {
+  return [this] { return FlushGauge::kFlushesPerCall * flush_time(); };
+}
+
+// The machine's clock runs slow while the disks do, which lengthens all its waits alike.
+Time Supervisor::machine_time() {
+  const auto now = Clock::now();
+  const auto passed = now - std::exchange(machine_time_at_, now);
+  return machine_time_ += passed * kUsualFlush.count() / std::max(kUsualFlush, flush_time()).count();
+}
+
 // Other threads change only the machine's memory as a witness and the operator's word, so this thread reads
 // the rest without the lock.
 void Supervisor::run() {
@@ -107,7 +136,7 @@ void Supervisor::run() {
     const auto result = perform(action);
     if (stop_.raised()) break;
     lock.lock();
-    machine_.finish(action, result, Clock::now());
+    machine_.finish(action, result, machine_time());
     lock.unlock();
     publish();
   }
@@ -128,7 +157,8 @@ Observation Supervisor::observe(const Query& query) {
     seen.probe = probe(*query.etcd, query.timeout + kProbeRoundTrips * longest_round_trip());
   if (query.etcd == self_ && seen.probe.result == Probe::Result::kQuorum && machine_.serving())
     watch_for_damage();
-  const auto timeout = machine_.ask_timeout(seen.probe, Clock::now());
+  if (query.etcd && seen.probe.result != Probe::Result::kQuorum) note_trouble();
+  const auto timeout = machine_.ask_timeout(seen.probe, machine_time());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
   note_releases(seen);
@@ -141,8 +171,8 @@ Observation Supervisor::observe(const Query& query) {
   if (seen.probe.result != Probe::Result::kQuorum) seen.starved_for = process_.take_wait_for_cores();
   seen.stale_trust = seen.running && process_.follow_certificates();
   process_.bound_log();
-  seen.now = Clock::now();
   seen.wall_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  seen.now = machine_time();
   return seen;
 }
 
@@ -176,6 +206,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     found.result = Probe::Result::kNoQuorum;
     // With no leader the read would only time out.
     if (status.leader == MemberId{}) return found;
+    if (target == self_) remove_logs(timeout);
     client.read(timeout);
     found.result = Probe::Result::kQuorum;
     found.members = client.members();
@@ -184,6 +215,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     disk_.follow(status.applied);
     std::unique_lock lock(mutex_);
     health_.database_bytes = status.database_bytes;
+    bytes_in_use_ = status.bytes_in_use;
     const bool serving = health_.serving;
     lock.unlock();
     if (!serving) return found;
@@ -191,8 +223,12 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     found.bloated = wants_to_shrink(status);
     // A restart copies what has not been compacted. The periodic compactor of etcd 3.4 crashes a slow start.
     // The leader's agent may be paused while a root writes.
-    if ((is_root_ ? is_root_() : leads_) && std::exchange(compacted_, status.revision) != status.revision)
+    if ((is_root_ ? is_root_() : leads_) && compacted_ != status.revision &&
+        Clock::now() - compacted_at_ >= kFlushesBetweenCompactions * flush_time()) {
+      compacted_ = status.revision;
+      compacted_at_ = Clock::now();
       client.compact(status.revision, timeout);
+    }
     recount_once_idle(status);
   } catch (const LocalFailure&) {
     if (found.result != Probe::Result::kQuorum) return {};
@@ -200,6 +236,14 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     // What has been found so far stands.
   }
   return found;
+}
+
+void Supervisor::remove_logs(std::chrono::milliseconds timeout) try {
+  const auto released = find_released_logs(disk_.folder());
+  if (!released.empty()) clients_[self_]->leads(timeout);  // Any answer shows that etcd still runs.
+  removed_logs_ = remove_released_logs(released);
+} catch (const std::runtime_error&) {
+  // The next round tries again.
 }
 
 // etcd remembers the address that a member had when it joined.
@@ -399,19 +443,22 @@ void Supervisor::refuse_if_damaged() {
 
 void Supervisor::launch_alone(Launch::Mode mode) {
   process_.start({mode, disk_.folder()});
-  auto looked_at = Clock::now();
+  auto looked_at = machine_time();
   auto hung_at = looked_at + lone_patience_;
   publish();
-  const auto hasten = [this] { return hasten_election(config_, self_, process_.release()); };
+  const auto hasten = [this] { return hasten_election(config_, self_); };
   for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout && !hasten();)
     check_running();
-  Client hastening(config_, self_, self_, [&] {
-    hasten();
-    return stop_.raised();
-  });
+  Client hastening(
+      config_, self_, self_,
+      [&] {
+        hasten();
+        return stop_.raised();
+      },
+      allowance());
   while (!hastening.has_quorum()) {
     check_running();
-    const auto now = Clock::now();
+    const auto now = machine_time();
     const auto elapsed = now - std::exchange(looked_at, now);
     hung_at += std::min(process_.take_wait_for_cores(), elapsed * 3 / 4);
     if (now < hung_at) continue;

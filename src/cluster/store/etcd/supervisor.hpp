@@ -9,6 +9,7 @@
 #include "cluster/io/stop_flag.hpp"
 #include "cluster/store/etcd/client.hpp"
 #include "cluster/store/etcd/disk.hpp"
+#include "cluster/store/etcd/election.hpp"
 #include "cluster/store/etcd/process.hpp"
 #include "cluster/store/etcd/restart.hpp"
 #include "cluster/store/store.hpp"
@@ -39,14 +40,23 @@ class Supervisor {
   Vouching take_operators_word();
   [[nodiscard]] PeerState state() const;
   [[nodiscard]] StoreHealth health() const;
+  /// A call to etcd is late or has failed, here or on another coordinator. Finds out why.
+  void note_trouble();
+  /// Of its database, as of the last probe that had a quorum.
+  [[nodiscard]] std::uint64_t bytes_in_use() const { return bytes_in_use_; }
+  [[nodiscard]] FlushGauge& gauge() { return gauge_; }
 
  private:
   void run();
+  [[nodiscard]] std::chrono::milliseconds flush_time() const;
+  [[nodiscard]] Allowance allowance() const;
+  Time machine_time();
   [[nodiscard]] bool all_are_well(const Observation& seen) const;
   Observation observe(const Query& query);
   void note_releases(const Observation& seen);
   void require_fit_peers() const;
   Probe probe(Coordinator target, std::chrono::milliseconds timeout);
+  void remove_logs(std::chrono::milliseconds timeout);
   void update_address(const Members& members, MemberId own);
   bool wants_to_shrink(const OwnStatus& status);
   void recount_once_idle(const OwnStatus& status);
@@ -79,6 +89,11 @@ class Supervisor {
   StopFlag stop_;
   Process process_;
   Disk disk_;
+  std::vector<File> removed_logs_;  // In the last probe.
+  FlushGauge gauge_;
+  Elector elector_;
+  Time machine_time_ = std::chrono::steady_clock::now();
+  Time machine_time_at_ = machine_time_;
   std::array<std::unique_ptr<Client>, kCoordinators> clients_;
   std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
   // Each peer's quickest answer, which shows its distance and not its load.
@@ -86,11 +101,13 @@ class Supervisor {
   bool redial_failed_ = false;
   bool leads_ = false;
   std::uint64_t compacted_ = 0;
+  Time compacted_at_;
   std::chrono::seconds lone_patience_;
   bool wants_tidy_ = false;  // The earlier folders go once the held one is found sound.
   Time check_at_;
   std::string damage_;  // The last that was warned of.
   Time bloated_since_ = std::chrono::steady_clock::now();
+  std::atomic<std::uint64_t> bytes_in_use_ = 0;
   std::uint64_t revision_seen_ = 0;
   std::optional<Time> recount_at_;
 

@@ -339,6 +339,13 @@ Wal::Wal(const fs::path& data_directory) : scan_(std::make_shared<Scan>(data_dir
 
 const WalSummary& Wal::summary() const { return scan_->summary; }
 
+// etcd starts from an earlier snapshot if the last is not recorded as committed.
+std::vector<fs::path> Wal::spent_files() const {
+  const auto& snapshot = scan_->snapshot;
+  if (!snapshot || snapshot->index > scan_->summary.committed) return {};
+  return scan_->unread;
+}
+
 void Wal::commit_whole(std::uint64_t least_term) const {
   const auto& found = *scan_;
   if (found.files.empty() || found.files.back().frames.empty())

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "cluster/store/etcd/types.hpp"
 
@@ -27,6 +28,9 @@ class Wal {
 
   /// All zero if the directory has no log.
   [[nodiscard]] const WalSummary& summary() const;
+
+  /// The files that etcd would not read as it starts, oldest first.
+  [[nodiscard]] std::vector<std::filesystem::path> spent_files() const;
 
   /// Records every entry of the log as committed, and drops those before its last snapshot, which etcd would
   /// read twice as it starts. A crash at any step leaves a log that etcd can open. The files must not have

@@ -1,0 +1,87 @@
+#include "cluster/store/etcd/call_watch.hpp"
+
+#include "cluster/io/bytes.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::milliseconds;
+
+/// Less than a heartbeat, so that the first poll after a call finds it late.
+constexpr auto kLateAfter = 80ms;
+constexpr auto kPollPeriod = 10ms;
+constexpr auto kAskTimeout = 500ms;
+/// The last write shows what no disk does: starved cores, a slow link, or distance.
+constexpr int kWritesAllowed = 4;
+constexpr auto kUsualWrite = 100ms;
+constexpr auto kWriteMemory = 30s;
+
+}  // namespace
+
+CallWatch::Call::Call(CallWatch& watch, bool writes) : watch_(watch), writes_(writes) {
+  const std::lock_guard lock(watch.mutex_);
+  began_ = watch.open_since_.insert(Clock::now());
+}
+
+void CallWatch::Call::end(bool succeeded) {
+  if (!began_) return;
+  const std::lock_guard lock(watch_.mutex_);
+  watch_.failing_ = !succeeded;
+  if (succeeded && writes_) {
+    watch_.written_at_ = Clock::now();
+    watch_.write_took_ = watch_.written_at_ - **began_;
+  }
+  watch_.open_since_.erase(*began_);
+  began_.reset();
+}
+
+CallWatch::CallWatch(Requests& requests, Coordinator self, Supervisor& supervisor)
+    : requests_(requests), self_(self), supervisor_(supervisor) {
+  requests.serve(Service::kFlushTime, [this](std::string_view in, const Requests::Respond& respond) {
+    take_report(in);
+    supervisor_.note_trouble();
+    respond(report());
+  });
+}
+
+std::string CallWatch::report() const {
+  return pack(self_, static_cast<std::uint32_t>(supervisor_.gauge().of(self_).value_or(0ms).count()));
+}
+
+void CallWatch::take_report(std::string_view report) {
+  if (report.size() < sizeof(Coordinator) + sizeof(std::uint32_t)) return;
+  const auto peer = take<Coordinator>(report);
+  supervisor_.gauge().note(peer, milliseconds(take<std::uint32_t>(report)));
+}
+
+milliseconds CallWatch::poll() {
+  const auto now = Clock::now();
+  if (now - polled_at_ < kPollPeriod) return allowance_;
+  polled_at_ = now;
+  std::unique_lock lock(mutex_);
+  const bool troubled = failing_ || (!open_since_.empty() && now - *open_since_.begin() >= kLateAfter);
+  const bool writes_slowly = !failing_ && write_took_ > kUsualWrite && now - written_at_ < kWriteMemory;
+  const auto write = writes_slowly ? std::chrono::floor<milliseconds>(write_took_) : 0ms;
+  lock.unlock();
+
+  if (troubled && now - asked_at_ >= kLateAfter) {
+    asked_at_ = now;
+    supervisor_.note_trouble();
+    for (Coordinator peer = 0; peer < kCoordinators; ++peer) {
+      if (peer == self_ || asking_[peer]) continue;
+      asking_.set(peer);
+      requests_.call(peer, Service::kFlushTime, report(), kAskTimeout,
+                     [this, peer](const Requests::Reply& reply) {
+                       asking_.reset(peer);
+                       if (reply) take_report(*reply);
+                     });
+    }
+  }
+  allowance_ =
+      std::clamp(kWritesAllowed * write, FlushGauge::kFlushesPerCall * supervisor_.gauge().of_quorum(),
+                 FlushGauge::kFlushesPerCall * FlushGauge::kLongest);
+  return allowance_;
+}
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,99 @@
+#include "cluster/store/etcd/flush_gauge.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "cluster/io/thread.hpp"
+
+namespace gracetree::cluster::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPause = 100ms;
+constexpr auto kOwnMemory = 10s;
+constexpr auto kPeerMemory = 2s;
+constexpr std::size_t kSamples = 8;
+/// The fixed timeouts have room for flushes as quick as this.
+constexpr auto kHealthy = 30ms;
+
+}  // namespace
+
+FlushGauge::FlushGauge(const fs::path& folder, Coordinator self)
+    : file_(folder / "etcd.gauge"), self_(self), thread_(start_thread("gt-flush-gauge", [this] { run(); })) {}
+
+FlushGauge::~FlushGauge() {
+  alarm_.stop();
+  thread_.join();
+}
+
+void FlushGauge::run() {
+  while (alarm_.await()) {
+    const auto began = Clock::now();
+    std::unique_lock lock(mutex_);
+    flushing_since_ = began;
+    lock.unlock();
+    try {
+      const File file(file_, O_WRONLY | O_CREAT);
+      file.write_at(0, "\n");
+      file.sync_data();
+    } catch (const std::runtime_error&) {
+      // A disk that fails is not slow, and etcd meets the failure itself.
+    }
+    const auto now = Clock::now();
+    lock.lock();
+    flushing_since_.reset();
+    if (recent_.size() == kSamples) recent_.pop_front();
+    recent_.push_back({now, std::chrono::floor<Milliseconds>(now - began)});
+    lock.unlock();
+    alarm_.sleep(kPause);
+  }
+}
+
+void FlushGauge::note(Coordinator peer, Milliseconds flush) {
+  const std::lock_guard lock(mutex_);
+  if (peer < kCoordinators) peers_[peer] = {Clock::now(), std::clamp(flush, 0ms, kLongest)};
+}
+
+// A single long sample may be a pause of this process, so it counts only until the next.
+FlushGauge::Milliseconds FlushGauge::own(Clock::time_point now) const {
+  Milliseconds latest{};
+  Milliseconds longest{};
+  Milliseconds second{};
+  for (const auto& [at, took] : recent_) {
+    if (now - at > kOwnMemory) continue;
+    latest = took;
+    second = std::max(second, std::min(longest, took));
+    longest = std::max(longest, took);
+  }
+  const auto flush =
+      std::max({latest, second, std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
+  return flush < kHealthy ? 0ms : std::min(flush, kLongest);
+}
+
+std::optional<FlushGauge::Milliseconds> FlushGauge::of(Coordinator coordinator) const {
+  const std::lock_guard lock(mutex_);
+  const auto now = Clock::now();
+  if (coordinator == self_) return own(now);
+  const auto& said = peers_.at(coordinator);
+  return said && now - said->at < kPeerMemory + 2 * said->took ? std::optional(said->took) : std::nullopt;
+}
+
+std::vector<FlushGauge::Milliseconds> FlushGauge::sorted() const {
+  std::vector<Milliseconds> known;
+  for (Coordinator each = 0; each < kCoordinators; ++each) {
+    if (const auto flush = of(each)) known.push_back(*flush);
+  }
+  std::ranges::sort(known);
+  return known;
+}
+
+FlushGauge::Milliseconds FlushGauge::of_quorum() const {
+  const auto known = sorted();
+  return known.size() < 2 ? 0ms : known[1];
+}
+
+FlushGauge::Milliseconds FlushGauge::of_slowest() const { return sorted().back(); }
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,65 @@
+// How long a flush takes on each coordinator's disk just now. That tells a slow store from a dead one, which
+// no timeout can: every wait for etcd grows with it. It decides nothing else.
+//
+// The disk is measured only while etcd is late, so a healthy cluster pays nothing.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <thread>
+
+#include "cluster/io/files.hpp"
+#include "cluster/store/etcd/alarm.hpp"
+#include "cluster/store/etcd/types.hpp"
+
+namespace gracetree::cluster::etcd {
+
+/// Thread-safe.
+class FlushGauge {
+ public:
+  using Clock = std::chrono::steady_clock;
+  using Milliseconds = std::chrono::milliseconds;
+
+  /// One call to etcd can wait for this many flushes: of its log, of its database, and of a compaction.
+  static constexpr int kFlushesPerCall = 10;
+  /// A disk that takes longer counts as hung.
+  static constexpr Milliseconds kLongest{4000};
+
+  /// It flushes a file in `folder`.
+  FlushGauge(const fs::path& folder, Coordinator self);
+  ~FlushGauge();
+
+  /// Starts a measurement soon, unless one is under way.
+  void measure() { alarm_.ring(); }
+  /// What another coordinator says of its disk.
+  void note(Coordinator peer, Milliseconds flush);
+
+  /// A flush that is under way counts with its age. Empty if that coordinator has said nothing lately.
+  [[nodiscard]] std::optional<Milliseconds> of(Coordinator coordinator) const;
+  /// Of the slower of the two quickest disks, since a commit needs two. Zero unless two are known.
+  [[nodiscard]] Milliseconds of_quorum() const;
+  [[nodiscard]] Milliseconds of_slowest() const;
+
+ private:
+  struct Sample {
+    Clock::time_point at;
+    Milliseconds took;
+  };
+
+  void run();
+  [[nodiscard]] Milliseconds own(Clock::time_point now) const;
+  [[nodiscard]] std::vector<Milliseconds> sorted() const;
+
+  fs::path file_;
+  Coordinator self_;
+  Alarm alarm_;
+
+  mutable std::mutex mutex_;  // Guards the next three.
+  std::optional<Clock::time_point> flushing_since_;
+  std::deque<Sample> recent_;
+  std::array<std::optional<Sample>, kCoordinators> peers_;
+
+  std::thread thread_;
+};
+
+}  // namespace gracetree::cluster::etcd

@@ -1,0 +1,27 @@
+"""Delays the flushes of running coordinators."""
+import os
+import subprocess
+from contextlib import contextmanager
+
+from auditor.faults import children
+from rig.core import need
+
+
+def delaying(milliseconds):
+    """The words that start strace so."""
+    return ["strace", "-f", "-qq", "-A", "-o", "flushes", "-e", "trace=fsync,fdatasync",
+            "-e", f"inject=fsync,fdatasync:delay_exit={milliseconds * 1000}"]
+
+
+@contextmanager
+def slow_flushes(agents, milliseconds):
+    """`agents` are process ids. Their etcds are slowed too."""
+    open("flushes", "w").close()
+    targets = [word for agent in agents for pid in (agent, *children(agent)) for word in ("-p", str(pid))]
+    tracer = subprocess.Popen([*delaying(milliseconds), *targets])
+    try:
+        yield
+    finally:
+        tracer.terminate()
+        tracer.wait()
+    need("DELAYED" in open("flushes").read(), "a flush is delayed")
