@@ -41,6 +41,7 @@ class Loads {
   bool arriving = false;      ///< It says that more of the staged file keeps coming.
   bool lags = false;          ///< As an origin, it never gets the latest records.
   bool flush_stalls = false;  ///< Files are fetched and built, but none is listed as flushed.
+  std::uint64_t needed_bytes = 0;
   Duration fetch_time = 50ms;
   Duration build_time = 100ms;
   std::vector<std::string> endings;  ///< What this host's loaders were told: "switched", or a cause.

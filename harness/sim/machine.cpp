@@ -110,7 +110,8 @@ void Machine::start_agent() {
                           .handler_kinds = {1},
                           .near_root = is_relay() || (writes() && setup.writers_near_root),
                           .port = 7410,
-                          .site = setup.sites == 0 ? "" : "site" + std::to_string(world_.site_of(address_))};
+                          .site = setup.sites == 0 ? "" : "site" + std::to_string(world_.site_of(address_)),
+                          .heap_bytes = heap_bytes};
   host_ =
       Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
                    *this, clock());
@@ -422,6 +423,8 @@ void Machine::warn(std::string_view text) {
   world_.trace(name_, text);
   warnings.emplace_back(text);
 }
+
+Duration Machine::store_allowance() { return world_.store().allowance; }
 
 void Machine::store(StoreRequest request) {
   world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {

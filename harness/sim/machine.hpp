@@ -76,6 +76,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   std::optional<Time> booted_at;  ///< If set, its proofs are of a reboot at that time.
   bool disk_full = false;
+  std::uint64_t heap_bytes = 0;  ///< What its agent says when it next starts.
   bool proof_is_slow =
       false;                  ///< An unproven incarnation is still being looked for, rather than still alive.
   Duration apply_delay{};     ///< Added to each batch.
@@ -128,6 +129,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void cache_judged(CacheVerdict verdict) override { cache_verdict_ = verdict; }
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
+  Duration store_allowance() override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
   [[nodiscard]] const Ledger* checkpointer_ledger() const override { return host_->ledger(); }
   [[nodiscard]] std::string name_of(Address coordinator) const override {

@@ -35,6 +35,7 @@ class Store {
   std::set<Address> mute;       ///< Members that vote, but refuse their own coordinator at once.
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late.
   double flakiness = 0;
+  Duration allowance{};  ///< What the coordinators make of their disks' flush times.
 
  private:
   [[nodiscard]] bool linked(Address a, Address b) const;

@@ -6,15 +6,47 @@
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A refusal with this body says that the answer is still to come. The caller then waits a little longer.
+constexpr std::string_view kStillWorking = "working";
+constexpr auto kWorkingPeriod = 500ms;
+constexpr auto kWorkingPatience = 2 * kWorkingPeriod;
+
+/// These take as long as the store does.
+bool waits_for_store(Service service) {
+  return service == Service::kRootStatus || service == Service::kHasLogged || service == Service::kRoster;
+}
+
+/// Repeats `say` for as long as the timer lives.
+void repeat(const std::shared_ptr<asio::steady_timer>& timer, const std::function<void()>& say) {
+  timer->expires_after(kWorkingPeriod);
+  timer->async_wait([weak = std::weak_ptr(timer), say](asio::error_code cancelled) {
+    const auto alive = weak.lock();
+    if (cancelled || !alive) return;
+    say();
+    repeat(alive, say);
+  });
+}
+
+}  // namespace
 
 void Requests::call(MemberIndex to, Service service, std::string_view request,
                     std::chrono::milliseconds timeout, Respond done) {
   const auto id = random_id();  // A reply to an earlier process must not match.
-  auto& call = calls_.emplace(id, Call{to, asio::steady_timer(io_, timeout), std::move(done)}).first->second;
-  call.deadline.async_wait([this, id](asio::error_code cancelled) {
+  calls_.emplace(id, Call{to, asio::steady_timer(io_), std::move(done)});
+  give_up_after(id, timeout);
+  transport_.send(to, Channel::kRequest, pack(id, service), request);
+}
+
+void Requests::give_up_after(std::uint64_t id, std::chrono::milliseconds timeout) {
+  auto& deadline = calls_.at(id).deadline;
+  deadline.expires_after(timeout);
+  deadline.async_wait([this, id](asio::error_code cancelled) {
     if (!cancelled) finish(id, std::nullopt);
   });
-  transport_.send(to, Channel::kRequest, pack(id, service), request);
 }
 
 std::future<Requests::Reply> Requests::call_from_afar(MemberIndex to, Service service, std::string request,
@@ -37,12 +69,16 @@ Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::st
 Requests::Reply Requests::call_on(Stream& stream, Service service, std::string_view request,
                                   Deadline deadline) {
   stream.send(static_cast<std::uint8_t>(Channel::kRequest), pack(random_id(), service), request, deadline);
-  Frame frame = stream.receive(deadline);
-  // An agent also tells each of its peers of revocations, at any time.
-  while (static_cast<Channel>(frame.type) != Channel::kReply) frame = stream.receive(deadline);
-  std::string_view reply = frame.body;
-  take<std::uint64_t>(reply);
-  return take<std::uint8_t>(reply) != 0 ? Reply(reply) : std::nullopt;
+  for (;;) {
+    const Frame frame = stream.receive(deadline);
+    // An agent also tells each of its peers of revocations, at any time.
+    if (static_cast<Channel>(frame.type) != Channel::kReply) continue;
+    std::string_view reply = frame.body;
+    take<std::uint64_t>(reply);
+    if (take<std::uint8_t>(reply) != 0) return Reply(reply);
+    if (reply != kStillWorking) return std::nullopt;
+    deadline = std::max(deadline, Deadline::clock::now() + kWorkingPatience);
+  }
 }
 
 void Requests::receive(MemberIndex from, Channel channel, std::string_view message) {
@@ -50,16 +86,25 @@ void Requests::receive(MemberIndex from, Channel channel, std::string_view messa
   if (channel == Channel::kReply) {
     const bool answered = take<std::uint8_t>(message) != 0;
     const auto call = calls_.find(id);
-    if (call != calls_.end() && call->second.to == from) finish(id, answered ? Reply(message) : std::nullopt);
-    return;
+    if (call == calls_.end() || call->second.to != from) return;
+    if (answered || message != kStillWorking) return finish(id, answered ? Reply(message) : std::nullopt);
+    return give_up_after(id, kWorkingPatience);
   }
-  const auto respond = [this, from, id](Reply reply) {
+  const auto service = take<Service>(message);
+  std::shared_ptr<asio::steady_timer> working;  // Ends with the last copy of `respond`.
+  if (waits_for_store(service)) {
+    working = std::make_shared<asio::steady_timer>(io_);
+    repeat(working, [this, from, id] {
+      transport_.send(from, Channel::kReply, pack(id, std::uint8_t{0}), kStillWorking);
+    });
+  }
+  const auto respond = [this, from, id, working](Reply reply) {
     const auto head = pack(id, static_cast<std::uint8_t>(reply.has_value()));
     asio::dispatch(io_, [this, from, head, body = std::move(reply).value_or("")] {
       transport_.send(from, Channel::kReply, head, body);
     });
   };
-  const auto server = servers_.find(take<Service>(message));
+  const auto server = servers_.find(service);
   if (server == servers_.end()) return respond(std::nullopt);
   server->second(message, respond);
 }

@@ -56,6 +56,7 @@ class Requests {
     Respond done;
   };
 
+  void give_up_after(std::uint64_t id, std::chrono::milliseconds timeout);
   void finish(std::uint64_t id, Reply reply);
 
   asio::io_context& io_;

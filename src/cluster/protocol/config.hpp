@@ -15,6 +15,10 @@ using Settings = std::map<std::string, std::uint64_t>;
 /// The part of a cap that a record may use. The last sixteenth is kept for emergencies.
 constexpr std::uint64_t usable(std::uint64_t cap, bool emergency) { return emergency ? cap : cap - cap / 16; }
 
+/// An idle log that has no room for the largest record is trimmed once it holds half of this. The rest of the
+/// usable part is the most that one record may take.
+constexpr std::uint64_t idle_log_bytes(std::uint64_t log_limit) { return log_limit / 16; }
+
 struct Config {
   using Milliseconds = std::chrono::milliseconds;
 
@@ -83,7 +87,7 @@ struct Config {
   Duration link_timeout = Milliseconds(550);
   /// The root names a host that no report has covered for this long.
   Duration name_after = Milliseconds(800);
-  /// A root that the store has not confirmed for this long steps down.
+  /// A root that the store has not confirmed for this long, beyond its allowance for slowness, steps down.
   Duration store_timeout = Milliseconds(1200);
   /// A host refuses new records once it has been cut off from any root for this long.
   Duration unavailable_after = Milliseconds(2000);

@@ -40,6 +40,20 @@ TEST_F(ProtocolLoad, EndsThoughEveryBatchHasControls) {
   EXPECT_TRUE(ends_within(6, 1s));
 }
 
+TEST_F(ProtocolLoad, IsAbortedIfASilentHostsHeapIsTooSmall) {
+  Machine& small_host = world.host(7);
+  small_host.kill_agent();
+  small_host.heap_bytes = 1ULL << 40;
+  small_host.start_agent();
+  world.run_for(2s);
+  small_host.pause();
+  for (Address each = 0; each < 3; ++each)
+    world.machine(each).loads().needed_bytes = small_host.heap_bytes + 1;
+  loads(3).begin();
+  EXPECT_TRUE(ends_within(3, 20s));
+  EXPECT_THAT(loads(3).endings, ElementsAre(testing::HasSubstr("too small a heap")));
+}
+
 TEST_F(ProtocolLoad, RivalsTakeTurns) {
   for (const std::uint32_t host : {1, 4, 7}) loads(host).begin();
   world.drain(5s);

@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kPoll = 20ms;
-/// The asker has given up by then.
-constexpr auto kPatience = 1s;
 
 struct Question {
   std::function<Requests::Reply()> answer;
@@ -24,7 +22,8 @@ struct Question {
 void await_confirmation(protocol::Coordinator& coordinator, const std::shared_ptr<Question>& question) {
   const auto time = now();
   const auto status = coordinator.status(time);
-  if (!status.is_root || time - question->asked_at > kPatience) return question->respond(std::nullopt);
+  // A root that the store does not confirm steps down, which ends this wait.
+  if (!status.is_root) return question->respond(std::nullopt);
   if (time - status.confirmed_ago < question->asked_at) {
     question->timer.expires_after(kPoll);
     return question->timer.async_wait([&coordinator, question](asio::error_code cancelled) {

@@ -48,7 +48,7 @@ class CoordinatorMachine final : public Coordinator {
         follow(from, lead->epoch, now);
         waiting_.clear();
       }
-      driver_.send(from, to_frame(Lead{lead->epoch, Lead::Kind::kAnswer, seekers_.current(now)}));
+      answer_lead(from, lead->epoch, now);
     } else if (const auto* recall = std::get_if<Recall>(&message)) {
       if (from < config_.coordinators) share_sightings(from, *recall, now);
     } else if (root_) {
@@ -73,6 +73,13 @@ class CoordinatorMachine final : public Coordinator {
 
   void arriving(const Address& peer, Time now) override {
     if (root_) root_->arriving(peer, now);
+    // On a slow link the root's next Lead waits behind a long frame, whose bytes stand in for it.
+    const Duration quiet_for = now - quiet_since_;
+    if (leading() || peer != leader_ || led_at_ != quiet_since_ || quiet_for < 3 * config_.heartbeat / 2 ||
+        quiet_for >= config_.link_timeout)
+      return;
+    led_at_ = quiet_since_ = now;
+    answer_lead(peer, leader_epoch_, now);
   }
 
   void unreachable(const Address& peer, Time now) override {
@@ -85,7 +92,7 @@ class CoordinatorMachine final : public Coordinator {
     PollClock clock(now);
     store_.allow(driver_.store_allowance(), now);
     if (leading()) {
-      const bool waits_alone = config_.coordinators == 1 && store_.error().empty();
+      const bool waits_alone = root_ && config_.coordinators == 1 && store_.error().empty();
       const Duration timeout = config_.store_timeout + (waits_alone ? kLoneAllowance : store_.allowance());
       if (clock.due(std::max(store_.answered_at(), claimed_at_) + timeout)) {
         step_down("the store does not answer", now);
@@ -170,6 +177,10 @@ class CoordinatorMachine final : public Coordinator {
   /// cannot flap.
   [[nodiscard]] Duration tolerance(Time now) const {
     return now - outdone_at_ > 4 * kLongestTolerance ? config_.unavailable_after : outdone_tolerance_;
+  }
+
+  void answer_lead(Address root, Epoch epoch, Time now) {
+    driver_.send(root, to_frame(Lead{epoch, Lead::Kind::kAnswer, seekers_.current(now)}));
   }
 
   void ask_for_sightings(Address standby, Time now) {

@@ -35,7 +35,8 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
 
   const Duration patience = root_.config.unavailable_after;
   const bool wanted = readiness.loader != LoaderState::kAbsent;
-  if (wanted) wanted_at_ = now;
+  // The file can crowd the reports of the loader's host out of a slow link.
+  if (wanted || readiness.arriving) wanted_at_ = now;
   if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
 
   const std::size_t members = root_.ledger.members().size();
@@ -59,6 +60,8 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
       const Identity& host = member.identity;
       if (host.memory_bytes != 0 && host.memory_bytes < readiness.needed_bytes)
         return Abort{stage->load, host.name + " has too little shared memory for the file"};
+      if (host.heap_bytes != 0 && host.heap_bytes < readiness.needed_bytes)
+        return Abort{stage->load, host.name + " has too small a heap for the file"};
     }
   }
   due_ = true;

@@ -40,7 +40,7 @@ const char* SwitchHold::poll(const RootState& root, const Readiness& readiness, 
     begin(Step::kResting, now);
   }
 
-  const Duration patience = 5 * root.config.unavailable_after;
+  const Duration patience = 5 * root.config.unavailable_after + root.store.allowance();
   if (now - (holds_ < kLeastHolds ? answered_at_ : *first_poll_) <= patience) return nullptr;
   return readiness.loader == LoaderState::kLate ? "the loader does not answer"
                                                 : "the loader's host stays too far behind the log";

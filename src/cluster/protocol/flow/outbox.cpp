@@ -54,7 +54,8 @@ std::optional<Admission> Outbox::recall(const Record& record, const Ledger& ledg
 }
 
 Refusal Outbox::check(const Load& load, const Ledger& ledger, bool emergency) const {
-  if (load.log > kMaxRecordBytes || load.retired > config_.retired_limit ||
+  const std::uint64_t log_room = usable(config_.log_limit, emergency) - idle_log_bytes(config_.log_limit);
+  if (load.log > kMaxRecordBytes || load.log > log_room || load.retired > config_.retired_limit ||
       load.handlers > config_.handler_limit) {
     return Refusal::kTooLarge;
   }

@@ -9,6 +9,8 @@ constexpr int kRest = 50;
 constexpr std::uint64_t kReplayCost = 2;
 /// The pause between two checkpoints may use up one part in this many of the log's room.
 constexpr std::uint64_t kPausesInLog = 8;
+/// A checkpoint is logged, and so is the trim to it. Those batches must not call for the next.
+constexpr std::uint64_t kBytesOfUpkeep = 4 << 10;
 constexpr Duration kCopyAgainAfter = std::chrono::seconds(5);
 /// A coordinator whose snapshot never returns must not stop trimming for good.
 constexpr Duration kLongestWrite = std::chrono::seconds(120);
@@ -61,11 +63,15 @@ CheckpointPolicy::Need CheckpointPolicy::need(const CheckpointerNews& own, const
     if (last.point.position < position && position <= applied.position) loaded += file.bytes;
   }
   const std::uint64_t tail = applied.offset - last.point.offset;
+  if (loaded == 0 && tail < kBytesOfUpkeep && ledger.last_record() <= last.point.position) return Need::kNone;
   const std::uint64_t outgrown = std::max(last.file.bytes / kReplayCost, config_.early_checkpoint_bytes);
   // A start would otherwise build the large state that a small load has replaced, and need the memory for it.
   const bool replaced = loaded != 0 && last.file.bytes >= config_.early_checkpoint_bytes;
   if (tail >= config_.checkpoint_bytes || loaded >= outgrown || replaced) return Need::kUrgent;
-  return tail + loaded >= outgrown ? Need::kEarly : Need::kNone;
+  // No record may come that would make a checkpoint due, if the next does not fit.
+  const bool bars_a_record = tail >= idle_log_bytes(config_.log_limit) / 2 &&
+                             tail + kMaxRecordBytes > usable(config_.log_limit, false);
+  return tail + loaded >= outgrown || bars_a_record ? Need::kEarly : Need::kNone;
 }
 
 bool CheckpointPolicy::should_write(const CheckpointerNews& own, const Ledger& ledger,

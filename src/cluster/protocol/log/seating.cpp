@@ -66,7 +66,7 @@ void Seating::unseat(Incarnation incarnation) {
 
 void Seating::set_identity(const Identity& identity) {
   Member& member = at(identity.incarnation);
-  if (member.identity.site == identity.site) {
+  if (member.identity.site == identity.site && member.identity.near_root == identity.near_root) {
     count_out(member);
     member.identity = identity;
     return count_in(member);

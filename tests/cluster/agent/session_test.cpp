@@ -1,0 +1,83 @@
+// A client, with the test playing its agent.
+#include <fcntl.h>
+
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <future>
+
+#include "cluster/client/wire.hpp"
+#include "cluster/io/frames.hpp"
+#include "cluster/support.hpp"
+#include "gracetree/cluster_client.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+class PlayedAgent : public testing::Test {
+ protected:
+  using Socket = asio::local::stream_protocol::socket;
+  static constexpr std::uint64_t kHistory = 77;
+
+  PlayedAgent() {
+    make_directory(config_.directory_of(kHost));
+    const File directory(config_.directory_of(kHost), O_PATH | O_DIRECTORY);
+    acceptor_ = asio::local::stream_protocol::acceptor(io_, socket_in(directory));
+  }
+
+  Socket greet_as(Incarnation incarnation, Position accepted) {
+    Socket socket = acceptor_.accept();
+    const AgentState state{Membership::State::joined, true, incarnation, kHistory, {.accepted = accepted}};
+    send(socket, Local::kState, state.encode());
+    return socket;
+  }
+
+  static void send(Socket& socket, Local type, std::string_view body) {
+    std::string frame;
+    put_frame(frame, code(type), body, {});
+    asio::write(socket, asio::buffer(frame));
+  }
+
+  static std::string await(Socket& socket, Local type) {
+    for (;;) {
+      std::uint32_t length = 0;
+      asio::read(socket, asio::buffer(&length, sizeof length));
+      std::string frame(length, '\0');
+      asio::read(socket, asio::buffer(frame));
+      if (static_cast<std::uint8_t>(frame.front()) == code(type)) return frame.substr(1);
+    }
+  }
+
+  static constexpr MemberIndex kHost = 3;
+  ScratchFolder folder_;
+  Config config_ = Config::loopback(1, folder_.path());
+  asio::io_context io_;
+  asio::local::stream_protocol::acceptor acceptor_{io_};
+};
+
+TEST_F(PlayedAgent, IsAskedWhetherItsLogHoldsTheLastReceipt) {
+  Client client(config_, kHost);
+  Socket first = greet_as(Incarnation{1}, Position{5});
+  auto receipt = std::async(std::launch::async, [&] { return client.submit({.update = "x"}); });
+  const std::string requests = await(first, Local::kRequests);
+  std::string_view in = requests;
+  send(first, Local::kReceipts,
+       Receipts{RequestsHeader::take_from(in).first, 1, {Outcome::kOk, Position{9}}}.encode());
+  EXPECT_EQ(receipt.get().position, Position{9});
+  first.close();
+
+  Socket second = greet_as(Incarnation{2}, Position{5});
+  EXPECT_EQ(await(second, Local::kCheckLog), pack(kHistory, Position{9}));
+}
+
+TEST_F(PlayedAgent, IsNotAskedToFenceASiteWithNoName) {
+  Client client(config_, kHost);
+  try {
+    client.fence_site("");
+    ADD_FAILURE() << "it was not refused";
+  } catch (const Error& error) {
+    EXPECT_STREQ(error.what(), "name the site to fence");
+  }
+}
+
+}  // namespace
+}  // namespace gracetree::cluster
