@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Keeps a table equal to the FlowSpec routes of a GoBGP daemon. The rules expire unless this program renews them.
 
-A route that discards gets action 0, and one that accepts gets 1. Any other route is reported and left out.
+A route that discards gets action 0, and one that accepts or only samples gets 1. Any other route, such as one that
+limits a rate, is reported. It gets action 1 if it precedes a route that could discard its traffic, and else no rule.
 """
 import argparse
+import ipaddress
 import itertools
 import json
 import shlex
@@ -11,20 +13,25 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Literal
 
 import gracetree
 
 Json = dict[str, Any]
+Fate = Literal["discard", "accept", "other", "continue"]
+Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 
 # The components of RFC 8955.
+DESTINATION, PROTOCOL, PORT, DESTINATION_PORT, SOURCE_PORT, TCP_FLAGS, FRAGMENT = 1, 3, 4, 5, 6, 9, 12
 PREFIXES = {1: "dst", 2: "src"}
-NUMBERS = {3: ("proto", 255), 4: ("sport dport", 65535), 5: ("dport", 65535), 6: ("sport", 65535),
+NUMBERS = {3: ("proto", 255), 5: ("dport", 65535), 6: ("sport", 65535),
            7: ("icmp-type", 255), 8: ("icmp-code", 255), 10: ("length", 65535), 11: ("dscp", 63)}
-PROTOCOL, PORTS, TCP_FLAGS, FRAGMENT = 3, {4, 5, 6}, 9, 12
-TCP, UDP = 6, 17
-FRAGMENT_BITS = {"no": 0, "later": 2, "first": 4}
-COMMUNITIES, ACTION_TYPES, TRAFFIC_RATE = {16, 25}, {0x80, 0x81, 0x82}, 6
+TCP, UDP, ICMP = 6, 17, {"ipv4": 1, "ipv6": 58}
+# The bits that a packet of each kind may have: 1 "don't fragment", 2 "is a fragment", 4 "first" and 8 "last".
+FRAGMENT_BITS = {"no": (0, 1), "first": (4, 5), "later": (2, 3, 10, 11)}
+COMMUNITIES, ACTION_TYPES, TRAFFIC_RATE, TRAFFIC_ACTION = {16, 25}, {0x80, 0x81, 0x82}, 6, 7
+RENEWALS_IN_CHANGE = 20_000
 
 
 def compares(op: int, given: int, value: int) -> bool:
@@ -44,41 +51,123 @@ def holds(items: list[Json], test: Callable[[int, int, int], bool], given: int) 
     return any(alternatives)
 
 
+def number_terms(kind: int, conditions: list[list[Json]]) -> list[str]:
+    """The term for the values that meet every condition, if any does."""
+    word, highest = NUMBERS[kind]
+    values = {item["value"] for items in conditions for item in items}
+    edges = sorted({0, highest + 1} | {min(value + step, highest + 1) for value in values for step in (0, 1)})
+    ranges = [f"{low}-{end - 1}" for low, end in itertools.pairwise(edges)
+              if all(holds(items, compares, low) for items in conditions)]
+    if len(ranges) == len(edges) - 1:
+        return [""]
+    return [f"{word} {','.join(ranges)}"] if ranges else []
+
+
 def terms_of(component: Json) -> list[str]:
-    """A packet meets the component if it meets any of these terms."""
+    """A packet meets the component if it meets any of these terms. Every packet meets an empty one."""
     kind, items = component["type"], component["value"]
     if kind in PREFIXES and not component.get("offset"):
-        return [f"{PREFIXES[kind]} {items['prefix']}"]
+        return [f"{PREFIXES[kind]} {ipaddress.ip_network(items['prefix'], strict=False)}"]
     if kind in NUMBERS:
-        words, highest = NUMBERS[kind]
-        edges = sorted({0, highest + 1} | {min(item["value"] + step, highest + 1) for item in items for step in (0, 1)})
-        ranges = [f"{low}-{end - 1}" for low, end in itertools.pairwise(edges) if holds(items, compares, low)]
-        return [f"{word} {','.join(ranges)}" for word in words.split() if ranges]
+        return number_terms(kind, [items])
     if kind == TCP_FLAGS and all(item["value"] < 256 for item in items):
         mask = sum(1 << bit for bit in range(8) if any(item["value"] >> bit & 1 for item in items))
-        return [f"tcp-flags {each}/{mask}" for each in range(256) if each & ~mask == 0 and holds(items, has_bits, each)]
-    if kind == FRAGMENT and all(item["value"] & ~6 == 0 for item in items):
-        return [f"fragment {name}" for name, bits in FRAGMENT_BITS.items() if holds(items, has_bits, bits)]
+        return [f"tcp-flags {each}/{mask}" if mask else ""
+                for each in range(256) if each & ~mask == 0 and holds(items, has_bits, each)]
     raise ValueError(f"no term says what its component of type {kind} does")
 
 
-def protocols_with_ports(component: Json | None) -> list[str]:
-    """Only TCP and UDP meet a route's ports, whereas a rule takes other protocols' ports for 0."""
-    numbers = [str(each) for each in (TCP, UDP) if not component or holds(component["value"], compares, each)]
-    return [f"proto {','.join(numbers)}"] if numbers else []
+def port_terms(ports: dict[int, list[Json]]) -> list[str]:
+    """The component `port` is met by either port, which must also meet its own component."""
+    def terms(kind: int, chosen: int) -> list[str]:
+        return number_terms(kind, [items for each, items in ports.items() if kind == (chosen if each == PORT else each)])
+    return sorted({" ".join(pair).strip() for chosen in (SOURCE_PORT, DESTINATION_PORT)
+                   for pair in itertools.product(terms(SOURCE_PORT, chosen), terms(DESTINATION_PORT, chosen))})
 
 
-def rules_of(path: Json) -> list[str]:
+def fragment_kinds(items: list[Json] | None) -> list[str]:
+    meets = {kind: {not items or holds(items, has_bits, each) for each in bits} for kind, bits in FRAGMENT_BITS.items()}
+    if {False, True} in meets.values():
+        raise ValueError(f"no term says what its component of type {FRAGMENT} does")
+    return [kind for kind in meets if True in meets[kind]]
+
+
+def matches_of(path: Json) -> list[str]:
+    """A component that reads a transport header is met only by the protocols and the fragments that have it."""
+    components = {component["type"]: component for component in path["nlri"]["value"]}
+    icmp = {ICMP[path["family"]]}
+    protocols_with = {4: {TCP, UDP}, 5: {TCP, UDP}, 6: {TCP, UDP}, 7: icmp, 8: icmp, TCP_FLAGS: {TCP}}
+    transport = {kind: components.pop(kind) for kind in protocols_with if kind in components}
+    kinds = fragment_kinds(components.pop(FRAGMENT, {}).get("value"))
+    choices = [[path["family"]]]
+    if transport:
+        kinds = [kind for kind in kinds if kind != "later"]
+        asked = components.pop(PROTOCOL, {}).get("value")
+        protocols = [str(each) for each in sorted(set.intersection(*(protocols_with[kind] for kind in transport)))
+                     if not asked or holds(asked, compares, each)]
+        choices.append([f"proto {','.join(protocols)}"] if protocols else [])
+    choices += map(terms_of, components.values())
+    ports = {kind: transport.pop(kind)["value"] for kind in (PORT, DESTINATION_PORT, SOURCE_PORT) if kind in transport}
+    matches = []
+    for header in itertools.product(port_terms(ports), *map(terms_of, transport.values())):
+        implied = ["no", "first"] if any(header) else list(FRAGMENT_BITS)
+        fragment = "" if kinds == implied else f"fragment {','.join(kinds)}"
+        matches += [" ".join(filter(None, (*terms, *header, fragment))) for terms in itertools.product(*choices)]
+    if not matches or not kinds:
+        raise ValueError("no packet meets it")
+    return matches
+
+
+def fate_of(path: Json) -> Fate:
     actions = [each for attribute in path["attrs"] if attribute["type"] in COMMUNITIES
                for each in attribute["value"] if each["type"] in ACTION_TYPES]
-    if any(each["subtype"] != TRAFFIC_RATE or each["rate"] != 0 for each in actions):
-        raise ValueError("it neither discards nor accepts")
-    components = {component["type"]: component for component in path["nlri"]["value"]}
-    choices = [protocols_with_ports(components.pop(PROTOCOL, None))] if components.keys() & PORTS else []
-    choices += map(terms_of, components.values())
-    if not all(choices):
-        raise ValueError("no packet meets it")
-    return [f"{path['family']} {' '.join(terms)} action {0 if actions else 1}" for terms in itertools.product(*choices)]
+    if any(each["subtype"] == TRAFFIC_RATE and each.get("rate") == 0 for each in actions):
+        return "discard"
+    if any(each.get("terminal") for each in actions):  # In spite of its name, this bit lets later routes apply too.
+        return "continue"
+    return "accept" if all(each["subtype"] == TRAFFIC_ACTION for each in actions) else "other"
+
+
+def destination_of(path: Json) -> Network:
+    prefixes = [each["value"]["prefix"] for each in path["nlri"]["value"] if each["type"] == DESTINATION]
+    everywhere = "0.0.0.0/0" if path["family"] == "ipv4" else "::/0"
+    return ipaddress.ip_network(prefixes[0] if prefixes else everywhere, strict=False)
+
+
+@dataclass
+class Route:
+    name: str
+    fate: Fate
+    destination: Network
+    matches: list[str]
+
+    def leave_out(self, why: object) -> None:
+        print(f"left out {self.name}: {why}", file=sys.stderr)
+        self.matches = []
+
+
+def translate(path: Json) -> Route:
+    route = Route(path["name"], fate_of(path), destination_of(path), [])
+    try:
+        route.matches = matches_of(path)
+    except ValueError as why:
+        route.leave_out(why)
+    if route.fate in ("other", "continue"):
+        print(f"left out the action of {route.name}: it neither discards nor accepts", file=sys.stderr)
+    return route
+
+
+def rules_of(routes: list[Route]) -> list[str]:
+    """Of two routes that share a packet, the later one's destination holds the earlier one's."""
+    discarded: set[Network] = set()
+    rules = []
+    for route in reversed(routes):
+        around = map(route.destination.supernet, range(route.destination.prefixlen + 1))
+        if route.fate == "discard":
+            discarded.add(route.destination)
+        if route.fate in ("discard", "accept") or (route.fate == "other" and not discarded.isdisjoint(around)):
+            rules += [f"{match} action {0 if route.fate == 'discard' else 1}" for match in reversed(route.matches)]
+    return rules[::-1]
 
 
 def precedence(path: Json) -> list[tuple[int, list[int]]]:
@@ -100,37 +189,67 @@ def read_routes(gobgp: list[str]) -> list[Json]:
 
 
 class Mirror:
-    def __init__(self, table: gracetree.Client, life: int) -> None:
-        self.table = table
-        self.expiry = f"expires-in {life}s"
-        self.loaded: list[str] | None = None
-        self.known: dict[str, list[str]] = {}
+    def __init__(self, connect: Callable[[], gracetree.Client], life: int) -> None:
+        self.connect = connect
+        self.table = connect()
+        self.life = life
+        self.known: dict[str, Route] = {}
+        self.loaded: list[str] = []
+        self.revision: int | None = None  # The table's, while it is known to hold `loaded`.
+        self.renewed_at = time.monotonic()
 
-    def translate(self, path: Json) -> list[str]:
-        """Each new route is tried by itself, so that a bad one does not hold up the others."""
-        try:
-            rules = rules_of(path)
-            tried = self.table.load(rules, dry_run=True, allow_empty=True)
-            if tried.rejection == "malformed":
-                raise ValueError(tried.reason)
-            if not tried:
-                raise gracetree.Unavailable(tried.reason)
-            return rules
-        except ValueError as why:
-            print(f"left out {path['name']}: {why}", file=sys.stderr)
-            return []
+    def require(self, receipt: gracetree.Receipt) -> int:
+        """Gives the revision. A client stays with its table, so a later table of that name needs a new client."""
+        if receipt.rejection == "no_table":
+            self.table.close()
+            self.table, self.revision = self.connect(), None
+        if not receipt:
+            raise gracetree.Unavailable(receipt.reason)
+        return receipt.revision
+
+    def renew(self) -> bool:
+        """False if anyone else has changed the table."""
+        self.renewed_at = time.monotonic()
+        if self.revision is None:
+            return False
+        edits = [f"replace {place + 1} expires-in {self.life}s" for place in range(len(self.loaded))]
+        for start in range(0, max(len(edits), 1), RENEWALS_IN_CHANGE):
+            receipt = self.table.change(*edits[start:start + RENEWALS_IN_CHANGE], if_revision=self.revision)
+            if not receipt:
+                return False
+            self.revision = receipt.revision
+        return True
+
+    def store(self, rules: list[str]) -> None:
+        """The table's rules are renewed first, so that they outlast a load that is slow or refused."""
+        if self.renew() and rules == self.loaded:
+            return
+        for note in ("counter", "no-counter"):  # The tables share a limited number of counters.
+            receipt = self.table.load([f"{rule} {note} expires-in {self.life}s" for rule in rules], allow_empty=True)
+            if receipt.effect != "refused":
+                break
+        self.loaded, self.revision = rules, self.require(receipt)
+
+    def leave_out_refused(self, routes: list[Route]) -> None:
+        """Tries the routes together, and halves them only if some are refused. The table's rules stay alive."""
+        if time.monotonic() > self.renewed_at + self.life / 4:
+            self.renew()
+        tried = self.table.load([match for route in routes for match in route.matches], dry_run=True, allow_empty=True)
+        if tried.rejection != "malformed":
+            self.require(tried)
+        elif len(routes) == 1:
+            routes[0].leave_out(tried.reason)
+        else:
+            self.leave_out_refused(routes[:len(routes) // 2])
+            self.leave_out_refused(routes[len(routes) // 2:])
 
     def follow(self, paths: list[Json]) -> None:
-        keyed = {json.dumps(path): path for path in paths}
-        self.known = {key: self.known[key] if key in self.known else self.translate(keyed[key]) for key in keyed}
-        rules = [rule for each in self.known.values() for rule in each]
-        if rules != self.loaded:
-            receipt = self.table.load([f"{rule} counter {self.expiry}" for rule in rules], allow_empty=True)
-        else:
-            receipt = self.table.change(*(f"replace {place + 1} {self.expiry}" for place in range(len(rules))))
-        self.loaded = rules if receipt else None
-        if not receipt:
-            print(receipt.reason, file=sys.stderr)
+        keyed = {json.dumps([path["family"], path["nlri"], fate_of(path)]): path for path in paths}
+        new = {key: translate(path) for key, path in keyed.items() if key not in self.known}
+        if new:
+            self.leave_out_refused(list(new.values()))
+        self.known = {key: new.get(key) or self.known[key] for key in keyed}
+        self.store(rules_of(list(self.known.values())))
 
 
 def main() -> None:
@@ -141,7 +260,7 @@ def main() -> None:
     parser.add_argument("--life", type=int, default=60, help="seconds for which a rule outlasts its last renewal")
     parser.add_argument("--gobgp", default="gobgp", help="the command, with any options")
     arguments = parser.parse_args()
-    mirror = Mirror(gracetree.Client(arguments.server, arguments.credentials, arguments.table), arguments.life)
+    mirror = Mirror(lambda: gracetree.Client(arguments.server, arguments.credentials, arguments.table), arguments.life)
     while True:
         try:
             mirror.follow(read_routes(shlex.split(arguments.gobgp)))
