@@ -9,6 +9,7 @@
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/newcomers.hpp"
+#include "cluster/config/revocations.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "service/new_hosts.hpp"
@@ -98,13 +99,12 @@ void remove(const Arguments& arguments) {
       std::erase_if(running, [&](auto each) { return config.members[each].name == name; }) > 0;
   if (!arguments.cluster.host.empty()) running = {config.index_of(arguments.cluster.host)};
   const bool has_key = std::filesystem::exists(config.certificate_directory() / "ca.key");
-  if (has_key && arguments.cluster.host.empty()) {
-    cluster::RosterClient(config, arguments.timeout()).remove(name);
-  } else if (!running.empty()) {
-    cluster::RosterClient(config, running.back(), arguments.timeout()).remove(name);
-  } else {
+  const bool dials = has_key && arguments.cluster.host.empty();
+  if (!dials && running.empty())
     throw cluster::Error("run this where ca.key is, or where another member's agent runs");
-  }
+  auto root = dials ? cluster::RosterClient(config, arguments.timeout())
+                    : cluster::RosterClient(config, running.back(), arguments.timeout());
+  cluster::keep_with_certificates(config, name, root.remove(name));
   fmt::print("removed {}, and revoked its certificates\n", name);
   if (runs_here) stop_removed_agent(config, config.index_of(name));
   // A cluster file must list some host.

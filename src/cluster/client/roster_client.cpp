@@ -82,12 +82,13 @@ void RosterClient::add(std::span<Member> hosts) {
   }
 }
 
-void RosterClient::remove(const std::string& name) {
+std::chrono::sys_seconds RosterClient::remove(const std::string& name) {
   const json removed = ask_root({{"last_removed", json::array({name})}});
   const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  std::ignore =
+  const std::int64_t revoked_through =
       ask_root({{"remove", name}, {"time", time.time_since_epoch().count()}, {"after", removed.at(0)}});
   std::this_thread::sleep_until(time + 1020ms);
+  return std::chrono::sys_seconds(std::chrono::seconds(revoked_through));
 }
 
 json RosterClient::ask_root(const json& request) {

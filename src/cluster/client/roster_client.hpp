@@ -30,8 +30,9 @@ class RosterClient {
 
   /// Sets each host's id. A host that an earlier call admitted keeps the port that it was given then.
   void add(std::span<Member> hosts);
-  /// Also revokes the host's certificates. Returns once a new one would not be covered.
-  void remove(const std::string& name);
+  /// Also revokes the host's certificates. Returns once a new one would not be covered, with the revocation's
+  /// time.
+  std::chrono::sys_seconds remove(const std::string& name);
 
  private:
   [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/client_rights.hpp"
+#include "cluster/config/revocations.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/lock.hpp"
 #include "cluster/io/x509.hpp"
@@ -340,6 +341,7 @@ bool erase_certificates(const Config& config) {
   }
   for (const auto& file : kept_certificates(config)) fs::remove(file);
   for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
+  if (has_key) fs::remove_all(folder / Revocations::kFolder);
   remove_if_empty(folder);
   return has_key;
 }

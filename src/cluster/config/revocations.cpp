@@ -9,6 +9,26 @@
 #include "cluster/io/files.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+Revocations::Times read_folder(const fs::path& folder) {
+  Revocations::Times times;
+  for (const auto& name : list_directory(folder)) {
+    const auto at = name.find('@');
+    if (at == std::string::npos) continue;
+    const std::chrono::seconds time(std::strtoll(name.c_str() + at + 1, nullptr, 10));
+    auto& latest = times[name.substr(0, at)];
+    latest = std::max(latest, std::chrono::sys_seconds(time));
+  }
+  return times;
+}
+
+void write_into(const fs::path& folder, const std::string& name, std::chrono::sys_seconds time) {
+  make_directory(folder);
+  replace_file(folder / fmt::format("{}@{}", name, time.time_since_epoch().count()), {});
+}
+
+}  // namespace
 
 bool may_name_a_host(const Config& config, std::string_view name) {
   const auto coordinators = std::span(config.members).first(config.coordinator_count());
@@ -19,19 +39,26 @@ bool may_be_revoked(const Config& config, std::string_view name) {
   return may_name_a_host(config, name) || is_a_clients(name);
 }
 
+void keep_with_certificates(const Config& config, const std::string& name,
+                            std::chrono::sys_seconds time) try {
+  const auto folder = config.certificate_directory() / Revocations::kFolder;
+  write_into(folder, name, time);
+  // The agent's user must be able to list a folder that root has made.
+  fs::permissions(folder, fs::perms(0755));
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "gracetree: the members have the revocation, but a cluster on new disks will not: {}\n",
+             error.what());
+}
+
 Revocations::Revocations(const Config& config, MemberIndex self)
     : folder_(config.directory_of(self) / kFolder) {
   refresh();
+  for (const auto& [name, time] : read_folder(config.certificate_directory() / kFolder)) add(name, time);
 }
 
 bool Revocations::refresh() {
   bool news = false;
-  for (const auto& name : list_directory(folder_)) {
-    const auto at = name.find('@');
-    if (at == std::string::npos) continue;
-    const std::chrono::seconds time(std::strtoll(name.c_str() + at + 1, nullptr, 10));
-    news |= raise(name.substr(0, at), std::chrono::sys_seconds(time));
-  }
+  for (const auto& [name, time] : read_folder(folder_)) news |= raise(name, time);
   return news;
 }
 
@@ -42,8 +69,7 @@ bool Revocations::add(const std::string& member, std::chrono::sys_seconds time) 
 }
 
 void Revocations::write(const std::string& member) {
-  make_directory(folder_);
-  replace_file(folder_ / fmt::format("{}@{}", member, times_.at(member).time_since_epoch().count()), {});
+  write_into(folder_, member, times_.at(member));
   unwritten_.erase(member);
 }
 

@@ -2,7 +2,8 @@
 //
 // A revocation names a member and a time, and covers every certificate of that member issued by then. Each is
 // an empty file, revoked/NAME@TIME, in a member's folder. Members pass them to each other, and never forget
-// one.
+// one. The command that revokes also leaves that file beside the certificates, which may outlive every
+// folder.
 #pragma once
 
 #include <map>
@@ -16,6 +17,10 @@ namespace gracetree::cluster {
 bool may_name_a_host(const Config& config, std::string_view name);
 /// The same, or the common name of a remote client.
 bool may_be_revoked(const Config& config, std::string_view name);
+
+/// Leaves a revocation in the folder of certificates, where each member that starts from there finds it.
+/// The revocation is in force already, so a folder that cannot be written is only reported on standard error.
+void keep_with_certificates(const Config& config, const std::string& name, std::chrono::sys_seconds time);
 
 class Revocations {
  public:

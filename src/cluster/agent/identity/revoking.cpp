@@ -127,6 +127,7 @@ std::optional<std::string> revoke_certificates(const Config& config, MemberIndex
         name, fmt::join(lacking, ", "), config.members[through].name,
         is_a_clients(name) ? "--" + name : name);
   }
+  keep_with_certificates(config, name, time);
   std::this_thread::sleep_until(time + 1020ms);  // The next certificate is not covered.
   return std::nullopt;
 }
