@@ -147,9 +147,9 @@ class Route:
 
 
 def translate(path: Json) -> Route:
-    route = Route(path["name"], fate_of(path), destination_of(path), [])
+    route = Route(path["name"], fate_of(path), ipaddress.ip_network(0), [])
     try:
-        route.matches = matches_of(path)
+        route.destination, route.matches = destination_of(path), matches_of(path)
     except ValueError as why:
         route.leave_out(why)
     if route.fate in ("other", "continue"):
@@ -163,7 +163,7 @@ def rules_of(routes: list[Route]) -> list[str]:
     rules = []
     for route in reversed(routes):
         around = map(route.destination.supernet, range(route.destination.prefixlen + 1))
-        if route.fate == "discard":
+        if route.fate == "discard" and route.matches:
             discarded.add(route.destination)
         if route.fate in ("discard", "accept") or (route.fate == "other" and not discarded.isdisjoint(around)):
             rules += [f"{match} action {0 if route.fate == 'discard' else 1}" for match in reversed(route.matches)]

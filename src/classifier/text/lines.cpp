@@ -94,7 +94,7 @@ std::optional<std::string_view> Records::next() {
       throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
     }
     if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
-    if (!comment.empty() && cluster::is_spreadsheet_error(comment, begins_with_column_or_term))
+    if (!comment.empty() && cluster::is_spreadsheet_error(line, text_.size(), begins_with_column_or_term))
       throw InputError(cluster::kSpreadsheetError);
     if (text_.find_first_not_of(" \t") == std::string_view::npos) {
       open_lists_ += int{comment.starts_with(kListBegins)} - int{comment.starts_with(kListEnds)};

@@ -88,6 +88,10 @@ bool is_keyword(std::string_view record, std::string_view keyword) {
 }
 
 bool resembles_edit(std::string_view record) {
+  // As when a file whose last line has no end is joined to the next.
+  constexpr std::string_view kBegin = "begin";
+  const std::size_t end = record.find_last_not_of(" \t") + 1;
+  if (end >= kBegin.size() && spells(record.substr(end - kBegin.size(), kBegin.size()), kBegin)) return false;
   Fields fields(record);
   if (fields.skip_word("insert") || fields.skip_word("replace") || fields.skip_word("delete")) return true;
   // Any other word may be a misspelt keyword, even with a number after it.

@@ -79,7 +79,7 @@ std::vector<Member> parse_newcomers(std::string_view text) {
     std::istringstream in{std::string(line.substr(0, comment))};
     const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
     try {
-      if (comment != line.npos && is_spreadsheet_error(line.substr(comment), begins_with_hosts_cell))
+      if (comment != line.npos && is_spreadsheet_error(line, comment, begins_with_hosts_cell))
         throw Error(kSpreadsheetError);
       if (!words.empty()) hosts.push_back(parse_line(words));
     } catch (const Error& error) {

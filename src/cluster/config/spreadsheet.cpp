@@ -28,7 +28,9 @@ bool is_letter(char c) { return is_lower_case(c) || (c >= 'A' && c <= 'Z'); }
 
 }  // namespace
 
-bool is_spreadsheet_error(std::string_view comment, bool (*begins_with_data)(std::string_view)) {
+bool is_spreadsheet_error(std::string_view line, std::size_t mark,
+                          bool (*begins_with_data)(std::string_view)) {
+  const std::string_view comment = line.substr(mark);
   const std::string_view cell = comment.substr(0, comment.find_first_of(" \t"));
   const auto is_named = [&](std::string_view name) {
     return cell == name || (cell.starts_with(name) && !is_letter(cell[name.size()]));
@@ -38,13 +40,17 @@ bool is_spreadsheet_error(std::string_view comment, bool (*begins_with_data)(std
   const std::size_t next = comment.find_first_not_of(" \t", cell.size());
   const bool is_last = next == std::string_view::npos;
   const bool tab_follows = !is_last && comment.substr(0, next).find('\t') != std::string_view::npos;
+  const bool cell_follows = !is_last && (comment[next] == '#' || begins_with_data(comment.substr(next)));
   // A number that is wider than its column is shown as "###".
-  if (cell.size() >= 3 && cell.find_first_not_of('#') == std::string_view::npos)
-    return tab_follows && begins_with_data(comment.substr(next));
+  if (cell.size() >= 2 && cell.find_first_not_of('#') == std::string_view::npos) {
+    const bool follows_data = line.find_first_not_of(" \t") < mark;
+    if (follows_data && line[mark - 1] == '\t') return is_last || tab_follows || cell_follows;
+    return tab_follows && cell_follows;
+  }
   const bool shouts = cell.size() >= 5 && (cell.ends_with('!') || cell.ends_with('?')) &&
                       std::ranges::none_of(cell, is_lower_case);
   // What is left is a remark such as "#TODO! ask Ops".
-  return shouts && (is_last || tab_follows || comment[next] == '#' || begins_with_data(comment.substr(next)));
+  return shouts && (is_last || tab_follows || cell_follows);
 }
 
 }  // namespace gracetree::cluster

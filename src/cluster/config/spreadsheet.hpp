@@ -8,8 +8,9 @@ namespace gracetree::cluster {
 inline constexpr const char* kSpreadsheetError =
     "a cell holds a spreadsheet's error, such as #N/A or #REF!; if it is a comment, put a space after the #";
 
-/// `comment` runs from the '#' to the end of the line. `begins_with_data` says whether a text begins like a
+/// `mark` is the place of the line's first '#'. `begins_with_data` says whether a text begins like a
 /// cell of this kind of file, and not like a remark.
-bool is_spreadsheet_error(std::string_view comment, bool (*begins_with_data)(std::string_view));
+bool is_spreadsheet_error(std::string_view line, std::size_t mark,
+                          bool (*begins_with_data)(std::string_view));
 
 }  // namespace gracetree::cluster
