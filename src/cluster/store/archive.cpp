@@ -8,12 +8,14 @@
 #include "cluster/io/files.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/local_store.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-/// Keeps each write short.
+/// These keep each write short.
 constexpr std::uint64_t kErasePerWrite = 1024;
+constexpr std::uint64_t kShrinkBytesPerWrite = 8 << 20;
 /// Lists the batches that are files, so that a missing one is noticed.
 constexpr const char* kFilesKey = "files";
 
@@ -86,7 +88,21 @@ protocol::Frame Archive::store_value(const protocol::Batch& batch) const {
   return with_hash(BatchReference{batch.previous, batch.point}.value());
 }
 
+// Files cannot use the pages that a trim has freed, so the database shrinks at least as fast as they grow.
+void Archive::make_room_for(const Batches& batches) {
+  std::uint64_t bytes = kShrinkBytesPerWrite;
+  for (const auto& batch : batches) bytes += batch->has_large_run() ? batch->frame->size() : 0;
+  try {
+    shrink_local_store(*store_, bytes);
+  } catch (const Malformed&) {
+    throw;
+  } catch (const Error&) {
+    // Moving pages takes room too, and a trim may still fit.
+  }
+}
+
 void Archive::update(std::uint64_t erased, const Batches& batches) {
+  make_room_for(batches);
   if (erased <= span_.erased && batches.empty()) return;
   Span span = span_;
   protocol::StoreRequest request{.if_head = head_};

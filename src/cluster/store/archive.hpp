@@ -40,6 +40,7 @@ class Archive {
  private:
   /// Also takes in what the store then holds.
   void execute(protocol::StoreRequest request);
+  void make_room_for(const Batches& batches);
   [[nodiscard]] protocol::Frame store_value(const protocol::Batch& batch) const;
 
   BatchFiles files_;

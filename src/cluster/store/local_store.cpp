@@ -1,5 +1,6 @@
 #include "cluster/store/local_store.hpp"
 
+#include <fmt/format.h>
 #include <sqlite3.h>
 
 #include <map>
@@ -9,6 +10,13 @@
 
 namespace gracetree::cluster {
 namespace {
+
+constexpr std::uint64_t kPageBytes = 16384;
+/// The next writes reuse these.
+constexpr std::uint64_t kSparePages = (8 << 20) / kPageBytes;
+/// A database of a release before 0.7.0 shrinks only by being written anew, which waits until it is this
+/// small.
+constexpr std::uint64_t kMostPagesToRewrite = (32 << 20) / kPageBytes;
 
 class LocalStore : public Store {
  public:
@@ -30,8 +38,26 @@ class LocalStore : public Store {
     return {.serving = true, .database_bytes = std::filesystem::file_size(file_)};
   }
 
+  void shrink(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (must_open_) open();
+    const std::uint64_t unused = number("PRAGMA freelist_count");
+    if (unused <= kSparePages) return;
+    if (number("PRAGMA auto_vacuum") != 0) {
+      run(fmt::format("PRAGMA incremental_vacuum({})", std::min(unused - kSparePages, bytes / kPageBytes + 1))
+              .c_str());
+    } else if (number("PRAGMA page_count") - unused <= kMostPagesToRewrite) {
+      run("VACUUM");
+    } else {
+      return;
+    }
+    run("PRAGMA wal_checkpoint");
+  }
+
  private:
   friend class ViewWithoutIndex;
+
+  std::uint64_t number(const char* sql) { return std::stoull(*run(sql).at(0)); }
 
   void open() {
     database_.reset();
@@ -39,8 +65,11 @@ class LocalStore : public Store {
     const int opened = sqlite3_open(file_.c_str(), &database);
     database_.reset(database);
     check(opened);
-    run("PRAGMA page_size = 16384");
+    run(fmt::format("PRAGMA page_size = {}", kPageBytes).c_str());
     run("PRAGMA locking_mode = EXCLUSIVE");
+    run("PRAGMA auto_vacuum = INCREMENTAL");
+    run("PRAGMA temp_store = MEMORY");
+    run(fmt::format("PRAGMA journal_size_limit = {}", kSparePages * kPageBytes).c_str());
     run("PRAGMA journal_mode = WAL");
     run("PRAGMA synchronous = FULL");
     run("PRAGMA wal_autocheckpoint = 128");  // Short bursts, since etcd's flushes may queue behind them.
@@ -162,6 +191,8 @@ class ViewWithoutIndex : public Store {
 std::unique_ptr<Store> view_without_index(Store& local) {
   return std::make_unique<ViewWithoutIndex>(dynamic_cast<LocalStore&>(local));
 }
+
+void shrink_local_store(Store& local, std::uint64_t bytes) { dynamic_cast<LocalStore&>(local).shrink(bytes); }
 
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file) {
   return std::make_unique<LocalStore>(file);

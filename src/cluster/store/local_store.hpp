@@ -9,4 +9,7 @@ namespace gracetree::cluster {
 /// may use `local` while it lives. Throws Malformed if the table's own pages are damaged.
 std::unique_ptr<Store> view_without_index(Store& local);
 
+/// Gives about that many bytes of unused pages back to the file system, if `local` has more than a few.
+void shrink_local_store(Store& local, std::uint64_t bytes);
+
 }  // namespace gracetree::cluster

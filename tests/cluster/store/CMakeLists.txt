@@ -54,5 +54,6 @@ plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with 
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "reading_vouched_for_.reset();" ${lost})
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)
-gracetree_add_test(cluster_archive_test SOURCES archive_test.cpp large_batch_test.cpp LIBRARIES cluster_rig PROCESSORS 4)
+gracetree_add_test(cluster_archive_test SOURCES archive_room_test.cpp archive_test.cpp large_batch_test.cpp
+                   LIBRARIES cluster_rig SQLite::SQLite3 PROCESSORS 4)
 gracetree_add_test(cluster_lone_log_test SOURCES lone_log_test.cpp LIBRARIES gracetree_cluster gracetree_protocol)
