@@ -199,8 +199,11 @@ std::string find_vanished_segment(const fs::path& folder) {
 bool is_lone_log_sound(const fs::path& folder, std::uint64_t batches) {
   try {
     if (fs::exists(folder / kSqliteFile)) {
-      const lone::SqliteLog old(folder / kSqliteFile);
-      return has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
+      lone::SqliteLog old(folder / kSqliteFile);
+      const bool is_sound =
+          has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
+      old.close();
+      return is_sound;
     }
     lone::BatchStore store(folder / kLogFolder);
     return has_every_batch(store.head(), batches, [&](std::uint64_t number) {

@@ -13,6 +13,8 @@ namespace {
 using protocol::decode_stored;
 
 fs::path write_ahead_log_of(const fs::path& database) { return database.string() + "-wal"; }
+/// While this file exists, the end of the write-ahead log is not doubted.
+fs::path acceptance_of(const fs::path& database) { return database.string() + "-accepted"; }
 
 /// SQLite takes the first bad checksum in its write-ahead log for the end, and erases the rest. The format is
 /// in section 4 of its "Database File Format".
@@ -25,25 +27,33 @@ class WriteAheadLog {
     return bytes_.find_first_not_of('\0', kHeaderBytes) != std::string::npos && !has_header();
   }
 
-  /// Whether, past a bad frame, a commit is followed by a frame that continues its checksum. That commit was
-  /// flushed before the next began, and so was the bad frame.
-  [[nodiscard]] bool has_commits_after_damage() const {
-    if (!has_header()) return false;
+  enum class End : std::uint8_t {
+    kSound,    ///< Only frames of the file's earlier uses follow the last commit.
+    kInDoubt,  ///< A commit was cut short as it was written, or has been damaged since.
+    /// Past a bad frame, a commit is followed by a frame that continues its checksum. That commit was flushed
+    /// before the next began, and so was the bad frame.
+    kPastDamage,
+  };
+
+  [[nodiscard]] End end() const {
+    if (!has_header()) return End::kInDoubt;
     const std::size_t page_bytes = word(8);
     Checksum previous = stored_checksum(24);
     bool is_past_bad_frame = false;
     bool follows_commit = false;
-    for (auto at = kHeaderBytes; at + kFrameHeaderBytes + page_bytes <= bytes_.size();
-         at += kFrameHeaderBytes + page_bytes) {
+    bool is_sound = false;
+    auto at = kHeaderBytes;
+    for (; at + kFrameHeaderBytes + page_bytes <= bytes_.size(); at += kFrameHeaderBytes + page_bytes) {
       const bool has_salt = bytes_.compare(at + 8, 8, bytes_, 16, 8) == 0;
       const Checksum found = checksum(checksum(previous, at, 8), at + kFrameHeaderBytes, page_bytes);
       previous = stored_checksum(at + 16);
       const bool is_whole = has_salt && found == previous;
-      if (is_whole && is_past_bad_frame && follows_commit) return true;
+      if (is_whole && is_past_bad_frame && follows_commit) return End::kPastDamage;
       is_past_bad_frame |= !is_whole;
       follows_commit = word(at + 4) != 0;
+      is_sound = is_past_bad_frame ? is_sound && is_of_earlier_use(at) : follows_commit;
     }
-    return false;
+    return is_sound && at == bytes_.size() ? End::kSound : End::kInDoubt;
   }
 
  private:
@@ -64,6 +74,11 @@ class WriteAheadLog {
     }
     return sum;
   }
+  /// Each use adds one to the first salt, and draws the second.
+  [[nodiscard]] bool is_of_earlier_use(std::size_t frame) const {
+    const std::uint32_t uses_ago = word(16) - word(frame + 8);
+    return uses_ago != 0 && uses_ago <= word(12) && word(frame + 12) != word(20);
+  }
   [[nodiscard]] bool has_header() const {
     return bytes_.size() >= kHeaderBytes && word(0) == kLittleEndianMagic &&
            checksum({}, 0, 24) == stored_checksum(24);
@@ -72,13 +87,22 @@ class WriteAheadLog {
   std::string bytes_;
 };
 
-void refuse_damaged_write_ahead_log(const fs::path& path) {
+void refuse_damaged_write_ahead_log(const fs::path& database) {
+  const fs::path path = write_ahead_log_of(database);
   if (!fs::exists(path)) return;
   const WriteAheadLog log(read_file(path));
   if (log.has_frames_without_header())
     throw Malformed(path.string() + ": it has data, but its header is damaged");
-  if (log.has_commits_after_damage())
+  const auto end = log.end();
+  if (end == WriteAheadLog::End::kPastDamage)
     throw Malformed(path.string() + " is damaged, and has commits after the damage");
+  if (end == WriteAheadLog::End::kInDoubt && !fs::exists(acceptance_of(database))) {
+    throw Malformed(
+        fmt::format("{} is cut short or damaged at its end, and may have lost an accepted change. Save what "
+                    "a running host has with `gracetree rules list --local`; then, to go on from the last "
+                    "whole change, create the empty file {}",
+                    path.string(), acceptance_of(database).string()));
+  }
 }
 
 /// Throws Malformed unless the two agree.
@@ -98,7 +122,8 @@ protocol::StoreReply read_head_and_ledger(Store& log, const fs::path& file) {
 
 // The damage is in SQLite's index, or else the index leads around it.
 SqliteLog::SqliteLog(fs::path file) : file_(std::move(file)) {
-  refuse_damaged_write_ahead_log(write_ahead_log_of(file_));
+  refuse_damaged_write_ahead_log(file_);
+  replace_file(acceptance_of(file_), "");  // A kill from here on may leave an empty write-ahead log.
   indexed_ = open_local_store(file_);
   try {
     unindexed_ = view_without_index(*indexed_);
@@ -145,6 +170,7 @@ void SqliteLog::close() {
   unindexed_.reset();
   indexed_.reset();
   if (fs::exists(write_ahead_log_of(file_))) throw Error("SQLite could not write " + file_.string() + " out");
+  remove_file(acceptance_of(file_));
 }
 
 }  // namespace gracetree::cluster::lone
