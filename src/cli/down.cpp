@@ -10,12 +10,14 @@
 #include "cli/command.hpp"
 #include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/agent/fencing/evidence.hpp"
+#include "cluster/agent/identity/membership.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/config/certificates.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/config/revocations.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/local/spare_replicas.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -24,6 +26,9 @@ namespace fs = std::filesystem;
 using cluster::MemberIndex;
 
 constexpr std::size_t kNamedReplicas = 8;
+/// A reader that has just been told to end gets this long.
+constexpr std::chrono::seconds kReaderPatience{3};
+constexpr std::chrono::milliseconds kReaderPoll{20};
 
 struct Arguments {
   std::string file;
@@ -63,6 +68,44 @@ Examined examine(const cluster::Config& config, MemberIndex member) {
   }
 }
 
+/// The members' own domains, without those that this release cannot read.
+std::vector<Domain> open_own_domains(const cluster::Config& config, std::span<const MemberIndex> members) {
+  std::vector<Domain> domains;
+  for (const auto member : members) {
+    try {
+      auto domain = Domain::open(config.members[member].domain, {.create = false, .housekeeping = false});
+      if (!cluster::other_owner(domain, config, member)) domains.push_back(std::move(domain));
+    } catch (const gracetree::Error&) {
+      // remove_domains() deals with the domain, if there is one.
+    }
+  }
+  return domains;
+}
+
+void require_no_reader(const Domain& domain) {
+  const auto deadline = std::chrono::steady_clock::now() + kReaderPatience;
+  for (auto readers = domain.readers(); !readers.empty(); readers = domain.readers()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw cluster::Error(
+          fmt::format("nothing is erased, since processor {:?} of process {} is reading, and would go on "
+                      "answering from the erased data; stop it first",
+                      readers.front().name, readers.front().process));
+    }
+    host::sleep_for(kReaderPoll);
+  }
+}
+
+/// A process keeps a domain that has lost its name. So each is closed to readers, as for a leave. The first
+/// count spares the cluster a stop for an erasure that is bound to fail.
+std::size_t stop_members_and_readers(const cluster::Config& config, const std::vector<MemberIndex>& members) {
+  const auto domains = open_own_domains(config, members);
+  std::ranges::for_each(domains, require_no_reader);
+  const auto stopped = cluster::stop_members(config, members);
+  std::ranges::for_each(domains, cluster::HostMembership::supersede);
+  std::ranges::for_each(domains, require_no_reader);
+  return stopped;
+}
+
 /// Spares the host's next agent a proof that it may be unable to make, as in a new container.
 void note_removal(const cluster::Config& config, MemberIndex member, const DomainId& domain) {
   const auto folder = config.directory_of(member);
@@ -87,6 +130,8 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
     if (const auto [other, is_empty, id] = examine(config, member); other) {
       fmt::print("domain {} {}, and is left alone\n", name, *other);
     } else if (arguments.erase) {
+      if (Domain::remove_if_abandoned(name)) continue;
+      fmt::print("domain {} is still open; restart its programs, which it no longer admits\n", name);
       Domain::remove(name);
     } else if (!arguments.drop_replicas && !is_empty && !confirmed.contains(member)) {
       last_copies.push_back(config.members[member].name);
@@ -160,7 +205,8 @@ void down(const Arguments& arguments) {
   cluster::Confirmation confirmed;
   if (!arguments.erase && members.size() == config.members.size())
     confirmed = cluster::confirm_replicas(config);
-  const auto stopped = cluster::stop_members(config, members);
+  const auto stopped =
+      arguments.erase ? stop_members_and_readers(config, members) : cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
   confirmed.check_files(config);
   if (arguments.drop_replicas && !arguments.erase) mark_unconfirmed(config, members, confirmed.replicas);

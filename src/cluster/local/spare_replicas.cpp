@@ -87,7 +87,14 @@ class Inquiry {
     return !open_.empty();
   }
 
-  [[nodiscard]] const Confirmation& confirmed() const { return confirmed_; }
+  Confirmation conclude() {
+    for (const MemberIndex holder : confirmed_.holders) {
+      if (running_.contains(holder))
+        confirmed_.extents[holder] =
+            config_.coordinator_count() == 1 ? std::nullopt : LogExtent::ask(config_, holder);
+    }
+    return confirmed_;
+  }
 
  private:
   /// Its replica comes no nearer to the log's end, so asking again is in vain.
@@ -122,9 +129,13 @@ class Inquiry {
 void Confirmation::check_files(const Config& config) {
   const auto is_sound = [&](MemberIndex member) {
     const auto folder = config.directory_of(member);
-    if (!fs::exists(folder)) return true;
-    return check_stored_files(folder / "files").empty() &&
-           (config.coordinator_count() > 1 || is_lone_log_sound(folder, batches));
+    const auto here = extents.find(member);
+    if (here == extents.end()) return true;  // That root runs on, with a replica of its own.
+    const auto& extent = here->second;
+    const bool has_log = config.coordinator_count() == 1
+                             ? is_lone_log_sound(folder, batches)
+                             : extent && extent->batches >= batches && extent->is_on_disk(folder);
+    return has_log && check_stored_files(folder / "files").empty();
   };
   if (std::ranges::none_of(holders, is_sound)) replicas.clear();
 }
@@ -141,7 +152,7 @@ Confirmation confirm_replicas(const Config& config) {
       // The next may answer.
     }
   }
-  return inquiry.confirmed();
+  return inquiry.conclude();
 }
 
 bool has_applied_nothing(const Domain& domain) {

@@ -1,8 +1,10 @@
 // Tells which of this machine's replicas hold nothing that the coordinators' disks lack.
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "cluster/store/log_extent.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "gracetree/domain.hpp"
 
@@ -13,9 +15,11 @@ struct Confirmation {
   std::uint64_t batches = 0;  ///< The most that any of them had applied.
   /// The coordinators that said that their disks can rebuild the data.
   std::set<MemberIndex> holders;
+  /// For each holder that ran on this machine, what its etcd said, if anything.
+  std::map<MemberIndex, std::optional<LogExtent>> extents;
 
   /// Once this machine's agents have stopped. An agent knows only of the damage that it has met, so this
-  /// reads the holders' files, and a lone coordinator's log, again where they are here, and forgets the
+  /// reads the holders' files and logs again where they are here, and forgets the
   /// replicas unless some holder is left.
   void check_files(const Config& config);
 };
