@@ -1,5 +1,6 @@
 #include "cluster/files/member_files.hpp"
 
+#include "cluster/files/set_aside_files.hpp"
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
@@ -7,6 +8,12 @@ namespace {
 
 FileStore::Warn warnings_of(Context& context) {
   return [&context](const std::string& text) { context.log.warn("{}", text); };
+}
+
+/// The store lists its folder as it is made.
+fs::path ready_store_folder(const Context& context, const fs::path& folder) {
+  if (context.is_coordinator()) take_back_files(folder);
+  return folder / "files";
 }
 
 }  // namespace
@@ -21,7 +28,7 @@ std::optional<CheckpointerState> CheckpointerState::from(const Requests::Reply& 
 }
 
 MemberFiles::MemberFiles(Context& context, const fs::path& folder, std::string_view application)
-    : store(folder / "files", warnings_of(context)),
+    : store(ready_store_folder(context, folder), warnings_of(context)),
       fetcher(context, store),
       shelf(folder, store, {context.config.id, std::string(application)}, warnings_of(context),
             context.is_coordinator() ? 2 : 1),
@@ -51,6 +58,8 @@ void MemberFiles::collect() {
   if (!store.has_garbage() && repairs == repairs_seen_) return;
   const bool started = collector_.start("gt-collect", [this, repaired = repairs != repairs_seen_] {
     try {
+      if (context_.is_coordinator())
+        keep_files_of_set_aside_logs(context_.config.directory_of(context_.self));
       store.collect();
       if (repaired) shelf.link_again();
     } catch (const std::exception& error) {

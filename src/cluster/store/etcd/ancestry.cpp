@@ -57,6 +57,12 @@ bool supersedes(const Ancestry& ancestry, const DiskSummary& disk) {
   return !have_forked(ancestry, disk.ancestry) && (next == ancestry.end() || disk.end <= next->base);
 }
 
+// Disks that agreed to a first start which came to nothing go on to a later generation.
+bool ignores(const Ancestry& ancestry, const DiskSummary& disk) {
+  if (ancestry.empty() || disk.ancestry.empty() || lists(disk.ancestry, ancestry.front())) return false;
+  return ancestry.front().base == LogEnd{} && ancestry.front().generation <= generation_of(disk.end);
+}
+
 std::optional<Coordinator> choose_disk(const std::array<PeerState, kCoordinators>& disks) {
   std::vector<Coordinator> candidates;
   for (Coordinator each = 0; each < kCoordinators; ++each) {

@@ -27,6 +27,9 @@ Ancestry extended(Ancestry ancestry, const Ancestor& next);
 bool have_forked(const Ancestry& one, const Ancestry& other);
 /// Whether a quorum with `ancestry` has every write that the disk's folder can have acknowledged.
 bool supersedes(const Ancestry& ancestry, const DiskSummary& disk);
+/// Whether `ancestry` was begun on empty disks that knew nothing of the disk's log, as when the coordinators
+/// start without their data disks.
+bool ignores(const Ancestry& ancestry, const DiskSummary& disk);
 
 /// The coordinator whose disk has every acknowledged write. Empty if the disks have forked, and do not show
 /// which side is in use.

@@ -266,7 +266,14 @@ Action RestartMachine::wait(const Observation& seen) {
   }
   third_votes_ = voting == 2;
   others_are_newer_ = newer > 0 && newer == voting;
-  if (via_ && seen.now < join_after_) {
+  if (via_ && ignores(ancestry_via_, disk_)) {
+    via_.reset();
+    delay_ = kProbePeriod;
+    detail_ =
+        "the other coordinators have a log that was begun on empty disks: put their folders back too; or, to "
+        "give "
+        "up the log on this disk, stop this coordinator and move its folder away";
+  } else if (via_ && seen.now < join_after_) {
     via_.reset();
     delay_ = kProbePeriod;  // The detail still names the failure.
   } else if (!absent.empty()) {

@@ -12,7 +12,7 @@
 // Without a proof:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
 //    promoted once it has caught up. The old folder is kept until the new one serves, and for good if it may
-//    hold writes that the quorum lacks.
+//    hold writes that the quorum lacks. A disk never joins a log that was begun afresh in its absence.
 //  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
 //    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
 //    forked are not compared by their ends: see ancestry.hpp.

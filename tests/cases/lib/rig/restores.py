@@ -1,8 +1,12 @@
 """Runs of a cluster of three coordinators, under any clock, between which its folders are copied and put back."""
+import os
 import shutil
 import subprocess
+import time
 
+from rig.archives import await_level_archives
 from rig.core import gt
+from rig.disks import COORDINATORS, generate, kill, lose_memory
 from rig.system import listed, rule
 
 
@@ -23,3 +27,23 @@ def day(number, clock="+0"):
 
 def rule_numbers():
     return [int(line.split()[0]) for line in listed()]
+
+
+def power_off(*names):
+    kill(*names)
+    lose_memory(*names)
+
+
+def put_back(old, path):
+    shutil.rmtree(path, ignore_errors=True)
+    os.rename(old, path)
+
+
+def load_tables():
+    """Makes several small loads, which no checkpoint covers, and returns the rules once each disk has all of them."""
+    gt("tables", "create", "ddos", "--timeout", 30)
+    for table, count in (("main", 500), ("ddos", 10), ("ddos", 20)):
+        gt("rules", "load", generate("load.rules", count, 1), "--table", table, "--wait", "--timeout", 60)
+    await_level_archives()
+    time.sleep(2)  # The batches leave etcd.
+    return listed()
