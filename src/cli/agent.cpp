@@ -118,6 +118,7 @@ void run_agent(const std::string& file, const std::string& name) {
   try {
     const auto config = cluster::load_config(file, cluster::Signposts::kLeave);
     const auto self = name.empty() ? find_self(config) : config.index_of(name);
+    cluster::refuse_shared_disk(config, file, self);
     failure = kExitBroken;
     run_member(config, file, self);
   } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/files/manifest.hpp"
@@ -236,6 +237,26 @@ void refuse_lost_data(const Config& config, const fs::path& file) {
 void refuse_lost_certificates(const Config& config, const fs::path& file) {
   if (config.tls_directory.empty()) return refuse_lost_data(config, file);
   refuse_if_lost(config, file, kCertificates, config.tls_directory);
+}
+
+void refuse_shared_disk(const Config& config, const fs::path& file, MemberIndex member) {
+  const auto has_folder = [&](MemberIndex each) { return fs::exists(config.directory_of(each)); };
+  const auto coordinators =
+      std::views::iota(MemberIndex{0}, static_cast<MemberIndex>(config.coordinator_count()));
+  if (member >= coordinators.size() || has_folder(member) || std::ranges::none_of(coordinators, has_folder))
+    return;
+  const auto on_the_way = folders_to(file);
+  for (const auto& target : signposted(on_the_way, signpost_prefix(config, kData))) {
+    const auto is_target = [&](const fs::path& folder) { return fs::equivalent(folder, target); };
+    if (std::ranges::any_of(on_the_way, is_target) ||
+        !config.state_directory.string().starts_with((target / "").string()))
+      continue;
+    throw Error(fmt::format(
+        "{} has no folder yet, and another name of {} leads to {}, where another coordinator has its data. "
+        "To share that disk, make the folder {}; for a disk of its own, make that a link to a folder there",
+        config.members[member].name, file.string(), config.state_directory.string(),
+        config.directory_of(member).string()));
+  }
 }
 
 void remove_signposts(const Config& config, const fs::path& file) {

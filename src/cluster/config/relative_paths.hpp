@@ -25,6 +25,9 @@ Config load_config(const std::filesystem::path& file, Signposts signposts);
 void refuse_lost_data(const Config& config, const std::filesystem::path& file);
 /// The same for the certificates, before any are issued.
 void refuse_lost_certificates(const Config& config, const std::filesystem::path& file);
+/// Throws Error if only a signpost would have a coordinator make its folder beside another coordinator's.
+/// Their links may be meant to give each a disk of its own.
+void refuse_shared_disk(const Config& config, const std::filesystem::path& file, MemberIndex member);
 
 /// After an erasure: those on the way to `file`, and those of its other names that lead to what is gone.
 void remove_signposts(const Config& config, const std::filesystem::path& file);

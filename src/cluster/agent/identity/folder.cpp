@@ -16,9 +16,9 @@ namespace gracetree::cluster {
 namespace {
 
 /// Version 2 added the archive, 3 the domain, the application and the log's second format, 4 the leave
-/// and the log's third format, and 5 the lone log's segments, the leave's term and the log's lineage. An
-/// earlier release refuses a later version.
-constexpr int kVersion = 5;
+/// and the log's third format, 5 the lone log's segments, the leave's term and the log's lineage, and 6
+/// records in pieces and etcd's ancestry. An earlier release refuses a later version.
+constexpr int kVersion = 6;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "cluster/agent/identity/folder_place.hpp"
 #include "cluster/agent/identity/membership.hpp"
 #include "cluster/config/domains.hpp"
 
@@ -44,6 +45,31 @@ struct FolderBinding {
   }
 };
 
+/// Tells a folder that has replaced the bound one from a copy that a container shows at the same path.
+struct PlaceBinding {
+  static constexpr const char* kRegion = "gracetree.agent.place";
+
+  std::atomic<std::uint64_t> token;  // The folder's, which a copy shares. Zero while `place` is written.
+  FolderPlace place;
+
+  static void write(const Domain& domain, const Folder& folder) {
+    const auto place = FolderPlace::of(folder.path());
+    auto& binding = *reinterpret_cast<PlaceBinding*>(domain.region(kRegion, sizeof(PlaceBinding)).data());
+    binding.token = 0;
+    binding.place = place;
+    binding.token = folder.identity().token;
+  }
+
+  static bool is_copy(const Domain& domain, const fs::path& folder) {
+    const auto* binding = reinterpret_cast<const PlaceBinding*>(domain.find_region(kRegion).data());
+    const auto* bound = FolderBinding::find(domain);
+    const auto identity = FolderIdentity::read(folder);
+    return binding != nullptr && bound != nullptr && identity && identity->token == binding->token &&
+           fs::canonical(folder) == bound->path.data() && inode_of(folder) != bound->inode.data() &&
+           !FolderPlace::of(folder).can_replace(binding->place);
+  }
+};
+
 std::string cluster_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
 bool holds_data(const Domain& domain) {
@@ -74,6 +100,9 @@ std::optional<std::string> other_member(const Domain& domain, const Config& conf
     return fmt::format("goes with the folder {:?}, not with {:?}", std::string_view(binding->path.data()),
                        config.directory_of(member).string());
   }
+  if (PlaceBinding::is_copy(domain, config.directory_of(member)))
+    return fmt::format("goes with a folder that other mounts show at {:?}, of which this one is a copy",
+                       config.directory_of(member).string());
   return std::nullopt;
 }
 
@@ -143,6 +172,7 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
   if (found != owner && !domain.set_owner(found, owner))
     throw Error(fmt::format("another agent is using domain {}", self.domain));
   FolderBinding::write(domain, folder.path());
+  PlaceBinding::write(domain, folder);
   auto& resume =
       *reinterpret_cast<ResumeState*>(domain.region(ResumeState::kRegion, sizeof(ResumeState)).data());
   resume.member = config.ids()[member];

@@ -1,0 +1,17 @@
+# A copied folder at the same path took the original's domain
+
+**Found by** a reader of the code.
+
+**Symptom.** While a cluster's agents were stopped, a copy of its folders ran in a container, at the same path and with the machine's `/dev/shm`. A
+rule that was inserted into the copy appeared in the original's table.
+
+**Cause.** An equal path was taken for a folder that had been put back in place.
+
+**Fix.** The domain also remembers where its folder really is: the device, and the path within that file system. A folder with the same token and
+another inode keeps the domain only if it is in that very place, or is seen through the same mounts. Agents and `down` refuse any other.
+
+**Test.** `tests/cases/members/copy-at-same-path-takes-originals-domain`.
+
+**What is left.** A domain is guarded only once an agent of this release has used it.
+
+**Cost.** A folder that is restored to another disk, and started under new mounts, is refused until its old domain is removed.

@@ -1,0 +1,69 @@
+#include "cluster/agent/identity/folder_place.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "cluster/agent/identity/folder.hpp"
+#include "cluster/io/files.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+constexpr const char* kMounts = "/proc/thread-self/mountinfo";
+constexpr const char* kNamespace = "/proc/thread-self/ns/mnt";
+
+struct statx examine(const fs::path& path) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &status) != 0) throw_errno("examine", path);
+  return status;
+}
+
+/// As the kernel spells a path in its list of mounts.
+fs::path escaped(const fs::path& path) {
+  std::string text;
+  for (const char each : path.string()) {
+    const bool is_special = std::string_view(" \t\n\\").find(each) != std::string_view::npos;
+    text += is_special ? fmt::format("\\{:03o}", int{each}) : std::string(1, each);
+  }
+  return text;
+}
+
+std::uint64_t hash_path_in_mount(const fs::path& folder, std::uint64_t mount) {
+  std::ifstream lines(kMounts);
+  for (std::string line; std::getline(lines, line);) {
+    std::uint64_t id = 0;
+    std::string skipped;
+    std::string source;
+    std::string mount_point;
+    std::istringstream(line) >> id >> skipped >> skipped >> source >> mount_point;
+    if (id != mount) continue;
+    const std::string path =
+        (source / escaped(folder).lexically_relative(mount_point) / "").lexically_normal();
+    return XXH3_64bits(path.data(), path.size());
+  }
+  return 0;
+}
+
+}  // namespace
+
+FolderPlace FolderPlace::of(const fs::path& folder) {
+  const auto status = examine(folder);
+  const std::string view = (fs::exists(kNamespace) ? inode_of(kNamespace) : "") + "/" + inode_of("/");
+  const bool has_mount = (status.stx_mask & STATX_MNT_ID) != 0;
+  return {makedev(status.stx_dev_major, status.stx_dev_minor),
+          has_mount ? hash_path_in_mount(fs::canonical(folder), status.stx_mnt_id) : 0,
+          XXH3_64bits(view.data(), view.size())};
+}
+
+bool FolderPlace::can_replace(const FolderPlace& earlier) const {
+  return view == earlier.view ||
+         (device == earlier.device && path_hash != 0 && path_hash == earlier.path_hash);
+}
+
+}  // namespace gracetree::cluster
