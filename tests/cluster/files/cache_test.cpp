@@ -1,9 +1,9 @@
 // A host's cache saves time, and never changes an answer.
 #include <fmt/format.h>
 
+#include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/files/cached_log.hpp"
 #include "cluster/files/checkpoint_shelf.hpp"
-#include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/files/loading_rig.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -343,6 +343,7 @@ TEST_F(LostHistory, AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog) {
   for (MemberIndex member = 0; member < host_; ++member) rig_[member].agent->stop();
   for (MemberIndex member = 0; member < host_; ++member) rig_.lose_memory(member);
   put_coordinators_back();
+  give_up_lost_changes(folder());
 
   start_the_others();
   rig_.start(host_);
