@@ -13,6 +13,6 @@ empty log, and the log stays empty until a host joins.
 **Test** `tests/cases/store/foreign-cache-blocks-start-on-empty-log`.
 
 **On the way** A first batch from every root would do too, but moves every position of a new cluster. The foreign cache
-is still deleted: no promise rests on it, and no command could read it.
+was still deleted, until [hosts came to stand by theirs](cache-gives-way-to-older-copy-of-log.md).
 
 **Cost** None expected.

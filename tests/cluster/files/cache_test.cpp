@@ -281,6 +281,7 @@ class LostHistory : public HostCaches {
   }
 
   void put_coordinators_back() {
+    for (const MemberIndex host : {rig_.host(0), host_}) give_up_lost_changes(rig_.config.directory_of(host));
     for (MemberIndex member = 0; member < 3; ++member) {
       rig_.lose_disk(member);
       fs::rename(backup(member), rig_.config.directory_of(member));
@@ -343,7 +344,6 @@ TEST_F(LostHistory, AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog) {
   for (MemberIndex member = 0; member < host_; ++member) rig_[member].agent->stop();
   for (MemberIndex member = 0; member < host_; ++member) rig_.lose_memory(member);
   put_coordinators_back();
-  give_up_lost_changes(folder());
 
   start_the_others();
   rig_.start(host_);
@@ -370,7 +370,6 @@ TEST_P(ForeignHostCaches, AreSetAsideOnceTheirChangesAreGivenUp) {
   rig_.lose_power();
   put_coordinators_back();
   fs::path cached = checkpoints_in(folder()).back();
-  give_up_lost_changes(folder());
 
   rig_.start(host_);
   ASSERT_TRUE(eventually([&] { return replica().text().find("lost 0 ") != std::string::npos; }));

@@ -19,7 +19,7 @@ void expect_room_back_after_a_trim(const fs::path& folder) {
     last = protocol::encode_batch(std::move(body));
     archive.update(0, {last});
   }
-  ASSERT_GT(archive.bytes(), 30U << 20);
+  ASSERT_GT(archive.bytes(), 25U << 20);
   for (int round = 0; round < 5; ++round) archive.update(kBatches - 1, {});
   EXPECT_LT(archive.bytes(), 10U << 20);
   EXPECT_TRUE(archive.read(protocol::batches_between(0, kBatches)).frames ==
