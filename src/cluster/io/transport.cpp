@@ -158,9 +158,13 @@ void Transport::flush() {
   for (const auto& [key, peer] : peers_) peer.connection->flush();
 }
 
+// A handshake that advances is slow, not stuck. Beginning it again would add to the load that slows it.
 void Transport::reset(MemberId member) {
   links_[member].waiting.clear();
-  for (const auto& connection : std::vector(links_[member].connections)) drop(*connection, {});
+  const auto now = Clock::now();
+  for (const auto& connection : std::vector(links_[member].connections)) {
+    if (now >= peers_.at(connection.get()).spared_until) drop(*connection, {});
+  }
 }
 
 bool Transport::link_up(MemberId member) const {
@@ -291,6 +295,7 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                          },
                      .established =
                          [this, &peer] {
+                           peer.spared_until = Clock::now() + kDialTimeout;
                            if (peer.member) check_certificate(peer);
                          },
                      .arriving =
@@ -358,6 +363,8 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   check_home(peer, from);
   directory_.note_hearsay(from);
   if (from.id < coordinators_) shut_out_.clear();
+  // The first answer may take as long as the handshake did.
+  peer.spared_until = Clock::now() + std::min<Clock::duration>(Clock::now() - peer.opened, kDialTimeout);
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);

@@ -113,6 +113,7 @@ class Transport {
     Clock::time_point opened;
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
     std::optional<asio::ip::address> source;
+    Clock::time_point spared_until{};  ///< By reset().
   };
 
   void dial(MemberId to, std::chrono::milliseconds pause);

@@ -88,7 +88,8 @@ void Elector::stand_while_leaderless() {
 
 Elector::Findings Elector::look() {
   look_began_ = Clock::now();
-  look_lasts_ = kLonelyLook;
+  slack_ = std::min<milliseconds>(3 * gauge_.of(self_).value_or(0ms), kLongestLook - kLonelyLook);
+  look_lasts_ = kLonelyLook + slack_;
   answers_ = 0;
   leader_found_ = false;
   std::array<std::future<Finding>, kCoordinators> pending;
@@ -105,7 +106,8 @@ bool Elector::look_is_over() const {
 
 void Elector::note_answer() {
   if (++answers_ == 2)
-    look_lasts_ = std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook, kLongestLook);
+    look_lasts_ =
+        std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook + slack_, kLongestLook);
 }
 
 // A call fails if its connection is from an earlier process, or the leader changes, so each is repeated.
@@ -120,6 +122,7 @@ Elector::Finding Elector::examine(Coordinator member) {
   // The port for clients takes connections long before it answers them, so the other is asked meanwhile.
   auto listed = std::async(std::launch::async, [&]() -> Finding {
     while (goes_on()) {
+      if (Clock::now() - look_began_ < slack_ / 2) continue;  // A handshake adds to a starved member's work.
       try {
         const PeerPort port(config_, self_, member, look_began_ + kLongestLook,
                             [this] { return look_is_over(); });
@@ -155,7 +158,8 @@ std::optional<int> Elector::rank_among(const Findings& found) {
   const Finding& own = found[self_];
   const bool is_steady = std::exchange(last_electorate_, own.electorate) == own.electorate;
   // A look that lasted much longer than it should was paused, and gave the leader no time to answer.
-  if (leader_found_ || Clock::now() - look_began_ > look_lasts_.load() + kShortestLook) return std::nullopt;
+  if (leader_found_ || Clock::now() - look_began_ > look_lasts_.load() + kShortestLook + slack_)
+    return std::nullopt;
   if (!own.votes || own.electorate.voters.size() < 2 || has_slow_disk(self_)) return std::nullopt;
   std::optional<int> rank;
   for (Coordinator peer = 0; peer < kCoordinators; ++peer) {

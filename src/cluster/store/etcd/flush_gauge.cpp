@@ -17,6 +17,11 @@ constexpr auto kPeerMemory = 2s;
 constexpr std::size_t kSamples = 8;
 /// The fixed timeouts have room for flushes as quick as this.
 constexpr auto kHealthy = 30ms;
+/// etcd's work on a commit counts as a flush of this length, for each time that it waits as long for a core,
+constexpr auto kWork = 10ms;
+/// beyond the first few, for which the fixed timeouts have room.
+constexpr int kUsualWaits = 8;
+constexpr auto kShortestSpan = 200ms;
 
 }  // namespace
 
@@ -30,6 +35,7 @@ FlushGauge::~FlushGauge() {
 
 void FlushGauge::run() {
   while (alarm_.await()) {
+    const auto starvation = measure_starvation();
     const auto began = Clock::now();
     std::unique_lock lock(mutex_);
     flushing_since_ = began;
@@ -45,10 +51,21 @@ void FlushGauge::run() {
     lock.lock();
     flushing_since_.reset();
     if (recent_.size() == kSamples) recent_.pop_front();
-    recent_.push_back({now, std::chrono::floor<Milliseconds>(now - began)});
+    recent_.push_back({now, std::max(starvation, std::chrono::floor<Milliseconds>(now - began))});
     lock.unlock();
     alarm_.sleep(kPause);
   }
+}
+
+FlushGauge::Milliseconds FlushGauge::measure_starvation() {
+  const CoreTimes times = core_times_of(etcd_);
+  const auto ran = times.ran - core_times_.ran;
+  const auto waited = times.waited - core_times_.waited;
+  const bool is_another_process = ran < 0ns || waited < 0ns;
+  if (!is_another_process && ran + waited < kShortestSpan) return ran > 0ns ? starvation_ : 0ms;
+  core_times_ = times;
+  starvation_ = is_another_process ? 0ms : std::max(0ms, kWork * (waited / (ran + 1ms) - kUsualWaits));
+  return starvation_;
 }
 
 void FlushGauge::note(Coordinator peer, Milliseconds flush) {

@@ -1,15 +1,18 @@
 // How long a flush takes on each coordinator's disk just now. That tells a slow store from a dead one, which
-// no timeout can: every wait for etcd grows with it. It decides nothing else.
+// no timeout can: every wait for etcd grows with it. It decides nothing else. An etcd that is starved of
+// cores counts as having a disk that would slow it as much.
 //
 // The disk is measured only while etcd is late, so a healthy cluster pays nothing.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <thread>
 
 #include "cluster/io/files.hpp"
 #include "cluster/store/etcd/alarm.hpp"
+#include "cluster/store/etcd/core_times.hpp"
 #include "cluster/store/etcd/types.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -30,7 +33,10 @@ class FlushGauge {
   ~FlushGauge();
 
   /// Starts a measurement soon, unless one is under way.
-  void measure() { alarm_.ring(); }
+  void measure(pid_t etcd) {
+    etcd_ = etcd;
+    alarm_.ring();
+  }
   /// What another coordinator says of its disk.
   void note(Coordinator peer, Milliseconds flush);
 
@@ -47,12 +53,16 @@ class FlushGauge {
   };
 
   void run();
+  Milliseconds measure_starvation();
   [[nodiscard]] Milliseconds own(Clock::time_point now) const;
   [[nodiscard]] std::vector<Milliseconds> sorted() const;
 
   fs::path file_;
   Coordinator self_;
   Alarm alarm_;
+  std::atomic<pid_t> etcd_ = 0;
+  CoreTimes core_times_;  // These two belong to thread_.
+  Milliseconds starvation_{};
 
   mutable std::mutex mutex_;  // Guards the next three.
   std::optional<Clock::time_point> flushing_since_;

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <thread>
 
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/store/etcd/core_times.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {
@@ -93,15 +93,7 @@ bool Process::follow_certificates() {
 }
 
 std::chrono::nanoseconds Process::take_wait_for_cores() {
-  std::chrono::nanoseconds total{};
-  std::error_code failed;
-  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid()), failed), end; thread != end;
-       thread.increment(failed)) {
-    std::int64_t ran = 0;
-    std::int64_t waited = 0;
-    std::ifstream(thread->path() / "schedstat") >> ran >> waited;
-    total += std::chrono::nanoseconds(waited);
-  }
+  const auto total = core_times_of(pid()).waited;
   return std::max(total - std::exchange(waited_, total), {});
 }
 

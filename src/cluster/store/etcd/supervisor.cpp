@@ -98,7 +98,7 @@ StoreHealth Supervisor::health() const {
 }
 
 void Supervisor::note_trouble() {
-  gauge_.measure();
+  gauge_.measure(health().pid);
   if (state().phase == Phase::kVoting) elector_.look_soon();
 }
 
