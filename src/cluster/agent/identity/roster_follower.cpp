@@ -34,8 +34,7 @@ void RosterFollower::follow_hosts(const protocol::Ledger& ledger) {
 void RosterFollower::tell_heap(const protocol::Ledger* ledger) {
   if (ledger == nullptr) return;
   const std::uint64_t own = context_.config.heap_bytes;
-  const std::uint64_t logged = ledger->roster().heap_of(context_.id());
-  if (logged != 0 ? logged == own : ledger->seating().largest_heap() <= own) return;
+  if (ledger->roster().heap_of(context_.id()) == own) return;
   const auto request = to_frame(protocol::Requests{.controls = {protocol::Resize{context_.id(), own}}});
   for (MemberId to = 0; to < context_.config.coordinator_count(); ++to)
     context_.transport.send(to, Channel::kProtocol, *request);

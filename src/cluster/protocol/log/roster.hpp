@@ -83,7 +83,7 @@ class Roster {
   [[nodiscard]] bool is_removed(Address id, std::string_view name) const;
   /// The last batch that changed hosts() or removed().
   [[nodiscard]] Position changed_at() const { return changed_at_; }
-  /// The heaps that coordinators have logged. A coordinator logs none until some member's is larger.
+  /// The heaps that coordinators have logged.
   [[nodiscard]] const std::map<Address, std::uint64_t>& heaps() const { return heaps_; }
   [[nodiscard]] std::uint64_t heap_of(Address coordinator) const {
     return heaps_.contains(coordinator) ? heaps_.at(coordinator) : 0;

@@ -68,7 +68,6 @@ class Seating {
   [[nodiscard]] std::size_t count_earlier() const { return earlier_; }
   /// Zero if no member has told its heap.
   [[nodiscard]] std::uint64_t smallest_heap() const { return heaps_.empty() ? 0 : heaps_.begin()->first; }
-  [[nodiscard]] std::uint64_t largest_heap() const { return heaps_.empty() ? 0 : heaps_.rbegin()->first; }
 
   /// What a ledger stores. After decoding into it, call index().
   static auto& stored(auto& self) { return self.members_; }
