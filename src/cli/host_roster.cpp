@@ -89,14 +89,26 @@ void stop_removed_agent(const cluster::Config& config, cluster::MemberIndex host
   Domain::remove_if_abandoned(config.members[host].domain);
 }
 
+/// The file is read again, since a later host may have got the name, with a higher id.
+void forget_here(const Arguments& arguments, cluster::MemberId removed) {
+  const auto config = arguments.cluster.config();
+  const std::string& name = arguments.host.name;
+  if (std::ranges::count(config.members, name, &Member::name) == 0) return;
+  const auto host = config.index_of(name);
+  if (config.ids()[host] > removed) return;
+  if (std::ranges::count(cluster::running_members(config), host) != 0) stop_removed_agent(config, host);
+  // A cluster file must list some host.
+  if (config.members.size() > config.coordinator_count() + 1)
+    edit_own_file(arguments, std::span(&name, 1), {});
+}
+
 void remove(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const std::string& name = arguments.host.name;
   if (!cluster::is_plain_name(name))
     throw cluster::Error(fmt::format("the cluster has no host named {:?}", name));
   auto running = cluster::running_members(config);
-  const bool runs_here =
-      std::erase_if(running, [&](auto each) { return config.members[each].name == name; }) > 0;
+  std::erase_if(running, [&](auto each) { return config.members[each].name == name; });
   if (!arguments.cluster.host.empty()) running = {config.index_of(arguments.cluster.host)};
   const bool has_key = std::filesystem::exists(config.certificate_directory() / "ca.key");
   const bool dials = has_key && arguments.cluster.host.empty();
@@ -104,13 +116,10 @@ void remove(const Arguments& arguments) {
     throw cluster::Error("run this where ca.key is, or where another member's agent runs");
   auto root = dials ? cluster::RosterClient(config, arguments.timeout())
                     : cluster::RosterClient(config, running.back(), arguments.timeout());
-  cluster::keep_with_certificates(config, name, root.remove(name));
+  const auto removed = root.remove(name);
+  cluster::keep_with_certificates(config, name, removed.revoked_through);
   fmt::print("removed {}, and revoked its certificates\n", name);
-  if (runs_here) stop_removed_agent(config, config.index_of(name));
-  // A cluster file must list some host.
-  if (std::ranges::count(config.members, name, &Member::name) > 0 &&
-      config.members.size() > config.coordinator_count() + 1)
-    edit_own_file(arguments, std::span(&name, 1), {});
+  forget_here(arguments, removed.id);
 }
 
 }  // namespace

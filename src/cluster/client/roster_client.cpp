@@ -49,8 +49,7 @@ RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeo
       timeout_(timeout) {}
 
 RosterClient::RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout)
-    : ask_([session =
-                std::make_shared<Session>(config, through, ClientOptions{.timeout = kCoordinatorTimeout})](
+    : ask_([session = std::make_shared<Session>(config, through, ClientOptions{.timeout = timeout})](
                MemberId to, const json& request) {
         return session->call(
             {{"verb", "ask"}, {"to", to}, {"service", Service::kRoster}, {"request", request}});
@@ -82,13 +81,14 @@ void RosterClient::add(std::span<Member> hosts) {
   }
 }
 
-std::chrono::sys_seconds RosterClient::remove(const std::string& name) {
+RosterClient::Removed RosterClient::remove(const std::string& name) {
   const json removed = ask_root({{"last_removed", json::array({name})}});
   const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  const std::int64_t revoked_through =
+  const json result =
       ask_root({{"remove", name}, {"time", time.time_since_epoch().count()}, {"after", removed.at(0)}});
   std::this_thread::sleep_until(time + 1020ms);
-  return std::chrono::sys_seconds(std::chrono::seconds(revoked_through));
+  return {result.at("id").get<MemberId>(),
+          std::chrono::sys_seconds(std::chrono::seconds(result.at("time").get<std::int64_t>()))};
 }
 
 json RosterClient::ask_root(const json& request) {

@@ -23,6 +23,11 @@ class Unconfirmed : public Error {
 /// Its calls throw Error if the root refuses, or Unconfirmed.
 class RosterClient {
  public:
+  struct Removed {
+    MemberId id;
+    std::chrono::sys_seconds revoked_through;
+  };
+
   /// Dials the coordinators itself, with a certificate that it signs. So it needs ca.key, and no agent.
   RosterClient(const Config& config, std::chrono::milliseconds timeout);
   /// Goes through an agent on this machine.
@@ -30,9 +35,8 @@ class RosterClient {
 
   /// Sets each host's id. A host that an earlier call admitted keeps the port that it was given then.
   void add(std::span<Member> hosts);
-  /// Also revokes the host's certificates. Returns once a new one would not be covered, with the revocation's
-  /// time.
-  std::chrono::sys_seconds remove(const std::string& name);
+  /// Also revokes the host's certificates. Returns once a new one would not be covered.
+  Removed remove(const std::string& name);
 
  private:
   [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request);

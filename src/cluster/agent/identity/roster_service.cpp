@@ -81,7 +81,11 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
   return nullptr;
 }
 
-/// Null until the host is removed, and then the time through which its certificates are revoked.
+json result_of(const protocol::Unlist& removal) {
+  return {{"id", removal.id}, {"time", removal.revoked_through}};
+}
+
+/// Null until the host is removed.
 json remove_host(const Context& context, Coordinator& coordinator, const std::string& name,
                  std::uint64_t time, const json& after) {
   const protocol::Ledger& ledger = *coordinator.ledger();
@@ -89,7 +93,7 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
   if (is_plain_name(name) && !may_name_a_host(context.config, name))
     throw Error(name + " is a coordinator, and those cannot be removed");
   const protocol::Unlist* last = roster.last_removal(name);
-  if (last != nullptr && after != last->id) return last->revoked_through;
+  if (last != nullptr && after != last->id) return result_of(*last);
   if (!ledger.namesakes(name, {}).empty() ||
       std::ranges::count(coordinator.status(now()).lost_copies, name, &protocol::LostCopy::name) > 0) {
     throw Error(
@@ -109,7 +113,7 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
     return nullptr;
   }
   if (last == nullptr) throw Error(fmt::format("the cluster has no host named {:?}", name));
-  return last->revoked_through;
+  return result_of(*last);
 }
 
 json result_of(const Context& context, Coordinator& coordinator, const json& request) {
