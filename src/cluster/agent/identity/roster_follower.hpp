@@ -12,7 +12,7 @@ class RosterFollower {
 
   /// Cheap unless the ledger's hosts have changed. A null ledger changes nothing.
   void follow(const protocol::Ledger* ledger);
-  /// On a coordinator, a few times a second: logs its heap once that limits the room.
+  /// On a coordinator, a few times a second: logs its heap unless the ledger has it.
   void tell_heap(const protocol::Ledger* ledger);
 
  private:
