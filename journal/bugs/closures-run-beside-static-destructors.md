@@ -7,7 +7,7 @@
 **Cause.** Nothing told the library's threads that the process was ending.
 
 **Fix.** A `thread_local` object of the first thread, which `exit` destroys before any static one, closes a gate and waits up to 1
-s for running closures. For the next 2 s only those that a barrier asks for begin. For an `exit` on another thread, a handler that is
+s for running closures. From then on only those that a barrier asks for begin. For an `exit` on another thread, a handler that is
 registered with the first closure does the same.
 
 **Test.** `tests/cases/host/closures-run-beside-static-destructors`.

@@ -7,10 +7,10 @@ without a barrier.
 
 **Cause.** During exit no closure began unless a barrier asked for it.
 
-**Fix.** Closures are held for 2 s, and then go on.
+**Fix.** Closures were held for 2 s, and then went on. [That was unsafe](closures-run-beside-destructors.md), so after 2 s the writer is now let past the cap instead.
 
 **Test.** `tests/cases/host/writer-at-cap-hangs-exit`.
 
 **On the way.** Releasing them only at the cap mended the writer, but not the other wait.
 
-**Cost.** Such an exit takes 2 s. In one that lasts longer, closures can run beside the remaining destructors.
+**Cost.** Such an exit takes 2 s. [The other wait hangs again](destructor-waits-for-closures-without-a-barrier.md).

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <string_view>
 
 #include "host/os/exit_gate.hpp"
 #include "host/os/race_detector.hpp"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kEagerWait = 500us;  // for a grace period, before the wait goes over to naps
 constexpr Duration kLongestNap = 200ms;
 constexpr Duration kExitingNap = 1ms;
+constexpr Duration kExcusedEvery = 10ms;
 constexpr Duration kOtherSectionsNap = 1ms;
 // After a round of several closures, so that a stream of them shares grace periods and wakeups.
 constexpr Duration kGathering = 100us;
@@ -42,6 +44,24 @@ unsigned number_of_this_thread() noexcept {
   return own;
 }
 
+// A destructor may be joining a writer that tries again at the cap, which no closure will now make room
+// under.
+bool exit_excuses_cap() noexcept {
+  static constinit std::atomic<Instant> next{};
+  Instant due = next.load();
+  return exit_is_slow() && now() >= due && next.compare_exchange_strong(due, now() + kExcusedEvery);
+}
+
+// The exiting thread may hold the lock of stderr.
+void explain_slow_exit() noexcept {
+  static constinit std::atomic<bool> explained{false};
+  constexpr std::string_view kText =
+      "gracetree: closures are pending at exit; a destructor that waits for them must call barrier() or "
+      "rcu_barrier()\n";
+  if (exit_is_slow() && !explained.exchange(true))
+    std::ignore = write(STDERR_FILENO, kText.data(), kText.size());
+}
+
 }  // namespace
 
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner,
@@ -58,13 +78,14 @@ Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal
     if (!pool_) refusal == Refusal::allowed ? start_pool() : try_starting_pool();
   }
   Closure& entry = shard.closures.emplace_back();  // all that can throw comes before the charge
-  const Status status = charge(shard, bytes) ? Status::ok : Status::over_limit;
+  Status status = charge(shard, bytes) ? Status::ok : Status::over_limit;
   if (status != Status::ok) {
     tracker_.header.refused_retirements.fetch_add(1, kRelaxed);
-    if (refusal == Refusal::allowed) {
+    if (refusal == Refusal::allowed && !exit_excuses_cap()) {
       shard.closures.pop_back();
       return status;
     }
+    if (refusal == Refusal::allowed) status = Status::ok;
     bytes = 0;
   }
   entry.run.swap(closure);
@@ -246,8 +267,11 @@ Duration Closures::run_some(int thread) noexcept {
   }
   Running running{.round = rounds_ - 1, .thread = thread};
   const ExitPass pass;
-  if (!pass.valid() && (tally_.barriers.load() == 0 || running.round >= tally_.awaited.load()))
+  if (!pass.valid() && (tally_.barriers.load() == 0 || running.round >= tally_.awaited.load())) {
+    lock.unlock();
+    if (tracker_.options.log_reports) explain_slow_exit();
     return kExitingNap;
+  }
   running_.push_back(&running);
   ++batch->workers;
   do {

@@ -12,11 +12,11 @@ namespace gracetree::host {
 namespace {
 
 constexpr Duration kPatience = 1s;
-constexpr Duration kClosedFor = 2s;
+constexpr Duration kSlowAfter = 2s;
 
 // Each side changes its own word and then reads the other's, so at least one sees the other.
 constinit std::atomic<bool> closed{false};
-constinit std::atomic<Instant> opens_again{Instant::max()};
+constinit std::atomic<Instant> slow_from{Instant::max()};
 constinit std::atomic<int> passes{0};
 constinit thread_local int own_passes = 0;
 
@@ -24,11 +24,11 @@ void close_gate() noexcept {
   if (closed.exchange(true)) return;
   for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
     back_off(now() - begin, kPatience);
-  opens_again = now() + kClosedFor;
+  slow_from = now() + kSlowAfter;
 }
 
 void open_gate() noexcept {
-  opens_again = Instant::max();
+  slow_from = Instant::max();
   closed = false;
 }
 
@@ -67,11 +67,12 @@ void watch_exit() noexcept {
 }
 
 bool exit_has_begun() noexcept { return closed; }
+bool exit_is_slow() noexcept { return closed && now() > slow_from.load(); }
 
 ExitPass::ExitPass() noexcept {
   ++own_passes;
   ++passes;
-  valid_ = !closed || now() > opens_again.load();
+  valid_ = !closed;
 }
 
 ExitPass::~ExitPass() {

@@ -3,7 +3,8 @@
 // The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
 // than the first calls exit(), the gate closes later: after the destructors of what was made since
 // watch_exit().
-// An exit that is not over after 2 s may be waiting for that code, so the gate then opens again.
+// However long the exit lasts, the gate stays closed: a slow destructor looks just like one that waits for
+// that code.
 #pragma once
 
 namespace gracetree::host {
@@ -14,6 +15,8 @@ void watch_exit() noexcept;
 // counts as any other.
 void watch_first_thread() noexcept;
 bool exit_has_begun() noexcept;
+// Whether it began over 2 s ago, and so may be waiting for what the gate holds back.
+bool exit_is_slow() noexcept;
 
 // One thread's passage, for as long as it lives.
 class ExitPass {

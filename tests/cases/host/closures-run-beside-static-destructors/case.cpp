@@ -12,7 +12,7 @@ struct Registry {
 
   ~Registry() {
     const int before = ran;
-    usleep(300'000);
+    std::this_thread::sleep_for(std::getenv("SLOW_EXIT") != nullptr ? 3s : 300ms);
     const int beside = ran - before;
     const bool bug = beside != 0 || domain.barrier(30s) != Status::ok || ran != kClosures;
     std::printf("%s: %d closures ran beside a static destructor, and %d of %d had run after its barrier\n",
