@@ -57,6 +57,7 @@ struct ThreadState {
   bool reads_in_handlers = false;
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
   unsigned interrupts = 0;
+  unsigned unplaced = 0;  // inner regions that are fallback sections
   std::array<InterruptToken, kMostInterrupts> tokens{};
   ThreadRegions* regions = nullptr;  // the thread's own, which spares finding a second thread_local
 };
@@ -147,11 +148,21 @@ void end_use() {
   domain_chain::stop_idle_threads();
 }
 
+void open_unplaced_region() noexcept {
+  ++own.unplaced;
+  domain_chain::open_fallback_section();
+}
+
+void close_unplaced_region() noexcept {
+  domain_chain::close_fallback_section();
+  --own.unplaced;
+}
+
 [[gnu::noinline]] void join() {
   const host::CancellationHeld held;
   // An online thread's wrapper of malloc() reads with no region.
   const bool online = own.busy;
-  if (online) domain_chain::open_fallback_section();
+  if (online) open_unplaced_region();
   note_user();
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
@@ -160,7 +171,7 @@ void end_use() {
   own.processor = processor;
   for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
   if (own.busy) processor->busy();
-  if (online) domain_chain::close_fallback_section();
+  if (online) close_unplaced_region();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   update_fast_path();
   if (!own.exiting) domain_chain::start_threads();
@@ -178,6 +189,9 @@ void forget_parent() {
   own.processor = nullptr;
   handler_fence();
   domain_chain::forget();
+  own.interrupts = 0;
+  for (unsigned inner = std::exchange(own.covered, 0) + std::exchange(own.unplaced, 0); inner > 0; --inner)
+    open_unplaced_region();
   users = own.role == Role::user ? 1 : 0;
   wind_downs = 0;
   note_user();
@@ -247,7 +261,7 @@ void require(Status status, const char* call) {
 }
 
 void open_inner_region() noexcept {
-  if (own.processor == nullptr) return domain_chain::open_fallback_section();
+  if (own.processor == nullptr || own.unplaced != 0) return open_unplaced_region();
   if (own.covered == 0) {
     if (own.interrupts == kMostInterrupts) host::die("signal handlers have nested more than 16 deep");
     InterruptToken& token = own.tokens[own.interrupts++];
@@ -259,7 +273,7 @@ void open_inner_region() noexcept {
 }
 
 void close_inner_region() noexcept {
-  if (own.processor == nullptr) return domain_chain::close_fallback_section();
+  if (own.unplaced != 0) return close_unplaced_region();
   if (--own.covered != 0) return;
   handler_fence();
   own.processor->exit_interrupt(own.tokens[own.interrupts - 1]);

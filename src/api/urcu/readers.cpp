@@ -17,6 +17,7 @@ static_assert(offsetof(gracetree_urcu_regions, watch) == offsetof(compat::Thread
 struct QsbrState {
   Mode mode = Mode::offline;  // busy is online, idle is registered and offline, and offline is not registered
   bool runs_deferred = false;
+  bool changes_mode = false;              // with signals unblocked
   compat::ThreadState* thread = nullptr;  // once it has joined, if the default domain is this copy's
 };
 constinit thread_local QsbrState own;
@@ -35,8 +36,10 @@ constinit thread_local compat::ThreadRegions no_regions;
 }
 
 void change_mode(QsbrState& state, Mode mode) noexcept {
-  if (state.thread == nullptr || !compat::try_setting_mode(*state.thread, mode, state.mode))
-    change_mode_with_signals_blocked(mode);
+  const bool nested = std::exchange(state.changes_mode, true);
+  const bool changed = state.thread != nullptr && compat::try_setting_mode(*state.thread, mode, state.mode);
+  state.changes_mode = nested;
+  if (!changed) change_mode_with_signals_blocked(mode);
 }
 
 }  // namespace
@@ -103,10 +106,11 @@ void set_runs_deferred(bool runs) noexcept {
 
 bool is_online() noexcept { return own.mode == Mode::busy; }
 
-// As in liburcu, it brings a registered thread that is offline back.
+// As in liburcu, it brings a registered thread that is offline back. Under a wait, that would never end.
 extern "C" void gracetree_urcu_quiescent_state() {
   if (is_online()) return compat::default_domain().quiescent();
-  if (own.mode == Mode::idle && !compat::default_domain().regions().in_call) set_online(true);
+  if (own.mode == Mode::idle && (own.changes_mode || !compat::default_domain().regions().in_call))
+    set_online(true);
 }
 
 void require_no_section(Flavour flavour) noexcept {

@@ -21,7 +21,7 @@ void* malloc(size_t bytes) {
 static void handler(int signal) {
   (void)signal;
   const int online = rcu_read_ongoing();
-  if (!online && registered) rcu_thread_online();
+  if (!online && registered) is("resume") ? rcu_quiescent_state() : rcu_thread_online();
   if (online || registered) check();
   if (!online && registered) rcu_thread_offline();
   ++handled;
