@@ -37,6 +37,7 @@ struct gracetree_dpdk_reader {
   uint64_t online_in; /* the same while the id is online, or else 0 */
   struct gracetree_watch* watch;
   uint64_t place;       /* names the id's latest place in the domain, or is 0 */
+  uint64_t passed;      /* the newest token that it has reported, which only a copy of the variable needs */
   uint32_t last_thread; /* tells when another thread has taken the id */
   bool registered;
 } __attribute__((aligned(64)));

@@ -45,6 +45,7 @@ Variable& variable_of(rte_rcu_qsbr* v) noexcept try {
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
   if (!reader_of(v, id).registered) return;
   variable.take_over(*v, id);
+  dpdk::note_passed(reader_of(v, id));
   if (this_thread == kUnnumbered) this_thread = ++threads;
   reader_of(v, id).last_thread = this_thread;
 } catch (const std::exception& error) {
@@ -95,6 +96,7 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
     return take_over(v, thread_id);
   processor_of(reader).busy();
   if (std::exchange(reader.online_in, view) == view) processor_of(reader).quiescent();
+  dpdk::note_passed(reader);
 }
 
 void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
@@ -102,7 +104,7 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
   const std::uint64_t online_in = std::atomic_ref(reader.online_in).load(host::kAcquire);
   if (online_in == gracetree_dpdk_view(v)) [[likely]] {
     processor_of(reader).idle();
-    reader.online_in = 0;
+    std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
   } else if (online_in != 0) {
     variable_of(v).evict(*v, thread_id);
   }
@@ -110,10 +112,11 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
 
 // As in DPDK, a quiescent state brings an id that is offline back.
 void gracetree_dpdk_pass_safe_point(rte_rcu_qsbr* v, unsigned thread_id) {
-  const dpdk::Reader& reader = reader_of(v, thread_id);
+  dpdk::Reader& reader = reader_of(v, thread_id);
   if (reader.online_in != gracetree_dpdk_view(v) || reader.last_thread != this_thread) [[unlikely]]
     return rte_rcu_qsbr_thread_online(v, thread_id);
   processor_of(reader).quiescent();
+  dpdk::note_passed(reader);
 }
 
 uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) {
@@ -128,7 +131,7 @@ uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) {
 int rte_rcu_qsbr_check(rte_rcu_qsbr* v, uint64_t token, bool wait) {
   if (dpdk::lacks_domain(*v)) return 1;
   const Variable& variable = variable_of(v);
-  return (wait ? variable.await(Ticket{token}) : variable.is_over(Ticket{token})) ? 1 : 0;
+  return (wait ? variable.await(*v, Ticket{token}) : variable.is_over(*v, Ticket{token})) ? 1 : 0;
 }
 
 void rte_rcu_qsbr_synchronize(rte_rcu_qsbr* v, unsigned thread_id) {

@@ -24,6 +24,11 @@ inline std::span<Reader> readers_of(rte_rcu_qsbr& shared) {
   return {reinterpret_cast<Reader*>(&shared + 1), shared.max_threads};
 }
 
+// After each report. Release: pairs with the load in Variable::is_over().
+inline void note_passed(Reader& reader) {
+  std::atomic_ref(reader.passed).store(reader.watch->seen, std::memory_order_release);
+}
+
 // Held to open or make the domain, and to take a place or evict one. Lies where DPDK has a bit for each id.
 inline pthread_mutex_t& mutex_of(rte_rcu_qsbr& shared) {
   return *reinterpret_cast<pthread_mutex_t*>(std::to_address(readers_of(shared).end()));

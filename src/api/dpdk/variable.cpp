@@ -34,6 +34,7 @@ Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mute
 }
 
 void Variable::inherit_online_ids(rte_rcu_qsbr& copy) noexcept {
+  copied_at_ = tracker_.tree.started();
   for (unsigned id = 0; id < copy.max_threads; ++id) {
     Reader& reader = readers_of(copy)[id];
     reader.placed_in = 0;
@@ -126,7 +127,13 @@ Ticket Variable::start() const noexcept {
   return ticket;
 }
 
-bool Variable::is_over(Ticket ticket) const noexcept {
+bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  if (copied_at_ && *copied_at_ >= ticket) [[unlikely]] {
+    return std::ranges::all_of(readers_of(shared), [&](Reader& reader) {
+      return std::atomic_ref(reader.online_in).load() == 0 ||
+             Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
+    });
+  }
   if (tracker_.segment.tracking.header->completed.load() >= ticket && !host::detecting_races()) return true;
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
@@ -135,7 +142,12 @@ bool Variable::is_over(Ticket ticket) const noexcept {
   return tracker_.grace.poll(ticket);
 }
 
-bool Variable::await(Ticket ticket) const noexcept {
+bool Variable::await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  if (copied_at_ && *copied_at_ >= ticket) [[unlikely]] {
+    keep_house();
+    for (const host::Instant begin = host::now(); !is_over(shared, ticket);)
+      host::back_off(host::now() - begin, kForever);
+  }
   if (tracker_.tree.completed() >= ticket) return true;
   keep_house();
   return tracker_.grace.wait(ticket, host::Urgency::expedited, kForever) == Status::ok;

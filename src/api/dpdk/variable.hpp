@@ -37,9 +37,9 @@ class Variable {
 
   Ticket start() const noexcept;
   // Sees at once every reader that has reported or gone offline, as DPDK's tables expect.
-  bool is_over(Ticket ticket) const noexcept;
+  bool is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;
   // False only for a ticket that was never given out.
-  bool await(Ticket ticket) const noexcept;
+  bool await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;
   const Domain& domain() const noexcept { return domain_; }
   // Removes the domain's name, unless another process has the domain open.
   void remove_if_last() const noexcept;
@@ -59,6 +59,7 @@ class Variable {
   std::mutex& mutex_;
   Domain domain_;
   host::Tracker& tracker_;
+  std::optional<Ticket> copied_at_;  // tokens up to this one are the original's, and unknown to the tree
   std::vector<std::unique_ptr<Processor>> processors_;  // by id. The Lender makes and destroys them
 };
 
