@@ -65,11 +65,21 @@ std::uint64_t parse_bytes(const std::string& text) {
   return bytes;
 }
 
+// hwloc would read such a number as octal.
+std::string without_leading_zeros(const std::string& list) {
+  std::string plain = ",";
+  for (const char next : list) {
+    if (next >= '0' && next <= '9' && (plain.ends_with(",0") || plain.ends_with("-0"))) plain.pop_back();
+    plain += next;
+  }
+  return plain.substr(1);
+}
+
 std::vector<unsigned> parse_cores(const std::string& text) {
   const std::unique_ptr<hwloc_bitmap_s, void (*)(hwloc_bitmap_t)> set(hwloc_bitmap_alloc(),
                                                                       hwloc_bitmap_free);
   if (text.find_first_not_of("0123456789,-") != std::string::npos ||
-      hwloc_bitmap_list_sscanf(set.get(), text.c_str()) != 0 ||
+      hwloc_bitmap_list_sscanf(set.get(), without_leading_zeros(text).c_str()) != 0 ||
       static_cast<unsigned>(hwloc_bitmap_last(set.get())) >= host::CoreSet::kMaxCores)
     throw Error("expected a list of cores, such as 0,2-3");
   std::vector<unsigned> cores;

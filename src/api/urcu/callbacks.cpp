@@ -277,7 +277,14 @@ void Callbacks::run_taken() noexcept {
     head->func(head);
   }
   set_runs_deferred(false);
-  pending_.fetch_sub(count, std::memory_order_relaxed);
+  host::note_release(&pending_);
+  pending_.fetch_sub(count, std::memory_order_release);  // pairs with the load in has_run_all()
+}
+
+bool Callbacks::has_run_all() noexcept {
+  if (pending_.load(std::memory_order_acquire) != 0) return false;
+  host::note_acquire(&pending_);
+  return true;
 }
 
 }  // namespace gracetree::urcu

@@ -45,6 +45,7 @@ class Callbacks {
   // Gives a round that covers all that was added earlier, for await().
   std::uint64_t request_barrier() noexcept;
   void await(std::uint64_t round) noexcept;
+  bool has_run_all() noexcept;
   // Tries again to start a thread that could not be had. Waits for no lock.
   void start_if_due() noexcept;
   // A barrier of at most 1 s, since a reader may be waiting for the caller. A callback does not wait.

@@ -1,4 +1,5 @@
 // The symbols that <urcu/gracetree-calls.h> declares under liburcu's names.
+#include "api/urcu/deferred.hpp"
 #include "api/urcu/helpers.hpp"
 #include "api/urcu/readers.hpp"
 
@@ -21,6 +22,9 @@ void nothing() {}
     defer(Flavour::kind, function, argument);                                                             \
   }                                                                                                       \
   void gracetree_urcu_##kind##_defer_barrier() noexcept { defer_barrier(Flavour::kind); }                 \
+  void gracetree_urcu_##kind##_defer_barrier_thread() noexcept {                                          \
+    if (may_have_calls_queued(Flavour::kind)) defer_barrier(Flavour::kind);                               \
+  }                                                                                                       \
   urcu_gp_poll_state gracetree_urcu_##kind##_start_poll() noexcept {                                      \
     return {default_helper(Flavour::kind).request_round()};                                               \
   }                                                                                                       \

@@ -30,6 +30,7 @@ struct Run : rcu_head {
 };
 
 constinit thread_local std::array<Run*, 2> own_runs{};  // by flavour
+constinit thread_local bool has_forgotten_runs = false;
 constinit pthread_key_t exit_key;
 
 Run*& own_run(Flavour flavour) noexcept { return own_runs[static_cast<std::size_t>(flavour)]; }
@@ -48,6 +49,7 @@ void make_calls(rcu_head* head) noexcept {
     if (run->flavour == Flavour::qsbr) set_runs_deferred(true);
     calls[i].function(calls[i].argument);
   }
+  host::note_release(run);
   disown(run);
 }
 
@@ -80,7 +82,16 @@ rcu_head* begin_run(Flavour flavour, DeferredCall call) noexcept {
   return run;
 }
 
+bool may_have_calls_queued(Flavour flavour) noexcept {
+  Run* const run = own_run(flavour);
+  if (run == nullptr) return has_forgotten_runs;
+  if (run->owners != 1) return true;
+  host::note_acquire(run);
+  return false;
+}
+
 void forget_own_runs() noexcept {
+  has_forgotten_runs = has_forgotten_runs || own_runs != decltype(own_runs){};
   for (Run*& run : own_runs) disown(std::exchange(run, nullptr));
 }
 

@@ -17,6 +17,8 @@ struct DeferredCall {
 bool append_to_run(Flavour flavour, DeferredCall call) noexcept;
 // Gives the thread a new run, which the caller must queue. Its `func` is set.
 rcu_head* begin_run(Flavour flavour, DeferredCall call) noexcept;
+// False once every call that the thread has deferred has returned.
+bool may_have_calls_queued(Flavour flavour) noexcept;
 // In the child of a fork(), where the thread's runs may no longer be queued.
 void forget_own_runs() noexcept;
 

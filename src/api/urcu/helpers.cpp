@@ -224,6 +224,7 @@ void barrier(Flavour flavour) noexcept {
 
 void defer_barrier(Flavour flavour) noexcept {
   Callbacks& helper = choices(flavour).deferred;
+  if (helper.has_run_all()) return;
   wait_outside_sections(flavour, [&] { helper.await(helper.request_barrier()); });
 }
 

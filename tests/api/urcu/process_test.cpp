@@ -239,6 +239,15 @@ TEST(UrcuEnvironment, CallbacksRunOnTheHousekeepingCores) {
   });
 }
 
+TEST(UrcuEnvironment, ACoresNumberWithALeadingZeroIsDecimal) {
+  in_child([] {
+    setenv("GRACETREE_HOUSEKEEPING_CORES", "001000", 1);
+    testing::internal::CaptureStderr();
+    synchronize_rcu();
+    EXPECT_NE(testing::internal::GetCapturedStderr().find(" 1000"), std::string::npos);
+  });
+}
+
 TEST(UrcuEnvironment, PastTheCapACallIsHeldAndNotRefused) {
   in_child([] {
     setenv("GRACETREE_RETIRED_LIMIT", "256", 1);

@@ -74,9 +74,9 @@
   GRACETREE_URCU_CALL(void rcu##barrier##end(void), kind##_barrier)                                                     \
   GRACETREE_URCU_CALL(void bare##defer_rcu##end(void (*)(void*), void*), kind##_defer)                                  \
   GRACETREE_URCU_CALL(int rcu##defer_register_thread##end(void), defer_register_thread)                                 \
-  GRACETREE_URCU_CALL(void rcu##defer_unregister_thread##end(void), kind##_defer_barrier)                               \
+  GRACETREE_URCU_CALL(void rcu##defer_unregister_thread##end(void), kind##_defer_barrier_thread)                        \
   GRACETREE_URCU_CALL(void rcu##defer_barrier##end(void), kind##_defer_barrier)                                         \
-  GRACETREE_URCU_CALL(void rcu##defer_barrier_thread##end(void), kind##_defer_barrier)                                  \
+  GRACETREE_URCU_CALL(void rcu##defer_barrier_thread##end(void), kind##_defer_barrier_thread)                           \
   GRACETREE_URCU_CALL(struct urcu_gp_poll_state bare##start_poll_synchronize_rcu##end(void), kind##_start_poll)         \
   GRACETREE_URCU_CALL(bool bare##poll_state_synchronize_rcu##end(struct urcu_gp_poll_state), kind##_poll)               \
   GRACETREE_URCU_CALL(void bare##call_rcu_before_fork##end(void), before_fork)                                          \
