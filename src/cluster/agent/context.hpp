@@ -10,6 +10,7 @@
 #include "cluster/agent/event_loop.hpp"
 #include "cluster/agent/submit/verdicts.hpp"
 #include "cluster/io/requests.hpp"
+#include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/cluster.hpp"
 
@@ -111,6 +112,7 @@ inline Position to_public(protocol::Position position) { return Position{positio
 template <typename Event, typename Value>
 void emit(const Event& event, const Value& value) {
   if (event) event(value);
+  end_forked_child();
 }
 
 }  // namespace gracetree::cluster

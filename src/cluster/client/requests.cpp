@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/io/thread.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -192,6 +194,7 @@ std::size_t ClientRequests::settle(Bundle& bundle, const Receipts& receipts) {
   std::uint64_t index = begin - receipts.request;
   for (auto& callback : callbacks) {
     if (const auto done = std::exchange(callback, nullptr)) done(receipts[index]);
+    end_forked_child();
     ++index;
   }
   if (bundle.unanswered == 0 && &bundle != &bundles_.front()) std::string().swap(bundle.bytes);

@@ -5,20 +5,29 @@
 #include <deque>
 #include <map>
 
+#include "cluster/io/thread.hpp"
 #include "gracetree/cluster_client.hpp"
 
 namespace gracetree::cluster {
 
 class Waiters {
  public:
+  struct Callback {
+    Client::Done call;
+
+    void operator()(const Receipt& receipt) const {
+      call(receipt);
+      end_forked_child();
+    }
+  };
   struct Waiter {
     Position position{};
-    Client::Done done;
+    Callback done;
   };
 
   void add(Position position, Client::Done&& done) {
     if (empty() || rising_.back().position <= position) {
-      rising_.push_back({position, std::move(done)});
+      rising_.push_back({position, {std::move(done)}});
     } else {
       others_.emplace(position, std::move(done));
     }
@@ -32,7 +41,7 @@ class Waiters {
   Waiter take_lowest() {
     if (!lowest_is_rising()) {
       auto node = others_.extract(others_.begin());
-      return {node.key(), std::move(node.mapped())};
+      return {node.key(), {std::move(node.mapped())}};
     }
     Waiter waiter = std::move(rising_.front());
     rising_.pop_front();

@@ -140,6 +140,7 @@ void Handlers::work() {
     const auto running = running_.insert(running_.end(), {take_next(), Clock::now()});
     lock.unlock();
     auto failure = attempt(running->call);
+    end_forked_child();  // which may have thrown
     lock.lock();
     if (failure) thrown_.push_back({{std::move(running->call), Clock::now()}, std::move(*failure)});
     running_.erase(running);
@@ -150,6 +151,7 @@ std::optional<std::string> Handlers::attempt(const protocol::HandlerCall& call) 
   try {
     context_.options.handlers.at(HandlerKind{call.kind})({to_public(call.ticket), call.history}, call.payload,
                                                          call.maybe_ran);
+    end_forked_child();
     asio::post(context_.io, [this, kind = call.kind, ticket = call.ticket] {
       forget_failure(kind, ticket);
       owner_.done(ticket);

@@ -1,0 +1,59 @@
+// app MEMBER: an agent. On a host it also submits a record, and prints each place whose child was not ended.
+#include <sys/resource.h>
+
+#include <gracetree/cluster.hpp>
+#include <latch>
+
+#include "../../lib/case.hpp"
+
+using namespace gracetree;
+
+struct Empty final : cluster::Replica {
+  cluster::Verdict decide(const cluster::Record&) override { return {}; }
+  void release(cluster::Position) override {}
+  void snapshot(std::ostream&) override {}
+  void restore(std::istream&) override {}
+};
+
+static std::latch places(4);
+
+static void fork_and_return(const char* place) {
+  const pid_t child = fork();
+  if (child < 0) set_up_failed("fork");
+  if (child == 0 && control()) std::abort();
+  if (child == 0) return;
+  std::thread([=] {
+    int status = 0;
+    for (int left = 1000; left > 0 && waitpid(child, &status, WNOHANG) == 0; --left) usleep(10'000);
+    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGABRT) return places.count_down();
+    std::puts(place);
+    finish(false);
+  }).detach();
+}
+
+int main(int, char** words) {
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  pthread_atfork(nullptr, nullptr, [] { close(STDOUT_FILENO); });
+  const auto config = cluster::Config::load(std::getenv("GRACETREE_CLUSTER"));
+  const auto member = config.index_of(words[1]);
+  auto domain = config.open_domain(member);
+  Empty replica;
+  cluster::AgentOptions options;
+  options.handlers[cluster::HandlerKind{1}] = [](cluster::HandlerTicket, std::string_view) {
+    fork_and_return("handler");
+  };
+  options.events.joined = [](auto) { fork_and_return("event"); };
+  cluster::Agent agent(config, member, domain, replica, options);
+  const std::jthread running([&] { agent.run(); });
+  if (member == 0) return 0;
+  cluster::Client client(config, member, {.timeout = 60s});
+  if (!client.wait_until_joined(60s)) set_up_failed("the host did not join");
+  client.submit({.update = "change", .handler = cluster::HandlerKind{1}}, [&](cluster::Receipt receipt) {
+    if (!receipt) set_up_failed("the record was refused");
+    client.when_in_force(receipt.position, [](cluster::Receipt) { fork_and_return("wait"); });
+    fork_and_return("receipt");
+  });
+  places.wait();
+  finish(false);
+}
