@@ -21,7 +21,7 @@ header to the file's end. A handle that opens after the copy has passed shows in
 | The file's length, which each opening raises by a byte | `dd conv=notrunc` of an earlier state. This replaces the second file, and cannot be lost, left read-only or given another owner |
 | A second tripwire, at a fixed place | `dd conv=notrunc` of a backup with another id |
 
-A restore that keeps the length is whole only if it leaves no hole. The file has 32 MiB past its mapping, which `mlockall` cannot fill and each opener empties again.
+A restore that keeps the length is whole only if it leaves no hole, and [even then needs the operator's word](bugs/torn-sparse-restore-still-trusted.md). The file has 32 MiB past its mapping, which `mlockall` cannot fill and each opener empties again.
 
 An opener that finds no sign takes no lock. Where a word is held and nothing else says that the file is a copy, the message names both causes, and
 `gracetree segments --vouch` takes the operator's word. On Linux we know of no death that leads there, but for a reaped process of an earlier release.
@@ -40,6 +40,6 @@ its process must end with its last thread.
 | An extended attribute | It needs Linux 6.6 on tmpfs, and `cp -a` puts it back |
 | The set-user-id bit, which `write` clears | Not for root |
 
-**What is left.** Skipped zeros are missed if no hole was there to fill: straight after another restore that filled them, with no opening between, or after one such
-opening with blocks of over 16 MiB. They are also missed for a backup of another id where there is no tripwire, or if the shapes differ. The other threads of a killed process may outlive its
+**What is left.** Skipped zeros are missed in a backup that is written over an earlier one which nobody has opened, since that looks like one sparse copy.
+They are also missed for a backup of another id where there is no tripwire, or if the shapes differ. The other threads of a killed process may outlive its
 sentinel by the time that a signal takes to arrive. A restore under running processes is not defended against. In formats 1 to 3, a handle with no place left no sign.

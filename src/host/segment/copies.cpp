@@ -11,8 +11,9 @@
 //     picks, and the other at a place that is common to all domains of the shape.
 //   - A restore that keeps the length leaves the file too long, since each opening adds a byte. If the backup
 //     is of another id, it leaves the common tripwire without that id's.
-// Such a restore is whole only if it wrote the backup's zeros too, and so left no hole. Each opener sees to
-// it that there is one to fill, past the end of the mapping.
+// Such a restore is whole only if it wrote the backup's zeros too. A hole shows that it did not, and each
+// opener sees to it that there is one to fill, past the end of the mapping. Nothing shows that it did, since
+// an earlier restore or a large block may have filled that hole. So it needs the operator's word.
 #include <sys/random.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -44,6 +45,11 @@ void refuse_copy(const std::filesystem::path& path, Doubt doubt) {
     case Doubt::partly_overwritten:
       throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; " +
                   "remove it, and restore the copy again");
+    case Doubt::overwritten:
+      throw Error(path.string() +
+                  " has had a copy written over it without being emptied, so it may be torn; " +
+                  "remove it and restore the copy again, or if the copy's zeros were written too, run " +
+                  vouch + "copy`");
     case Doubt::unrecorded_end:
       break;
   }
@@ -61,6 +67,7 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   locks_home_ = sentinel_ && holdings.header->home.lock(directory_, holdings.header->id, *sentinel_);
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
   raise(*openings_at_end_, openings);
+  holdings.header->open_tripwire_tests.store(0);
   file_.lengthen(bytes_, length_after(openings));
   lay_tripwires(path);
 }
@@ -73,7 +80,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
     if (file_.in_use(path, Users::admitted)) return true;
     if (!commit(sentinels_.data(), sentinels_.size_bytes()) || !commit(openings_at_end_, sizeof(Word)))
       throw_errno("cannot open " + path.string(), errno);
-    test_tripwire(path, openings);
+    if (!test_tripwire(path, openings) && !is_suspect(path)) return false;
     if (!is_suspect(path) || file_.in_use(path, Users::admitted)) return true;
   }
   const short rival = file_.lock_alone(path);
@@ -86,8 +93,10 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
   if (!vouched && (overtaken() || has_held_sentinel()))
     refuse_copy(path, is_copy ? Doubt::copied_in_use : Doubt::unrecorded_end);
-  if (is_copy && was_overwritten(path) && file_.has_hole(path, length_after(0)))
-    refuse_copy(path, Doubt::partly_overwritten);
+  if (is_copy && was_overwritten(path)) {
+    if (file_.has_hole(path, length_after(0))) refuse_copy(path, Doubt::partly_overwritten);
+    if (!vouched) refuse_copy(path, Doubt::overwritten);
+  }
   if (is_copy || vouched == Origin::copy) make_own(path);
   for (Futex& word : sentinels_) word.store(0, kRelaxed);
   return true;
@@ -132,7 +141,7 @@ bool Segment::was_overwritten(const std::filesystem::path& path) const {
   if (is_too_long(path)) return true;
   const Tripwire common(file_, common_tripwire_offset());
   if (!common.is_possible(path)) return false;
-  if (!common.is_missing(path, holdings.header->tripwire_tests)) return true;
+  if (!common.is_missing(path, holdings.header->tripwire_tests++)) return true;
   file_.resize(length_after(0));  // drops the piece that the test has made
   return false;
 }
@@ -150,14 +159,27 @@ std::uint64_t Segment::tripwire_record(std::size_t common) const noexcept {
   return (holdings.header->id.words[1] ^ common) | 1;
 }
 
-// What the test finds counts only if nobody has opened the domain meanwhile.
-void Segment::test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const {
+// What the test finds counts only if nobody has opened the domain meanwhile. False if earlier testers, who
+// have yet to say what they found, may have made every piece again.
+bool Segment::test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const {
   const std::size_t common = common_tripwire_offset();
   const std::uint64_t record = tripwire_record(common);
   const Tripwire own(file_, own_tripwire_offset(common));
-  if (holdings.header->tripwire.load() == record && own.is_possible(path) &&
-      own.is_missing(path, holdings.header->tripwire_tests) && front_->openings.load() == openings)
-    swap_if(holdings.header->tripwire, record, kBroken);
+  if (holdings.header->tripwire.load() != record || !own.is_possible(path)) return true;
+  Word& tests = holdings.header->open_tripwire_tests;
+  const std::uint64_t test = tests++;
+  if (test >= Tripwire::kPieces) return false;
+  try {
+    if (!own.is_missing(path, test)) {
+      tests.store(0);
+    } else if (front_->openings.load() == openings) {
+      swap_if(holdings.header->tripwire, record, kBroken);
+    }
+  } catch (const Error&) {
+    swap_if(tests, test + 1, test);
+    throw;
+  }
+  return true;
 }
 
 // A segment that cannot have its tripwires now gets them from a later opener.

@@ -56,7 +56,9 @@ struct HoldingsHeader {
 
   Word reserved_spans;  // advice: Heap::reserve() has committed spans up to here, and none has been given up
 
-  Home home;  // since version 5
+  // Since version 5.
+  Home home;
+  Word open_tripwire_tests;  // see copies.cpp
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep

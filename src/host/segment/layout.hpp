@@ -222,7 +222,10 @@ struct Shape {
   std::uint32_t spans;
   std::uint32_t processors;
   std::uint32_t cores;
-  std::uint32_t fanout;
+  std::uint16_t fanout;
+  // 1 if the domain was made for a cluster's member, whose cap can rise to a quarter of its heap. Since
+  // version 5.
+  std::uint16_t cap_may_rise;
   BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
 };
 

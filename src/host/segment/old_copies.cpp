@@ -71,19 +71,20 @@ void remove_old_side_file(const fs::path& segment) {
 }
 
 // Comes before the file is lengthened over its tripwire, and leaves the verdict in the stamp.
-void Segment::notice_version_3_restore(const fs::path& path) const {
+void Segment::notice_version_3_restore(const fs::path& path, std::optional<Origin> vouched) const {
   HoldingsHeader& own = *holdings.header;
   const std::size_t length = offset_of(holdings.owners.data() + holdings.owners.size());
   const std::uint64_t laid = own.id.words[1] | 1;
   const Tripwire tripwire(file_, round_up(length, kSpanBytes));
   const bool was_laid = own.tripwire.load() == laid && tripwire.is_possible(path);
   const bool emptied = own.stamp != stamp() || own.tripwire.load() == (laid ^ 2) ||
-                       (was_laid && tripwire.is_missing(path, own.tripwire_tests));
+                       (was_laid && tripwire.is_missing(path, own.tripwire_tests++));
   const std::optional<SideFile> side = read_side_file(path);
   const bool went_back = side && side->stamp == stamp() && side->uses > old.header->old_uses.load();
   // That release made one page a hole again.
   if (went_back && !emptied && uncommitted_bytes({base_, offset_of(heap.data())}) > kPageBytes)
     refuse_copy(path, Doubt::partly_overwritten);
+  if (went_back && !emptied && !vouched) refuse_copy(path, Doubt::overwritten);
   if (went_back || emptied) own.stamp = {};
   own.tripwire.store(0);
   if (went_back) remove_old_side_file(path);

@@ -36,7 +36,8 @@ Shape shape_for(const Options& options, bool anonymous, std::size_t cores) {
           .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
           .processors = options.max_processors,
           .cores = static_cast<std::uint32_t>(cores),
-          .fanout = options.fanout};
+          .fanout = static_cast<std::uint16_t>(options.fanout),
+          .cap_may_rise = options.membership.state != Membership::State::standalone};
 }
 
 [[noreturn]] void throw_unmapped(std::size_t bytes) {
@@ -76,7 +77,8 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
     if (found != Found::locked) continue;
     if (now() - begin > kLockPatience) {
       throw Error("another process is still upgrading " + path.string() +
-                  ", or making a copy its own; if that process is stopped, continue or end it");
+                  ", or making a copy its own; if that process is stopped, continue or end it, and if there "
+                  "is none, see `gracetree segments --vouch`");
     }
     sleep_for(kUpgradePoll);
   }
@@ -210,11 +212,11 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   };
   const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
-  const std::size_t queue_count =
-      shape.spans == 0
-          ? kReadyQueues + 1
-          : (kQueuesPerActor + 1) * actor_count +
-                std::min<std::size_t>(shape.retired_limit, heap_bytes) / kClasses[0].bytes / kQueueEntries;
+  const std::size_t most_retired =
+      std::clamp<std::size_t>(shape.retired_limit, shape.cap_may_rise != 0 ? heap_bytes / 4 : 0, heap_bytes);
+  const std::size_t queue_count = shape.spans == 0 ? kReadyQueues + 1
+                                                   : (kQueuesPerActor + 1) * actor_count +
+                                                         most_retired / kClasses[0].bytes / kQueueEntries;
   std::span<std::byte> unused;
   // The sentinels lie over the old header and tree, which had far more than a word for each processor.
   static_assert(256 + kExtraHandles * sizeof(Futex) <= kOldHeaderBytes);

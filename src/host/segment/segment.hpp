@@ -26,7 +26,7 @@ constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (v
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
 // Why a file is not trusted; see copies.cpp.
-enum class Doubt : std::uint8_t { copied_in_use, partly_overwritten, unrecorded_end };
+enum class Doubt : std::uint8_t { copied_in_use, partly_overwritten, overwritten, unrecorded_end };
 [[noreturn]] void refuse_copy(const std::filesystem::path& path, Doubt doubt);
 
 // What earlier versions had, and only an upgrade reads; see upgrade.hpp.
@@ -68,7 +68,7 @@ class Segment {
   // parent's place and frees, so that child is ended.
   void end_forked_child() const noexcept {
     if (!usable()) [[unlikely]]
-      die("a child that is forked in a deleter, handler or callback must end or call exec, and not return");
+      die_as_forked_child();
   }
   const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
@@ -159,7 +159,7 @@ class Segment {
   bool upgrade(const std::filesystem::path& path, std::optional<Origin> vouched);
   void convert_records(const std::filesystem::path& path, std::optional<Origin> vouched);
   bool switch_version();
-  void notice_version_3_restore(const std::filesystem::path& path) const;
+  void notice_version_3_restore(const std::filesystem::path& path, std::optional<Origin> vouched) const;
   bool judge_old_segment(const std::filesystem::path& path, std::optional<Origin> vouched) const;
 
   // copies.cpp
@@ -175,7 +175,7 @@ class Segment {
   std::size_t common_tripwire_offset() const noexcept;
   std::size_t own_tripwire_offset(std::size_t common) const noexcept;
   std::uint64_t tripwire_record(std::size_t common) const noexcept;
-  void test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const;
+  bool test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const;
   void lay_tripwires(const std::filesystem::path& path) const;
   bool commit_contents();
   void take_identity();

@@ -9,8 +9,7 @@
 namespace gracetree::host {
 namespace {
 
-constexpr std::size_t kPieces = 8;
-constexpr std::size_t kPieceBytes = Tripwire::kBytes / kPieces;
+constexpr std::size_t kPieceBytes = Tripwire::kBytes / Tripwire::kPieces;
 
 bool allocate(const SegmentFile& file, std::size_t offset, std::size_t bytes) {
   return TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
@@ -28,9 +27,9 @@ bool Tripwire::is_possible(const std::filesystem::path& path) const {
 
 bool Tripwire::make() const noexcept { return allocate(file_, offset_, kBytes); }
 
-bool Tripwire::is_missing(const std::filesystem::path& path, Word& tests) const {
+bool Tripwire::is_missing(const std::filesystem::path& path, std::uint64_t test) const {
   const blkcnt_t before = file_.examine(path).st_blocks;
-  if (!allocate(file_, offset_ + tests.fetch_add(1) % kPieces * kPieceBytes, kPieceBytes))
+  if (!allocate(file_, offset_ + test % kPieces * kPieceBytes, kPieceBytes))
     throw_errno("cannot tell whether " + path.string() + " is a restored copy", errno);
   return file_.examine(path).st_blocks - before >= blkcnt_t{kPieceBytes / 512};
 }

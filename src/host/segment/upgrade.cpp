@@ -135,7 +135,7 @@ std::size_t old_tree_bytes(const Shape& shape) {
 
 std::size_t version_3_tracking_bytes(const Shape& shape) {
   constexpr std::size_t kRecordBytes = 128;
-  const std::size_t fanout = std::min(shape.fanout, 8U);
+  const std::size_t fanout = std::min<std::size_t>(shape.fanout, 8);
   const std::size_t leaves = divide_up(shape.processors, fanout);
   std::size_t nodes = leaves;
   for (std::size_t width = leaves; width > 1; nodes += width) width = divide_up(width, fanout);
@@ -184,7 +184,7 @@ void Segment::convert_records(const std::filesystem::path& path, std::optional<O
   require(commit(old.header, sizeof(Header)));
   if (version == 3) {
     require(commit(old.tracking.data(), kPageBytes) && commit(old.uses_at_end, sizeof(Word)));
-    notice_version_3_restore(path);
+    notice_version_3_restore(path, vouched);
   }
   file_.resize(length_after(0));
   require(commit_records());

@@ -134,6 +134,8 @@ TEST_F(Identity, ACopyAtRestGetsANewIdEachTimeThoughTheLengthIsKept) {
   open_small("original");
   for (int i = 0; i < 3; ++i) {
     run("dd if=gracetree.copy of=gracetree.original bs=1M conv=notrunc status=none");
+    expect_refused("original", "--vouch original --as copy");
+    Domain::vouch("original", Origin::copy, {.directory = directory_});
     const DomainId id = open_small("original").id();
     EXPECT_THAT(seen, Not(Contains(id)));
     EXPECT_EQ(open_small("original").id(), id);
@@ -240,7 +242,9 @@ TEST_F(Identity, ARestoreThatSkipsZerosIsRefusedOverADomainThatWasMadeAgain) {
   open_small("original").region("later", 1)[0] = std::byte{1};
   write_back("notrunc,sparse");
   for (int i = 0; i < 20; ++i) expect_refused("original", "written over parts");
+  EXPECT_THROW(Domain::vouch("original", Origin::copy, {.directory = directory_}), Error);
   write_back("notrunc");
+  Domain::vouch("original", Origin::copy, {.directory = directory_});
   EXPECT_EQ(open_small("original").region("later", 1)[0], std::byte{0});
 }
 

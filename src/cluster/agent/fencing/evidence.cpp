@@ -205,7 +205,8 @@ std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, c
   }
   if (!earlier.home) {
     if (lacks_inode(place, earlier.segment)) return std::nullopt;
-    return "its removed domain may have readers that do not lock its directory, as an earlier release's";
+    return "its removed domain may have readers that do not lock its directory, as an earlier release's: a "
+           "deleted file there is still open, or cannot be ruled out";
   }
   if (host::Home::is_locked(place, *earlier.home, std::strtoll(earlier.lock.c_str(), nullptr, 10)))
     return "a process still has its removed domain open";
