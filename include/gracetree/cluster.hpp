@@ -77,6 +77,9 @@ struct Record {
   LogTime time{};
   /// The host that the record was submitted through.
   MemberIndex origin = 0;
+  /// How far frees could run when the record was logged. It is the same on every member, so a verdict may
+  /// depend on it.
+  Position reclaimed{};
 
   /// The position to hold what the record unlinks under. Every release() covers an unconfirmed record's.
   [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }

@@ -1,4 +1,4 @@
-# Near both the room and the cap, a change can wait for held frees (open)
+# Near both the room and the cap, a change can wait for held frees
 
 **Found by** the suite that fills the room.
 
@@ -9,13 +9,13 @@ apply it.
 the old table is freed. And replacements can spread rules of several sizes over more spans than they count for, which a member mends by moving them,
 with a grace period.
 
-**Fix.** None. A 64th of the heap covers the first from about 1 GiB on.
+**Fix.** For the first: a replaced table counts as [held room](deleted-tables-fill-the-heap-behind-a-stall.md), and what that takes past the room comes off the cap.
+The second has no fix.
 
-**Test.** `tests/cases/classifier/change-waits-for-held-frees-near-the-room` shows the first, and is expected to fail. `fill_room.py` ends the stall
+**Test.** `tests/cases/classifier/change-waits-for-held-frees-near-the-room` shows the first. `fill_room.py` ends the stall
 for a change that waits.
 
 **On the way.** Refusing the small load would take away the one way to empty a full table. Setting 8 MiB more aside would leave a heap of 32 MiB
-almost no room, and [room.md](../room.md) has why a true bound on spreading leaves none. A switch that declared its excess as retired bytes would mend
-the first, and is untried.
+almost no room, and [room.md](../room.md) has why a true bound on spreading leaves none.
 
-**Cost.** None.
+**Cost.** After such a load, writers are refused sooner until its frees have run.

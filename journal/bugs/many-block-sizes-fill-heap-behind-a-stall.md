@@ -1,4 +1,4 @@
-# While frees are held, old versions of many block sizes can fill the heap (open)
+# While frees are held, old versions of many block sizes could fill the heap
 
 **Found by** a tester of the clients. 0.4.0 has it too.
 
@@ -9,17 +9,12 @@ nothing is lost.
 **Cause.** Each size takes a span of 2 MiB. The room counts none for a size whose last rule has gone, though its old version still pins one, and the cap is
 charged only the block's share. So up to about 200 MiB are counted nowhere. A table that is that far under its room is safe.
 
-**Fix.** None.
+**Fix.** Such spans count as held room until the log says that their frees may run, as [those of deleted tables](deleted-tables-fill-the-heap-behind-a-stall.md) do.
+A rule that goes back and forth between two sizes holds only two spans.
 
-**Test.** `tests/cases/classifier/many-block-sizes-fill-heap-behind-a-stall` is expected to fail.
+**Test.** `tests/cases/classifier/many-block-sizes-fill-heap-behind-a-stall` and `HeldFrees.*`.
 
-**On the way.** These were thought through, and not built:
+**On the way.** Setting a span aside for every size leaves a heap of 256 MiB no room. Writers cannot charge the cap for new sizes, since they do not know of
+each other's charges.
 
-- Setting a span aside for every size leaves a heap of 256 MiB no room.
-- Counting a size after its last rule has gone needs a new format of records, since stored ones must keep their verdicts. The log does not say when the span
-  is freed, so the room would stay taken until the next load.
-- A writer could charge the cap for a span, scaled down by the room that is left, whenever it gives a size that its host's table lacks. But writers do not know
-  of each other's charges. Many that begin to use one size together would be refused with no fault, and so would a rule that goes back and forth between two
-  sizes behind a stall.
-
-**Cost.** None.
+**Cost.** As for deleted tables.

@@ -13,7 +13,6 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
-#include "classifier/cluster/replica/loaded_lines.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/table/timed_section.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
@@ -225,27 +224,6 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
   if (!table && name != kMainTableName) refuse_table(name);
   if (!table) throw Error(member.name + " keeps no rule table");
   return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
-}
-
-LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines) {
-  const auto by_match = [](const auto& rule) { return std::tie(rule.key.match, rule.key.number); };
-  std::vector<RuleLine> next(lines.begin(), lines.end());
-  std::ranges::sort(next, {}, by_match);
-  std::ranges::sort(listing.rules, {}, by_match);
-  LoadPreview preview{listing.revision};
-  auto old = listing.rules.begin();
-  for (const RuleLine& line : next) {
-    while (old != listing.rules.end() && old->key.match < line.key.match) ++old;
-    if (old == listing.rules.end() || old->key.match != line.key.match) {
-      ++preview.inserted;
-      continue;
-    }
-    preview.changed += resolve_line(line, &*old).action != old->action ? 1 : 0;
-    preview.renumbered += line.key.number != old->key.number ? 1 : 0;
-    ++old;
-  }
-  preview.deleted = listing.rules.size() + preview.inserted - lines.size();
-  return preview;
 }
 
 }  // namespace gracetree::classifier

@@ -20,7 +20,4 @@ Domain open_local_replica(const cluster::Config& config, const cluster::Member& 
 RuleClient::Listing list_local_rules(const cluster::Config& config, const cluster::Member& member,
                                      std::chrono::milliseconds timeout, std::string_view name);
 
-// Pairs lines with rules by their matches, as a load does.
-LoadPreview compare(RuleClient::Listing listing, std::span<const RuleLine> lines);
-
 }  // namespace gracetree::classifier

@@ -10,6 +10,7 @@
 #include "classifier/cluster/client/slabs.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/held_room.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "gracetree/classifier/watch.hpp"
@@ -169,6 +170,13 @@ std::uint64_t declared_bytes(std::span<const RuleEdit> edits, std::uint32_t assu
   return bytes;
 }
 
+// What erasures retire beyond the least block, for which declared_bytes() has counted each.
+std::uint64_t erased_bytes(std::span<const RuleEdit> edits, std::uint32_t assumed_block) {
+  const auto erasures =
+      static_cast<std::uint64_t>(std::ranges::count(edits, Operation::kErase, &RuleEdit::operation));
+  return erasures * (assumed_block - kMinRuleBytes);
+}
+
 // The record itself counts for the first edit.
 std::uint16_t steps_of(std::span<const RuleEdit> edits) {
   return static_cast<std::uint16_t>(std::clamp<std::size_t>(edits.size(), 1, UINT16_MAX) - 1);
@@ -308,12 +316,22 @@ class RuleClient::Impl {
     return same_table_in(open_when_joined(member, client, timeout, kMainTableName).domain());
   }
 
-  // Of all the tables. Every change asks, so the totals, which the applier keeps writing, are read only if
-  // need be.
+  // Of all the tables, and of what they have left to wait for frees. Every change asks, so the totals, which
+  // the applier keeps writing, are read only if need be.
   std::uint64_t footprint() const {
     const std::uint64_t counted = main_shared.sizes.footprint.load(std::memory_order_relaxed);
     return (counted != 0 ? counted : main_shared.footprint(main.totals())) +
-           main_shared.named_bytes.load(std::memory_order_relaxed);
+           main_shared.named_bytes.load(std::memory_order_relaxed) + held_bytes();
+  }
+  std::uint64_t held_bytes() const { return main_shared.held_room.bytes_now(main.domain()); }
+
+  // After a table was replaced or deleted. Unless frees are held, the caller's next change finds its room.
+  void await_old_tables() const {
+    constexpr std::chrono::milliseconds kLongest{1000};
+    const auto deadline = std::chrono::steady_clock::now() + std::min(timeout, kLongest);
+    while (held_bytes() != 0 && footprint() > limits.now().room / 2 &&
+           std::chrono::steady_clock::now() < deadline)
+      host::sleep_for(std::chrono::milliseconds(1));
   }
 
   std::string header(std::optional<std::uint64_t> if_revision) const {
@@ -322,7 +340,8 @@ class RuleClient::Impl {
                           .room = room.room,
                           .retired_reserve = room.retired_reserve,
                           .author = scope.author,
-                          .session = scope.session});
+                          .session = scope.session,
+                          .held_rule = HeldRule::kOrdinary});
   }
 
   ChangeReceipt change_tables(TableOperation operation, std::string_view name) {
@@ -339,7 +358,11 @@ class RuleClient::Impl {
     conditions.table_name = name;
     conditions.author = scope.author;
     conditions.session = scope.session;
-    return interpret(client.submit({.update = encode_change(conditions)}));
+    conditions.held_rule = HeldRule::kOrdinary;
+    ChangeReceipt receipt = interpret(client.submit({.update = encode_change(conditions)}));
+    if (receipt && operation == TableOperation::kDelete) await_old_tables();
+    explain_held_room(receipt);
+    return receipt;
   }
 
   // Notes a block that the table may have. The next load does away with it.
@@ -357,8 +380,8 @@ class RuleClient::Impl {
         {sent, largest_given(sending), largest_known_, shared.largest_staged_block, shared.largest_block})));
   }
 
-  // The largest block of the rules that these edits replace, as this host has them now or will after this
-  // client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
+  // The largest block of the rules that these edits replace or erase, as this host has them now or will after
+  // this client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
   // processor.
   std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
     const Table current = has_old_domain_ ? reopened() : table;
@@ -367,7 +390,7 @@ class RuleClient::Impl {
     std::vector<const Rule*> found;
     std::set<std::uint32_t> seen;
     for (const RuleEdit& edit : edits) {
-      if (edit.bytes || edit.operation != Operation::kReplace || !seen.insert(edit.number).second) continue;
+      if (edit.bytes || edit.operation == Operation::kInsert || !seen.insert(edit.number).second) continue;
       largest =
           std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
       const Guard guard(processor);
@@ -379,7 +402,7 @@ class RuleClient::Impl {
     return std::nullopt;
   }
 
-  Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision) const;
+  Encoded encode(std::span<const RuleEdit> edits, const ChangeOptions& options) const;
 
   ChangeReceipt receive(const cluster::Receipt& receipt, const BlocksOnTheirWay::Blocks& blocks,
                         std::uint32_t invalid_edit) {
@@ -391,7 +414,18 @@ class RuleClient::Impl {
     on_their_way.remove(blocks);
     if (change.rejection == Rejection::kOutgrown) outgrown_ = true;
     explain_missing_table(change);
+    explain_held_room(change);
     return change;
+  }
+
+  void explain_held_room(ChangeReceipt& receipt) const {
+    if (const std::uint64_t held = receipt.rejection == Rejection::kNoRoom ? held_bytes() : 0) {
+      receipt.reason = fmt::format(
+          "the table has no room while {} MB of old tables and rules wait to be freed; `gracetree status` "
+          "says "
+          "who holds frees",
+          held / 1'000'000);
+    }
   }
 
   // The end of an outdated table does not show that no table has its name.
@@ -474,22 +508,26 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 // The heap holds the table as of the last free, and all that has been allocated since. So it is the new
 // blocks that count against the cap on retired bytes. That bounds insertions too while frees are held.
 RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
-                                             std::optional<std::uint64_t> if_revision) const {
+                                             const ChangeOptions& options) const {
   const Conditions room = limits.now();
   const std::uint64_t retired_reserve = room.retired_reserve.value_or(0);
   const std::uint64_t left = left_for_old_versions(room, footprint());
   Conditions conditions = needs_room(edits) ? room : Conditions{};
-  conditions.revision = if_revision;
+  conditions.revision = options.if_revision;
+  if (needs_room(edits) || (!edits.empty() && edits.front().operation == Operation::kErase))
+    conditions.held_rule = options.emergency ? HeldRule::kEmergency : HeldRule::kOrdinary;
   conditions.table = table.id();
   conditions.author = scope.author;
   conditions.session = scope.session;
   conditions.assumed_block = with_growth(largest_block(edits), edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
   // One large rule must not make a change of small ones too large for the cap.
-  if (bytes > left / 2) {
+  if (bytes + erased_bytes(edits, conditions.assumed_block) > left / 2) {
     if (const auto named = largest_named(edits)) conditions.assumed_block = with_growth(*named, edits);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
+  // Erasures take no more of the heap, so they never make a change too large.
+  bytes = std::max(bytes, std::min(bytes + erased_bytes(edits, conditions.assumed_block), left));
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
   // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
   if (left < retired_reserve) bytes = bytes * (retired_reserve / kRoomUnit) / (left / kRoomUnit);
@@ -501,7 +539,7 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
 RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
   impl_->remember_block(largest_given(edits));
-  return impl_->encode(edits, if_revision);
+  return impl_->encode(edits, {.if_revision = if_revision});
 }
 
 ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
@@ -526,7 +564,7 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
 }
 
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
-  const Encoded change = impl_->encode(edits, options.if_revision);
+  const Encoded change = impl_->encode(edits, options);
   const auto place = impl_->unanswered.put(
       {impl_.get(), std::move(done), impl_->on_their_way.add(edits), first_invalid(edits)});
   impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
@@ -538,7 +576,7 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
 }
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
-  const Encoded change = impl_->encode(edits, options.if_revision);
+  const Encoded change = impl_->encode(edits, options);
   const BlocksOnTheirWay::Blocks blocks = impl_->on_their_way.add(edits);
   return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
                                               options.payload, steps_of(edits), options.emergency}),
@@ -565,6 +603,7 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
   ChangeReceipt receipt = interpret_load(
       impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
   receipt.expired = checked.expired;
+  if (receipt) impl_->await_old_tables();
   return receipt;
 }
 
@@ -593,6 +632,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
       impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
   impl_->explain_missing_table(receipt);
   if (!receipt) return receipt;
+  impl_->await_old_tables();
   const RollbackValue value = RollbackValue::unpack(receipt.revision);
   receipt.revision = value.revision(impl_->table.revision());
   receipt.discarded = value.discarded;

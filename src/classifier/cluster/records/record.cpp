@@ -20,6 +20,7 @@ constexpr unsigned kHasTable = 4;
 constexpr unsigned kHasAuthor = 8;
 constexpr unsigned kHasSession = 16;
 constexpr unsigned kEndsSession = 32;
+constexpr unsigned kHeldRuleUnit = 64;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -70,7 +71,8 @@ bool needs_details(const RuleEdit& edit) {
 unsigned table_byte(const Conditions& conditions) {
   return static_cast<unsigned>(conditions.operation) | (conditions.table != kMainTable ? kHasTable : 0) |
          (conditions.author.empty() ? 0 : kHasAuthor) | (conditions.session != 0 ? kHasSession : 0) |
-         (conditions.ends_session ? kEndsSession : 0);
+         (conditions.ends_session ? kEndsSession : 0) |
+         static_cast<unsigned>(conditions.held_rule) * kHeldRuleUnit;
 }
 
 void encode_table_and_author(Encoder& out, const Conditions& conditions) {
@@ -84,7 +86,8 @@ void encode_table_and_author(Encoder& out, const Conditions& conditions) {
 void decode_table_and_author(Decoder& in, Conditions& conditions) {
   const unsigned has = in.byte();
   conditions.operation = static_cast<TableOperation>(has & 3);
-  require_format(has < 2 * kEndsSession, "the record has an unknown field");
+  conditions.held_rule = static_cast<HeldRule>(has / kHeldRuleUnit);
+  require_format(conditions.held_rule <= HeldRule::kEmergency, "the record has an unknown field");
   if ((has & kHasTable) != 0) conditions.table = in.number();
   if (conditions.changes_tables()) conditions.table_name = in.text();
   if ((has & kHasAuthor) != 0) conditions.author = in.text();
@@ -127,7 +130,8 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
 
 std::string encode_expiry(TableId table, std::span<const RuleKey> keys) {
   static_assert(std::has_unique_object_representations_v<Match> && sizeof(Match) == 24);
-  std::string record = encode_change({.table = table, .operation = TableOperation::kExpire});
+  std::string record =
+      encode_change({.table = table, .operation = TableOperation::kExpire, .held_rule = HeldRule::kOrdinary});
   Encoder out(record);
   for (const RuleKey& key : keys) {
     out.number(key.number);

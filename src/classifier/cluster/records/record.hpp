@@ -11,6 +11,9 @@ namespace gracetree::classifier {
 // The numbers are stored.
 enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire };
 
+// How a record is judged by the room that waits for frees; see held_room.hpp. The numbers are stored.
+enum class HeldRule : std::uint8_t { kIgnored, kOrdinary, kEmergency };
+
 // What a record starts with. A load's header is just this.
 struct Conditions {
   std::optional<std::uint64_t> revision;
@@ -30,6 +33,7 @@ struct Conditions {
   std::string_view author = {};
   std::uint64_t session = 0;
   bool ends_session = false;  // and does nothing else
+  HeldRule held_rule = HeldRule::kIgnored;
 
   bool changes_tables() const {
     return operation == TableOperation::kCreate || operation == TableOperation::kDelete;

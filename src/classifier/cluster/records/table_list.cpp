@@ -47,10 +47,30 @@ FirstRevisions decode_counters(Decoder& in) {
   return counters;
 }
 
+void encode(Encoder& out, std::span<const HeldSpans> held) {
+  out.number(held.size());
+  for (const auto& [until, spans, block_bytes] : held) {
+    out.number(static_cast<std::uint64_t>(until));
+    out.number(spans);
+    out.number(block_bytes);
+  }
+}
+
+std::vector<HeldSpans> decode_held(Decoder& in, std::size_t most) {
+  const std::uint32_t count = in.number();
+  require_format(count <= most, "too many spans are held");
+  std::vector<HeldSpans> held(count);
+  for (HeldSpans& each : held)
+    each = {cluster::Position{in.number<std::uint64_t>()}, in.number(), in.number()};
+  return held;
+}
+
 }  // namespace
 
 void TableList::write(std::ostream& out) const {
-  if (last_id == kMainTable && ended_sessions.by_owner.empty() && counters.empty()) return;
+  if (last_id == kMainTable && ended_sessions.by_owner.empty() && counters.empty() && old_tables.empty() &&
+      old_blocks.empty())
+    return;
   std::string body;
   Encoder encoder(body);
   encoder.number(last_id);
@@ -60,6 +80,12 @@ void TableList::write(std::ostream& out) const {
   for (const auto& [hash, revision] : counters) {
     encoder.number(hash);
     encoder.number(revision);
+  }
+  encode(encoder, old_tables);
+  encoder.number(old_blocks.size());
+  for (const auto& [id, held] : old_blocks) {
+    encoder.number(id);
+    encode(encoder, held);
   }
   for (const auto& [id, name] : names) {
     encoder.number(id);
@@ -82,7 +108,14 @@ TableList TableList::read(std::istream& in) {
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
   list.ended_sessions = decode_sessions(decoder);
-  if (format == kFormat) list.counters = decode_counters(decoder);
+  if (format == kFormat) {
+    list.counters = decode_counters(decoder);
+    list.old_tables = decode_held(decoder, kMostOldTables);
+    for (std::uint32_t left = decoder.number(); left > 0; --left) {
+      const TableId id = decoder.number();
+      list.old_blocks[id] = decode_held(decoder, BlockSizes::kMost);
+    }
+  }
   while (!decoder.done()) {
     const TableId id = decoder.number();
     const std::string& name = list.names[id] = decoder.text();

@@ -1,6 +1,6 @@
-// What a snapshot starts with if the cluster has counters, has had a named table, or has ended a session. The
-// image of `main` follows, and then those of the listed tables. Any other snapshot is just the image of
-// `main`.
+// What a snapshot starts with if the cluster has counters or held room, has had a named table, or has ended a
+// session. The image of `main` follows, and then those of the listed tables. Any other snapshot is just the
+// image of `main`.
 #pragma once
 
 #include <iosfwd>
@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "gracetree/classifier/rule.hpp"
+#include "classifier/cluster/replica/block_sizes.hpp"
 
 namespace gracetree::classifier {
 
@@ -24,12 +24,17 @@ struct SessionList {
 using FirstRevisions = std::map<std::uint64_t, std::uint64_t>;
 
 struct TableList {
+  static constexpr std::size_t kMostOldTables = 8;
+
   // As in TableDirectory.
   TableId last_id = kMainTable;
   std::uint32_t peak = 0;
   std::map<TableId, std::string> names = {};
   SessionList ended_sessions = {};
   FirstRevisions counters = {};
+  // See HeldRoom.
+  std::vector<HeldSpans> old_tables = {};
+  std::map<TableId, std::vector<HeldSpans>> old_blocks = {};
 
   void write(std::ostream& out) const;
   // Throws FormatError.

@@ -9,6 +9,7 @@
 
 #include "classifier/details/details.hpp"
 #include "gracetree/classifier/table.hpp"
+#include "gracetree/cluster_types.hpp"
 
 namespace gracetree::classifier {
 
@@ -21,6 +22,18 @@ std::uint64_t bytes_when_built(const Totals& totals);
 // What a table with so many counters counts for them. See counters/layout.hpp.
 std::uint64_t footprint_of_counters(std::uint32_t counters);
 
+// Spans that no live table counts, and that old versions keep until the frees of a record have run.
+struct HeldSpans {
+  cluster::Position until{};
+  std::uint32_t spans = 0;
+  std::uint32_t block_bytes = 0;  // 0 for those of a whole table
+
+  bool operator==(const HeldSpans&) const = default;
+};
+
+// Of those that are not free once frees have run through `reclaimed`.
+std::uint64_t bytes_held(std::span<const HeldSpans> held, cluster::Position reclaimed);
+
 class BlockSizes {
  public:
   // Domain::rounded_bytes() gives no more sizes than this.
@@ -31,6 +44,7 @@ class BlockSizes {
     std::uint32_t rules = 0;
     std::uint32_t peak = 0;  // the most rules after any change
 
+    std::uint32_t spans() const;
     bool operator==(const Size&) const = default;
   };
 
@@ -49,6 +63,10 @@ class BlockSizes {
   void add(std::uint32_t bytes, std::uint32_t rules = 1);
   void remove(std::uint32_t bytes) { --find(bytes).rules; }
   void end_change();
+  // After that: notes the spans that the change at `position` has left to old versions. `with_old` is
+  // `before` with every block that the change has made.
+  void hold_spans(const BlockSizes& before, const BlockSizes& with_old, cluster::Position position,
+                  cluster::Position reclaimed);
   // The same rules in a table that has just been built.
   BlockSizes rebuilt() const;
 
@@ -63,7 +81,8 @@ class BlockSizes {
   std::span<const Size> sizes() const { return sizes_; }
   bool operator==(const BlockSizes&) const = default;
 
-  NoteCounts notes;  // An image does not store these, since its reader counts them.
+  NoteCounts notes;             // An image does not store these, since its reader counts them.
+  std::vector<HeldSpans> held;  // One at most for each size. A snapshot has them in its TableList.
 
  private:
   Size& find(std::uint32_t bytes);

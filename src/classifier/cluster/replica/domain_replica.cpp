@@ -199,8 +199,9 @@ class DomainReplica final : public cluster::Replica {
       if (const std::uint64_t revision = table.replace(record, conditions, edits.front()))
         return {0, revision};
     }
-    return conditions.operation == TableOperation::kExpire ? table.decide_expiry(record, edits)
-                                                           : table.decide_change(record, conditions, edits);
+    return conditions.operation == TableOperation::kExpire
+               ? table.decide_expiry(record, conditions.held_rule, edits)
+               : table.decide_change(record, conditions, edits);
   }
 
   void begin_run(const Decoded& first) {

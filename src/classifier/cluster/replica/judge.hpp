@@ -21,6 +21,11 @@ class Judge {
   cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                          const std::optional<BlockSizes>& sizes);
 
+  // Adds what the last change, which has passed, leaves to old versions to sizes()->held.
+  void hold_spans(const BlockSizes& before, const cluster::Record& record) {
+    if (sizes_ && with_old_) sizes_->hold_spans(before, *with_old_, record.position, record.reclaimed);
+  }
+
   // The last change, if it passed.
   JudgedChange change() const { return {edits_, steps_, totals_}; }
   // The table's sizes after that change, if they were given.

@@ -26,6 +26,8 @@ void KeptSizes::use(unsigned copy) {
     BlockSizes& sizes = sizes_ ? *sizes_ : sizes_.emplace();
     sizes.assign(std::span(stored.sizes).first(stored.count), stored.undeclared_allowance);
     sizes.notes = shared_.note_counts[copy];
+    const std::span held = shared_.held_spans[copy].get();
+    sizes.held.assign(held.begin(), held.end());
   } else {
     sizes_.reset();
   }
@@ -50,6 +52,7 @@ void KeptSizes::propose(const std::optional<BlockSizes>& next, std::uint64_t rev
   copy.revision = revision;
   copy.undeclared_allowance = next ? next->undeclared_allowance() : 0;
   shared_.note_counts[state ^ 1] = next ? next->notes : NoteCounts{};
+  shared_.held_spans[state ^ 1].set(next ? next->held : std::span<const HeldSpans>());
   copy.counting = next.has_value();
   copy.count = next ? static_cast<std::uint32_t>(next->sizes().size()) : 0;
   if (next) std::ranges::copy(next->sizes(), copy.sizes.begin());

@@ -42,12 +42,15 @@ NoteCounts TableReplica::notes() {
 
 // A named table has no blocks until its first change.
 void TableReplica::account() {
-  const std::uint32_t counters = notes().counters;
+  const std::optional<BlockSizes>& sizes = sizes_.get();
   const Totals live = totals();
-  charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), counters);
+  charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), sizes);
 }
 
-void TableReplica::charge(std::uint64_t bytes, std::uint32_t counters) {
+void TableReplica::charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes) {
+  commons_.held.set_old_blocks(id_, sizes ? sizes->held : std::span<const HeldSpans>());
+  commons_.held.tell_writers(Position{commons_.domain.gate()});
+  const std::uint32_t counters = sizes ? sizes->notes.counters : 0;
   commons_.counters_used += std::uint64_t{counters} - std::exchange(counters_charged_, counters);
   if (bytes == bytes_charged_) return;
   const std::uint64_t more = bytes - bytes_charged_.exchange(bytes);  // modulo 2^64
@@ -143,13 +146,14 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
   for (RuleEdit& edit : edits) {
     if (edit.details) fix_deadline(edit.match.value_or(Match{}), edit.details, record.time);
   }
-  const Verdict verdict = judge_and_make(record, share_of(conditions), edits);
+  const Verdict verdict = judge_and_make(record, conditions, edits);
   return verdict.took_effect() && !edits.empty() ? remember(record, ChangeKind::kEdits, verdict.value)
                                                  : verdict;
 }
 
 // The stored deadline is the condition, so a renewal that was logged first wins.
-Verdict TableReplica::decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures) {
+Verdict TableReplica::decide_expiry(const cluster::Record& record, HeldRule held_rule,
+                                    std::span<RuleEdit> erasures) {
   if (has_taken_effect(record)) return remember(record, ChangeKind::kExpiry, take_stock());
   std::map<RuleKey, Details> expired;
   for (const RuleEdit& erasure : erasures) {
@@ -164,7 +168,7 @@ Verdict TableReplica::decide_expiry(const cluster::Record& record, std::span<Rul
         {.operation = Operation::kErase, .number = key.number, .match = key.match, .details = details});
   if (due.empty()) return {0, totals().revision};
   if (for_lookups_) commons_.history.draft(encode_change({}, due));
-  const Verdict verdict = judge_and_make(record, {}, due);
+  const Verdict verdict = judge_and_make(record, {.held_rule = held_rule}, due);
   return verdict.took_effect() ? remember(record, ChangeKind::kExpiry, verdict.value) : verdict;
 }
 
@@ -181,11 +185,22 @@ std::optional<NewRule> TableReplica::find_expiring(const RuleKey& key) const {
   return several ? std::nullopt : found;
 }
 
+bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditions& conditions) {
+  const std::optional<BlockSizes>& before = sizes_.get();
+  const std::optional<BlockSizes>& after = judge_.sizes();
+  if (conditions.held_rule == HeldRule::kIgnored || !before || !after) return true;
+  judge_.hold_spans(*before, record);
+  const std::uint64_t had = bytes_charged_ + bytes_held(before->held, record.reclaimed);
+  const std::uint64_t takes = after->footprint() + bytes_held(after->held, record.reclaimed);
+  return commons_.held.allows(record, conditions, commons_.bytes_used, takes - std::min(takes, had));
+}
+
 Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                      std::span<const RuleEdit> edits) {
-  const Verdict verdict = judge_.judge(conditions, edits, sizes_.get());
+  const Verdict verdict = judge_.judge(share_of(conditions), edits, sizes_.get());
   if (!verdict.took_effect() || edits.empty()) return verdict;
-  if (bytes_charged_ == 0 && conditions.room < kSmallestTable)
+  if ((bytes_charged_ == 0 && share_of(conditions).room < kSmallestTable) ||
+      !fits_beside_held(record, conditions))
     return rejected(Rejection::kNoRoom, verdict.value);
   const std::optional<BlockSizes>& sizes = judge_.sizes();
   const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
@@ -205,7 +220,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();
-  charge(shared_.footprint(change.totals), after.counters);
+  charge(shared_.footprint(change.totals), sizes);
   if (had_counters) {
     for (const Step& step : change.steps) commons_.counters.review({id_, step.before.key}, is_counted_);
   }

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "classifier/cluster/replica/deadlines.hpp"
+#include "classifier/cluster/replica/held_room.hpp"
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/judge.hpp"
 #include "classifier/cluster/replica/kept_sizes.hpp"
@@ -25,6 +26,7 @@ struct Commons {
   SharedState& main;
   History history{domain};
   CounterKeeper counters{domain};
+  HeldRoom held{main.held_room};
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
@@ -49,7 +51,8 @@ class TableReplica {
   // The short way for a record that has one edit that keeps_block(), and asks for no revision. As
   // RuleStore::replace().
   std::uint64_t replace(const cluster::Record& record, const Conditions& conditions, const RuleEdit& edit);
-  cluster::Verdict decide_expiry(const cluster::Record& record, std::span<RuleEdit> erasures);
+  cluster::Verdict decide_expiry(const cluster::Record& record, HeldRule held_rule,
+                                 std::span<RuleEdit> erasures);
   cluster::Verdict decide_legacy(const cluster::Record& record);
   void end_batch();
   void give_back(cluster::Position failed);
@@ -74,9 +77,11 @@ class TableReplica {
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
   // room that leaves the build.
-  void restore(ImageReader& image, const FirstRevisions& counters, std::optional<cluster::Position> gate);
+  void restore(ImageReader& image, const TableList& list, std::optional<cluster::Position> gate);
   // Empties the table, if that makes room for the restore of another.
   void give_way();
+  // Comes before the record deletes or replaces the table.
+  void hold_room(const cluster::Record& record, const Conditions& conditions);
   void erase(const Disposal& disposal);
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents, std::stop_token stop);
   // About what the staged table takes of a host's memory, or 0 if none has been built.
@@ -108,7 +113,7 @@ class TableReplica {
   std::uint64_t take_stock();
   void raise_largest_block(std::uint32_t bytes);
   NoteCounts notes();
-  void charge(std::uint64_t bytes, std::uint32_t counters);
+  void charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes);
   // Any thread may ask these two.
   std::uint64_t bytes_of_others() const;
   // The conditions, with the room that the other tables leave.
@@ -118,6 +123,8 @@ class TableReplica {
   void add_counter(const RuleKey& key, std::uint64_t revision);
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
+  // For a change that the judge has passed. Also notes the spans that it leaves held.
+  bool fits_beside_held(const cluster::Record& record, const Conditions& conditions);
   // The rule that an expiry's key names.
   std::optional<NewRule> find_expiring(const RuleKey& key) const;
   void tell_observer(cluster::Position position, std::uint64_t revision) const;

@@ -21,7 +21,7 @@ void TableReplica::snapshot(std::ostream& out) {
   write_image(out, image_header(), [this](const RuleVisitor& visit) { store_->read_in_order(visit); });
 }
 
-void TableReplica::restore(ImageReader& image, const FirstRevisions& counters, std::optional<Position> gate) {
+void TableReplica::restore(ImageReader& image, const TableList& list, std::optional<Position> gate) {
   abandon_stage();
   if (commons_.options.compact) image.gather_deadlines();
   shared_.bytes_beside = bytes_of_others();
@@ -45,14 +45,15 @@ void TableReplica::restore(ImageReader& image, const FirstRevisions& counters, s
     terms.revision = image.totals().revision;
     for (const RuleKey& key : image.notes().counted) {
       const CounterName name{id_, key};
-      const auto first = counters.find(name.hash());
-      commons_.counters.restore(name, first != counters.end() ? first->second : 0, live_revision);
+      const auto first = list.counters.find(name.hash());
+      commons_.counters.restore(name, first != list.counters.end() ? first->second : 0, live_revision);
       if (for_lookups_) commons_.counters.show_to(*for_lookups_);
     }
     publish(*next, terms);
   }
   std::optional<BlockSizes> sizes = image.sizes();
   if (sizes) sizes->notes = image.notes().counts;
+  if (sizes && list.old_blocks.contains(id_)) sizes->held = list.old_blocks.at(id_);
   sizes_.set(sizes);
   shared_.last_switch = image.last_switch();
   shared_.recorded_revision = image.totals().revision;
@@ -66,9 +67,15 @@ void TableReplica::give_way() {
   account();
 }
 
+void TableReplica::hold_room(const cluster::Record& record, const Conditions& conditions) {
+  const std::optional<BlockSizes>& sizes = sizes_.get();
+  if (conditions.held_rule != HeldRule::kIgnored && sizes && totals().revision != 0)
+    commons_.held.add_old_table(record, *sizes);
+}
+
 void TableReplica::erase(const Disposal& disposal) {
   store_->erase_table(disposal);
-  charge(0, 0);
+  charge(0, std::nullopt);
   sweep_counters();
 }
 
@@ -162,6 +169,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     if (why != Rejection::kNone) return rejected(why, live.revision);
     shared_.superseded =
         static_cast<std::uint32_t>(std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
+    hold_room(record, conditions.value_or(Conditions{}));
     switch_to(*stage, conditions.value_or(Conditions{}), record.position);
   }
   set_stage(nullptr);

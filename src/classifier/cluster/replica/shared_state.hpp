@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 
+#include "classifier/cluster/records/table_list.hpp"
 #include "classifier/cluster/replica/block_sizes.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
@@ -75,6 +76,32 @@ struct OldTables {
   Leftover last;
 };
 
+template <std::size_t kMost>
+struct StoredHeldSpans {
+  std::span<const HeldSpans> get() const { return std::span(held).first(count); }
+  void set(std::span<const HeldSpans> next) {
+    std::ranges::copy(next, held.begin());
+    count = next.size();
+  }
+
+  std::uint64_t count;
+  std::array<HeldSpans, kMost> held;
+};
+
+// See held_room.hpp.
+struct StoredHeldRoom {
+  // For writers, and the builds of loads: about how much of the room waits for frees now.
+  std::uint64_t bytes_now(const Domain& domain) const {
+    const std::uint64_t held = bytes.load(std::memory_order_relaxed);
+    return held != 0 && cluster::Position{domain.gate()} < until.load() ? held : 0;
+  }
+
+  std::atomic<std::uint64_t> bytes;
+  std::atomic<cluster::Position> until;
+  std::atomic<unsigned> current;  // which of the next two counts
+  std::array<StoredHeldSpans<TableList::kMostOldTables>, 2> old_tables;
+};
+
 struct SharedState {
   // The latest switch that was begun. It has happened if the table's mark has its position.
   std::atomic<cluster::LoadId> switching_load;
@@ -98,8 +125,10 @@ struct SharedState {
   // Only of `main`: the footprint of all the others. Writers read it for each change, so it shares no cache
   // line with what the applier writes for each.
   alignas(64) std::atomic<std::uint64_t> named_bytes;
+  StoredHeldRoom held_room;  // likewise
   // The time of the last change with no edits, from which a client learns the root's clock.
   alignas(64) std::atomic<LogTime> caught_up_at;
+  std::array<StoredHeldSpans<BlockSizes::kMost>, 2> held_spans;  // of each copy in `sizes`
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -65,7 +65,7 @@ std::shared_ptr<TableReplica> TableSet::share(TableId id) {
   return all().contains(id) ? tables_.at(id) : nullptr;
 }
 
-Rejection TableSet::judge(const Conditions& conditions) const {
+Rejection TableSet::judge(const cluster::Record& record, const Conditions& conditions) const {
   const std::string_view name = conditions.table_name;
   const bool creates = conditions.operation == TableOperation::kCreate;
   if (!TableName::is_valid(name)) return Rejection::kMalformed;
@@ -78,6 +78,7 @@ Rejection TableSet::judge(const Conditions& conditions) const {
   if (named > kMaxNamedTables || (directory != nullptr && directory->last_id + 1 == kVacant))
     return Rejection::kTooManyTables;
   const std::uint64_t more = std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
+  if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
   return more == 0 || commons_.bytes_used + more <= conditions.room ? Rejection::kNone : Rejection::kNoRoom;
 }
 
@@ -86,13 +87,15 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   const auto position = static_cast<std::uint64_t>(record.position);
   const TableDirectory* const known = TableDirectory::find(domain());
   if (!record.interrupted || known == nullptr || known->decided_at != position) {
-    if (const Rejection why = judge(conditions); why != Rejection::kNone) return rejected(why, 0);
+    if (const Rejection why = judge(record, conditions); why != Rejection::kNone) return rejected(why, 0);
   }
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = position;
   TableSlot* const slot = directory.slot_named(conditions.table_name);
   if (conditions.operation == TableOperation::kDelete) {
-    if (slot != nullptr) erase(*slot, TableReplica::terms_at(record.position, record.gate()).disposal);
+    if (slot == nullptr) return {};
+    tables_.at(slot->id)->hold_room(record, conditions);
+    erase(*slot, TableReplica::terms_at(record.position, record.gate()).disposal);
     return {};
   }
   const TableId id = slot != nullptr ? slot->id.load() : directory.last_id + 1;
@@ -129,6 +132,8 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
 
 TableList TableSet::list() {
   TableList list{.ended_sessions = ended_sessions_.all(), .counters = commons_.counters.first_revisions()};
+  all();
+  commons_.held.list_in(list);
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
     list.last_id = directory->last_id;
     list.peak = directory->peak;
@@ -171,6 +176,7 @@ void TableSet::drop_unfinished(TableDirectory& directory, std::optional<cluster:
 
 void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {
   ended_sessions_.become(list.ended_sessions);
+  commons_.held.set_old_tables(list.old_tables);
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
@@ -192,14 +198,14 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
 
 void TableSet::restore_table(TableId id, ImageReader& image, const TableList& list,
                              std::optional<cluster::Position> gate) {
-  if (tables_.contains(id)) return tables_.at(id)->restore(image, list.counters, gate);
+  if (tables_.contains(id)) return tables_.at(id)->restore(image, list, gate);
   TableDirectory& directory = TableDirectory::make(domain());
   const std::string& name = list.names.at(id);
   TableSlot* const namesake = directory.slot_named(name);
   directory.unfinished = id;
   try {
     create(directory, id, name);
-    tables_.at(id)->restore(image, list.counters, gate);
+    tables_.at(id)->restore(image, list, gate);
   } catch (...) {
     drop_unfinished(directory, gate);
     main_->drop_uncounted();

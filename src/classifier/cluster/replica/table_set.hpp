@@ -40,7 +40,7 @@ class TableSet {
   TableList list();
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
-  Rejection judge(const Conditions& conditions) const;
+  Rejection judge(const cluster::Record& record, const Conditions& conditions) const;
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
 

@@ -4,6 +4,7 @@
 
 #include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/files/background.hpp"
+#include "cluster/protocol/log/batch.hpp"
 #include "host/os/threads.hpp"
 #include "host/read/exemption.hpp"
 
@@ -223,6 +224,9 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
   const auto finished = resume_.finished.load();
   const bool legacy = batch.format1();
   const auto time = batch.time();
+  // The batch's own figures: what a Delivery adds from later batches differs between members.
+  const Position reclaimed =
+      to_public(std::max(batch.batch()->freed_through, batch.batch()->reclaimed_through));
   bool any = false;
   records_.clear();
   with_handler_.clear();
@@ -236,7 +240,8 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
                         .unnamed_log = legacy && context_.log_is_unnamed,
                         .unconfirmed = unconfirmed,
                         .time = time,
-                        .origin = record.member});
+                        .origin = record.member,
+                        .reclaimed = reclaimed});
     with_handler_.push_back(record.handler_kind != 0);
   });
   for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);

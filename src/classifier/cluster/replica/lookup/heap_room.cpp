@@ -61,7 +61,8 @@ void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
   const std::uint64_t needed = next + load.retired_reserve + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
-    const std::uint64_t held = old_tables_.held_bytes(table_.domain());
+    const std::uint64_t held =
+        std::max(old_tables_.held_bytes(table_.domain()), held_room_.bytes_now(table_.domain()));
     if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
     if (std::chrono::steady_clock::now() > deadline)
       throw Error(

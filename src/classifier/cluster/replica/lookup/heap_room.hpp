@@ -50,6 +50,7 @@ class HeapRoom {
   SharedState& shared_;
   std::mutex& edit_mutex_;
   OldTables& old_tables_ = SharedState::of(table_.domain()).old_tables;
+  const StoredHeldRoom& held_room_ = SharedState::of(table_.domain()).held_room;
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
   std::atomic<bool> build_was_short_ = false;
   std::atomic<bool> restore_was_short_ = false;

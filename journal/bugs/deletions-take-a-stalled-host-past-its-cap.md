@@ -1,0 +1,14 @@
+# Deletions took a host's retired bytes to several times the cap
+
+**Found by** a tester of the classifier.
+
+**Symptom.** Behind a stalled reader, 50,000 rules with comments were deleted. The host had 17.6 MB retired, with a cap of 4 MiB.
+
+**Cause.** A change declared its new blocks, so a deletion declared 64 bytes whatever it retired.
+
+**Fix.** A deletion counts for the largest block that its writer knows of, as a replacement does. One change counts for no more than the cap, so that it
+is never too large. An expiry still counts 64 bytes a rule.
+
+**Test.** `tests/cases/classifier/deletions-take-a-stalled-host-past-its-cap`.
+
+**Cost.** While frees are held, deletions of large rules are refused sooner.

@@ -1,0 +1,45 @@
+// The room that waits for frees: the spans of deleted and replaced tables, and of sizes that have lost rules.
+//
+// The live tables no longer count those, and the cap counts only blocks. So a change may take more spans only
+// if they fit beside the held ones. What is held follows from the log, since each record says how far frees
+// could run. Records of earlier releases hold nothing, and so every replica agrees after an upgrade.
+#pragma once
+
+#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
+
+namespace gracetree::classifier {
+
+// The most that the live tables and the held spans may take together. A sixteenth is kept for emergencies.
+inline std::uint64_t room_with_held(const Conditions& conditions) {
+  return conditions.held_rule == HeldRule::kEmergency ? conditions.room : conditions.room / 16 * 15;
+}
+
+// For the applier's thread.
+class HeldRoom {
+ public:
+  explicit HeldRoom(StoredHeldRoom& stored) : stored_(stored) {}
+
+  // Whether the record may take `more` bytes, beside live tables of `used`.
+  bool allows(const cluster::Record& record, const Conditions& conditions, std::uint64_t used,
+              std::uint64_t more) const;
+
+  // Comes before the record deletes or replaces a table of these sizes. It may be repeated.
+  void add_old_table(const cluster::Record& record, const BlockSizes& sizes);
+  // Follows each change of a live table's BlockSizes::held.
+  void set_old_blocks(TableId table, std::span<const HeldSpans> held);
+  // Brings StoredHeldRoom::bytes_now() up to date.
+  void tell_writers(cluster::Position reclaimed);
+
+  void list_in(TableList& list) const;
+  void set_old_tables(std::span<const HeldSpans> held);
+
+ private:
+  std::span<const HeldSpans> old_tables() const { return stored_.old_tables[stored_.current].get(); }
+  std::uint64_t bytes(cluster::Position reclaimed) const;
+
+  StoredHeldRoom& stored_;
+  std::map<TableId, std::vector<HeldSpans>> old_blocks_;  // none is empty
+};
+
+}  // namespace gracetree::classifier
