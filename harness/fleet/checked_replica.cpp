@@ -1,5 +1,6 @@
 #include "harness/fleet/checked_replica.hpp"
 
+#include "classifier/table/layout.hpp"
 #include "harness/fleet/member_domain.hpp"
 #include "harness/fleet/observer.hpp"
 #include "harness/runner/machine_limits.hpp"
@@ -40,7 +41,7 @@ Domain CheckedReplica::open_domain() {
 
 std::unique_ptr<cluster::Replica> CheckedReplica::make_inner() {
   const unsigned threads = part_.launch.shares_machine ? 1 : 0;
-  if (part_.launch.local_table && !classifier::Table::create(domain_).index())
+  if (part_.launch.local_table && !classifier::TableAccess::create(domain_).index())
     source_.fill(domain_, {.threads = threads});
   return classifier::make_replica(
       domain_, {.threads = threads, .before_edit = std::bind_front(&CheckedReplica::before_edit, this)});

@@ -7,7 +7,9 @@
 **Cause.** A change declared its new blocks, so a deletion declared 64 bytes whatever it retired.
 
 **Fix.** A deletion counts for the largest block that its writer knows of, as a replacement does. One change counts for no more than the cap, so that it
-is never too large. An expiry still counts 64 bytes a rule.
+is never too large.
+
+**Still open.** An expiry counts 64 bytes a rule (`expiries-take-a-stalled-host-past-its-cap` is expected to fail). The heap holds the excess, since the room had counted those rules.
 
 **Test.** `tests/cases/classifier/deletions-take-a-stalled-host-past-its-cap`.
 

@@ -45,10 +45,11 @@ class Table {
   static constexpr std::uint32_t kMaxCapacity = 1'000'000'000;  // rules
   static constexpr std::size_t kMaxBurst = 256;
 
-  // Opens the table, first creating it if the domain has none. A table grows by itself; `expected_rules` only
-  // spares it growing that far. Both calls upgrade the table of an earlier release, and throw Error if that
-  // fails or the table is of a later one. This call also throws if it would make a table in a member's domain
-  // before the agent, as told by its name, cluster::default_cluster_file() or /etc/gracetree/cluster.toml.
+  // Opens a table of the program's own, first creating it if the domain has none. A table grows by itself;
+  // `expected_rules` only spares it growing that far. Both calls upgrade the table of an earlier release, and
+  // throw Error if that fails or the table is of a later one. This call never gives a cluster's table: it
+  // throws in a member's domain, and in one that its name, cluster::default_cluster_file() or
+  // /etc/gracetree/cluster.toml shows to be meant for a member.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   // Nothing if there is no table. On a host that has yet to join, also while this process has a reader from
   // before the agent's start.

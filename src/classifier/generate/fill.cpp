@@ -30,7 +30,7 @@ template <typename Make>
 Table build(const Domain& domain, std::uint32_t rules, RuleBytes rule_bytes, std::span<const Tuple> tuples,
             const FillOptions& options, Make make) {
   using Clock = std::chrono::steady_clock;
-  Table table = Table::create(domain);
+  Table table = TableAccess::create(domain);
   if (table.index()) throw Error("the domain already has a rule table");
   // The spare part puts the first new versions, which are the hottest rules, on huge pages too.
   constexpr double kWithSpare = 1.02;

@@ -77,7 +77,10 @@ bool has_taken_effect(const TableHeader& header, const Journal& journal, std::by
   const Journal::Kind kind = journal.kind.load(std::memory_order_acquire);
   if (kind != Journal::Kind::kSwap)
     return kind == Journal::Kind::kStaged && header.load_phase().epoch() >= journal.epoch.load();
-  return journal.swap.load().has_happened(heap);
+  // With no section, the slot may lie in a freed index, and the copy may mix two swaps. The caller then
+  // starts again, but what such a slot holds must not be followed.
+  const Journal::Swap swap = journal.swap.load();
+  return (swap.before || &swap.slot_in(heap) == &header.root) && swap.has_happened(heap);
 }
 
 // Fills `found` with the versions of one view that `search(index, visit)` finds or that `belongs(key)`
@@ -149,12 +152,18 @@ bool reads_too_early(const Domain& domain) {
 Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
   if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
   const host::CancellationHeld held;
-  const bool is_new = domain.find_region(kHeaderRegion).empty() && !has_earlier_table(domain);
-  if (is_new && domain.membership().state == Membership::State::standalone) refuse_members_domain(domain);
+  if (domain.membership().state != Membership::State::standalone) {
+    throw Error(
+        fmt::format("domain {} is that of a cluster's member, and Table::create is for a table of the "
+                    "program's own; use Table::open",
+                    domain.name()));
+  }
+  if (domain.find_region(kHeaderRegion).empty() && !has_earlier_table(domain)) refuse_members_domain(domain);
   return TableAccess::create(domain, expected_rules);
 }
 
 Table TableAccess::create(const Domain& domain, std::uint32_t expected_rules) {
+  const host::CancellationHeld held;
   auto& header = *reinterpret_cast<TableHeader*>(domain.region(kHeaderRegion, sizeof(TableHeader)).data());
   const std::uint64_t seed = std::random_device{}() & 0xFF'FFFF;
   std::uint64_t unset = 0;
@@ -166,7 +175,7 @@ std::optional<Table> Table::open(const Domain& domain) {
   auto* header = reinterpret_cast<TableHeader*>(domain.find_region(kHeaderRegion).data());
   if (header != nullptr && header->identity.load() != 0)
     return reads_too_early(domain) ? std::nullopt : std::optional(Table(domain, *header));
-  return has_earlier_table(domain) ? std::optional(create(domain)) : std::nullopt;
+  return has_earlier_table(domain) ? std::optional(TableAccess::create(domain)) : std::nullopt;
 }
 
 void TableAccess::back_indexes(const Table& table) {

@@ -5,6 +5,7 @@
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/table/layout.hpp"
 
 namespace gracetree::classifier {
 
@@ -97,7 +98,7 @@ struct AnyMember {
 
 struct Member : AnyMember {
   explicit Member(const Domain& in = small_domain(), ReplicaOptions options = {.threads = 2})
-      : AnyMember(in, std::move(options)), table(Table::create(domain)) {}
+      : AnyMember(in, std::move(options)), table(TableAccess::create(domain)) {}
 
   void expect_no_leak() const {
     replica->release(Position{position});

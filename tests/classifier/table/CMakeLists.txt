@@ -1,5 +1,5 @@
 gracetree_add_test(classifier_table_test SOURCES builder_test.cpp burst_test.cpp change_test.cpp forest_test.cpp plan_test.cpp number_index_test.cpp
-  huge_pages_test.cpp upgrade_test.cpp wide_test.cpp
+  huge_pages_test.cpp totals_test.cpp upgrade_test.cpp wide_test.cpp
   LIBRARIES gracetree_classifier PROCESSORS 2)
 # One thread, so ThreadSanitizer would only make it slow.
 gracetree_add_test(classifier_age_test SOURCES age_test.cpp LIBRARIES gracetree_classifier LABELS no-tsan)
