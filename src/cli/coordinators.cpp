@@ -47,9 +47,10 @@ void vouch(const Arguments& arguments) {
     taken = taken || vouching == Vouching::kTaken;
     if (answer.at("serving")) return fmt::print("{} {}\n", name, taken ? "votes again" : "votes already");
   }
-  throw Broken(
-      taken ? name + " has your word, but no quorum yet; start a second coordinator, or vouch for that too"
-            : name + " does not answer, or has no quorum; see `gracetree status`");
+  throw Broken(taken ? name +
+                           " has your word, but no quorum yet; start a second coordinator, or vouch for that "
+                           "too. If it was killed while it rejoined, the third coordinator must return"
+                     : name + " does not answer, or has no quorum; see `gracetree status`");
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -81,6 +81,22 @@ Archive::Page Archive::read(const protocol::KeyRange& range) const {
   return page;
 }
 
+std::shared_ptr<const protocol::Batch> Archive::batch(std::uint64_t number) const {
+  const Page page = read(protocol::batches_between(number - 1, number));
+  return page.frames.empty() ? nullptr
+                             : protocol::open_batch(protocol::share(std::string(page.frames.front())));
+}
+
+// Each batch holds the hash of the one before.
+bool Archive::leads_to(protocol::LogPoint end, std::uint64_t after) const {
+  while (end.batches > after) {
+    const auto last = batch(end.batches);
+    if (!last || last->point != end) return false;
+    end = last->previous;
+  }
+  return true;
+}
+
 // Returns the batch's value, once any file that it refers to is on disk.
 protocol::Frame Archive::store_value(const protocol::Batch& batch) const {
   if (!batch.has_large_run()) return with_hash(*batch.frame, batch.point.hash);

@@ -29,6 +29,10 @@ class Archive {
 
   /// The page ends before a batch whose file is missing.
   [[nodiscard]] Page read(const protocol::KeyRange& range) const;
+  /// Null if the archive lacks that batch, or its file.
+  [[nodiscard]] std::shared_ptr<const protocol::Batch> batch(std::uint64_t number) const;
+  /// Reads the batches after that many, and says whether they lead to `end`.
+  [[nodiscard]] bool leads_to(protocol::LogPoint end, std::uint64_t after) const;
   /// The first of its batches whose file has gone.
   [[nodiscard]] std::optional<protocol::LogPoint> find_missing_file() const;
   [[nodiscard]] Span span() const { return span_; }

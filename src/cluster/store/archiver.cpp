@@ -1,10 +1,12 @@
 #include "cluster/store/archiver.hpp"
 
+#include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 #include "cluster/store/etcd/backlog.hpp"
+#include "cluster/store/log_check.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -32,6 +34,8 @@ constexpr auto kAskTimeout = 400ms;
 constexpr std::uint64_t kPageBytes = 2 << 20;
 constexpr std::uint64_t kMinPageBatches = 4;
 constexpr std::uint64_t kMaxPageBatches = 256;
+constexpr std::uint64_t kCheckBytesPerRound = 16 << 20;
+constexpr const char* kSetAsideName = "unreadable-archive";
 
 Head head_of(const protocol::StoreReply& reply) { return protocol::decode_stored<Head>(reply.head); }
 
@@ -48,6 +52,14 @@ bool starts_at(const std::string& key, const std::vector<protocol::Frame>& value
 std::optional<BatchReference> reference_at(const std::string& key,
                                            const std::vector<protocol::Frame>& values) {
   return starts_at(key, values) ? BatchReference::parse(*values.front()) : std::nullopt;
+}
+
+std::unique_ptr<Archive> open_if_it_leads_to(const fs::path& folder, const protocol::LogPoint& end,
+                                             std::uint64_t after) try {
+  auto archive = std::make_unique<Archive>(folder);
+  return end.batches > after && archive->leads_to(end, after) ? std::move(archive) : nullptr;
+} catch (const std::runtime_error&) {
+  return nullptr;
 }
 
 }  // namespace
@@ -204,6 +216,7 @@ void Archiver::run() {
       lock.unlock();
       if (!archive_) {
         auto opened = std::make_shared<Archive>(folder_);
+        found_through_ = opened->span().through;
         const std::lock_guard opening(mutex_);
         archive_ = std::move(opened);
       }
@@ -238,11 +251,10 @@ void Archiver::set_aside(std::string_view why) {
   through_ = 0;
   health_.filled = false;
   fills_at_.reset();
-  // An earlier archive may hold the last copy of a batch, so none is ever replaced.
-  auto aside = folder_.parent_path() / "unreadable-archive";
-  for (int count = 2; fs::exists(aside); ++count)
-    aside.replace_filename(fmt::format("unreadable-archive-{}", count));
-  if (worth_keeping_ && fs::exists(folder_)) rename_durably(folder_, aside);
+  checked_ = 0;
+  searched_set_aside_ = false;
+  if (worth_keeping_ && fs::exists(folder_))
+    rename_durably(folder_, unused_name(folder_.parent_path() / kSetAsideName));
   fs::remove_all(folder_);
   worth_keeping_ = false;
   damage_.clear();
@@ -256,6 +268,7 @@ bool Archiver::copy() {
       (span.through == head.point.batches && span.hash != 0 && span.hash != head.point.hash)) {
     throw Malformed("it holds batches that etcd has lost");
   }
+  if (span.erased > head.erased) throw Malformed("it has dropped batches that the log still has");
   if (span.through < head.erased) {
     archive_->update(head.erased, {});
     return true;
@@ -272,15 +285,30 @@ bool Archiver::copy() {
     }
   }
   append(head.erased, batches);
+  bool has_unchecked = false;
   if (copy_missing_files()) {
     explain("");
     // Any batch that is yet to be copied may be a reference, whose file this disk has lost.
     if (!fills_at_) fills_at_ = head.point.batches;
-    if (through_ >= fills_at_) set_filled(true);
+    has_unchecked = !check_stored_batches();
+    if (through_ >= fills_at_ && !has_unchecked) set_filled(true);
   }
   const std::lock_guard lock(mutex_);
   kept_up_at_ = Clock::now();
-  return through_ < head.point.batches;
+  return has_unchecked || through_ < head.point.batches;
+}
+
+// Reads some more of what the archive held when it was opened, and returns whether that was the last. Once
+// this disk counts as a copy, the operator may replace another.
+bool Archiver::check_stored_batches() {
+  checked_ = std::max(checked_, archive_->span().erased);
+  for (std::uint64_t bytes = 0; checked_ < found_through_ && bytes < kCheckBytesPerRound; ++checked_) {
+    const auto page = archive_->read(protocol::batches_between(checked_, checked_ + 1));
+    if (page.frames.empty() && archive_->find_missing_file()) return false;
+    if (page.frames.empty()) throw Malformed("a batch in it is missing");
+    bytes += page.frames.front().size() + protocol::kBatchOverheadBytes;
+  }
+  return checked_ >= found_through_;
 }
 
 Batches Archiver::await_recent(const Head& head) {
@@ -330,11 +358,36 @@ void Archiver::copy_from_peers(const Head& head) {
     append(head.erased, std::exchange(page, {}));
     bytes = 0;
   });
-  if (!found) throw_missing(batch_key(after + 1));
+  if (!found && !copy_from_set_aside(head)) throw_missing(batch_key(after + 1));
   append(head.erased, page);
   // An archive that is nearly level is waited for. Otherwise each batch could leave etcd just ahead of it.
   const std::lock_guard lock(mutex_);
   if (Clock::now() - began < kKeepingUp) kept_up_at_ = Clock::now();
+}
+
+// An archive that was set aside for another log is of use again once the operator has put its own log back.
+bool Archiver::copy_from_set_aside(const Head& head) {
+  if (searched_set_aside_) return false;
+  const protocol::LogPoint end = last_evicted(client_, head.point);
+  searched_set_aside_ = true;
+  for (const std::string& name : list_directory(folder_.parent_path())) {
+    if (!name.starts_with(kSetAsideName)) continue;
+    const auto earlier = open_if_it_leads_to(folder_.parent_path() / name, end, archive_->span().through);
+    if (!earlier || earlier->span().through > head.point.batches) continue;
+    explain("copying the log from " + name);
+    searched_set_aside_ = false;  // A write may fail.
+    while (archive_->span().through < end.batches) {
+      Batches page;
+      std::uint64_t number = archive_->span().through;
+      for (std::uint64_t bytes = 0; number < end.batches && bytes < kPageBytes;
+           bytes += page.back()->frame->size()) {
+        if (!page.emplace_back(earlier->batch(++number))) throw Error(name + " changed while it was read");
+      }
+      append(head.erased, page);
+    }
+    return true;
+  }
+  return false;
 }
 
 // False if no peer gives one. The archive then goes on without it, until a trim has passed it.

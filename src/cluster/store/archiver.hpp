@@ -55,7 +55,9 @@ class Archiver {
   Batches await_recent(const protocol::Head& head);
   Batches read_etcd(const protocol::Head& head);
   void copy_from_peers(const protocol::Head& head);
+  bool copy_from_set_aside(const protocol::Head& head);
   bool copy_missing_files();
+  bool check_stored_batches();
   void append(std::uint64_t erased, const Batches& batches);
   void evict();
   void set_aside(std::string_view why);
@@ -86,6 +88,9 @@ class Archiver {
   etcd::Client client_;
   std::uint64_t page_batches_;
   std::optional<std::uint64_t> fills_at_;  // The head when etcd was first found to have the next batch.
+  std::uint64_t found_through_ = 0;        // Where the archive ended when it was opened.
+  std::uint64_t checked_ = 0;              // How far those batches have been read since.
+  bool searched_set_aside_ = false;
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
   std::uint64_t copied_bytes_ = 0;  // Since then.

@@ -109,7 +109,9 @@ class LocalStore : public Store {
   /// Returns the first column of each row.
   std::vector<protocol::Frame> run(const char* sql, std::initializer_list<std::string_view> arguments = {}) {
     sqlite3_stmt* statement = nullptr;
-    check(sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr));
+    // The statements are fixed, so only a damaged header or schema makes one invalid.
+    const int prepared = sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr);
+    check(prepared == SQLITE_ERROR ? SQLITE_CORRUPT : prepared);
     const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(statement, sqlite3_finalize);
     int place = 0;
     for (const auto argument : arguments) {

@@ -52,6 +52,11 @@ std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_
   }
 }
 
+protocol::LogPoint last_evicted(etcd::Client& client, const protocol::LogPoint& head) {
+  const auto held = client.transact({.read = batches_between(0, head.batches)}).values;
+  return held.empty() ? head : BatchReference::to(held.front()).previous;
+}
+
 bool is_log_lost(etcd::Client& client) {
   return !protocol::decode_stored<protocol::Head>(client.transact({}).head).losses.copies.empty();
 }

@@ -10,5 +10,7 @@ namespace gracetree::cluster {
 std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_alone);
 /// As etcd::Supervisor::IsLogLost.
 bool is_log_lost(etcd::Client& client);
+/// The end of the batches that have left etcd, of a log that reaches `head`.
+protocol::LogPoint last_evicted(etcd::Client& client, const protocol::LogPoint& head);
 
 }  // namespace gracetree::cluster

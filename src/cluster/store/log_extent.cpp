@@ -1,30 +1,22 @@
 #include "cluster/store/log_extent.hpp"
 
 #include "cluster/protocol/log/log_store.hpp"
-#include "cluster/protocol/wire/messages.hpp"
 #include "cluster/store/archive.hpp"
 #include "cluster/store/etcd/client.hpp"
 #include "cluster/store/etcd/database_file.hpp"
 #include "cluster/store/etcd/folder_names.hpp"
 #include "cluster/store/etcd/wal.hpp"
+#include "cluster/store/log_check.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-// Each batch holds the hash of the one before.
 bool has_batches(const fs::path& folder, std::uint64_t after, protocol::LogPoint through) {
   if (through.batches <= after) return true;
   if (!fs::exists(folder)) return false;
   const Archive archive(folder);
-  if (archive.span().through < through.batches) return false;
-  while (through.batches > std::max(after, archive.span().erased)) {
-    const auto page = archive.read(protocol::batches_between(through.batches - 1, through.batches));
-    if (page.frames.empty()) return false;
-    const auto batch = protocol::open_batch(protocol::share(std::string(page.frames.front())));
-    if (batch->point != through) return false;
-    through = batch->previous;
-  }
-  return true;
+  return archive.span().through >= through.batches &&
+         archive.leads_to(through, std::max(after, archive.span().erased));
 }
 
 bool has_entries(const fs::path& home, std::uint64_t entries) {
@@ -39,9 +31,8 @@ bool has_entries(const fs::path& home, std::uint64_t entries) {
 std::optional<LogExtent> LogExtent::ask(const Config& config, MemberIndex coordinator) try {
   etcd::Client client(config, coordinator, coordinator);
   const auto head = protocol::decode_stored<protocol::Head>(client.transact({}).head);
-  const auto held = client.transact({.read = protocol::batches_between(0, head.point.batches)}).values;
-  return LogExtent{head.erased, held.empty() ? head.point : BatchReference::to(held.front()).previous,
-                   head.point.batches, client.status().applied};
+  return LogExtent{head.erased, last_evicted(client, head.point), head.point.batches,
+                   client.status().applied};
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }

@@ -10,6 +10,7 @@
 #include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
+#include "cluster/store/etcd/folder_names.hpp"
 #include "cluster/store/etcd/spent_files.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -17,7 +18,6 @@ namespace {
 
 /// etcd preallocates two log files of 64 MB.
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
-constexpr std::size_t kNameDigits = 16;
 constexpr const char* kAncestryFile = "ancestry";
 
 std::istringstream text_of(const fs::path& file) {
@@ -108,7 +108,7 @@ void Disk::abandon() {
 }
 
 void Disk::set_aside(const fs::path& folder, std::string_view why) const {
-  const auto aside = unused_name(home_ / ("damaged-" + folder.filename().string()));
+  const auto aside = unused_name(home_ / (kSetAsidePrefix + folder.filename().string()));
   log_.warn("{}; its folder is kept as {}", why, aside.string());
   rename_durably(folder, aside);
 }
@@ -133,7 +133,7 @@ void Disk::prepare_cold_restart(Generation generation) {
 }
 
 void Disk::start_afresh() {
-  const auto folder = home_ / fmt::format("{:0{}x}", random_id(), kNameDigits);
+  const auto folder = home_ / fmt::format("{:0{}x}", random_id(), kFolderNameDigits);
   make_directory(folder);
   hold(folder);
 }
@@ -217,17 +217,7 @@ std::optional<Seal> Disk::take_seal(LogEnd end) const {
   return Seal{witness, Token{token}};
 }
 
-std::vector<fs::path> Disk::folders() const {
-  std::vector<fs::path> found;
-  for (const auto& entry : fs::directory_iterator(home_)) {
-    const std::string name = entry.path().filename();
-    if (name.size() == kNameDigits && name.find_first_not_of("0123456789abcdef") == std::string::npos &&
-        entry.is_directory()) {
-      found.push_back(entry.path());
-    }
-  }
-  return found;
-}
+std::vector<fs::path> Disk::folders() const { return member_folders(home_); }
 
 fs::path Disk::beside(std::string_view suffix) const { return home_.string().append(suffix); }
 
