@@ -18,6 +18,8 @@ namespace {
 
 /// etcd preallocates two log files of 64 MB.
 constexpr std::uintmax_t kSpaceToStart = 160 << 20;
+/// A folder that has run has one of them.
+constexpr std::uintmax_t kSpaceToResume = 96 << 20;
 constexpr const char* kAncestryFile = "ancestry";
 
 std::istringstream text_of(const fs::path& file) {
@@ -60,11 +62,12 @@ bool leads_to(const fs::path& path, const File& file) {
 
 Disk::Disk(fs::path home, spdlog::logger& log) : home_(std::move(home)), log_(log) { make_directory(home_); }
 
-void Disk::require_space() const {
+void Disk::require_space(Start start) const {
+  const auto needed = start == Start::kInPlace ? kSpaceToResume : kSpaceToStart;
   make_directory(home_);
-  if (fs::space(home_).available >= kSpaceToStart) return;
+  if (fs::space(home_).available >= needed) return;
   for (const auto& folder : folders()) remove_spent_files(folder);
-  if (fs::space(home_).available < kSpaceToStart)
+  if (fs::space(home_).available < needed)
     throw Error("the disk is too full to start etcd in " + home_.string());
 }
 

@@ -18,8 +18,10 @@ class Disk {
  public:
   Disk(fs::path home, spdlog::logger& log);
 
-  /// Throws Error if etcd would run out of space as it starts.
-  void require_space() const;
+  enum class Start : std::uint8_t { kAny, kInPlace };
+  /// While etcd is stopped: throws Error if it would run out of space as it starts, even without its spent
+  /// files.
+  void require_space(Start start) const;
   /// While etcd is stopped: holds the most advanced folder that has voted, if any, and deletes learners'.
   /// Takes away the seal, which it returns.
   DiskSummary inspect();

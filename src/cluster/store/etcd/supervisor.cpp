@@ -348,7 +348,7 @@ ActionResult Supervisor::perform(const Action& action) {
         process_.stop();
         wants_tidy_ = false;
         process_.require_startable();
-        disk_.require_space();
+        disk_.require_space(Disk::Start::kAny);
         result.disk = disk_.inspect();
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
@@ -475,7 +475,7 @@ bool Supervisor::stop_in_place() {
   process_.stop();
   if (!disk_.is_whole()) return false;
   process_.require_startable();
-  disk_.require_space();
+  disk_.require_space(Disk::Start::kInPlace);
   return true;
 }
 
