@@ -1,7 +1,8 @@
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 
-gracetree_add_test(cluster_etcd_in_place_test SOURCES ancestry_test.cpp election_test.cpp in_place_test.cpp restart_test.cpp
+gracetree_add_test(cluster_etcd_in_place_test SOURCES ancestry_test.cpp database_file_test.cpp
+                   election_test.cpp in_place_test.cpp restart_test.cpp
                    LIBRARIES gracetree_cluster spdlog::spdlog OpenSSL::SSL PROCESSORS 2)
 
 # The simulator of etcd's restart, and copies of it with a bug planted in the decisions. Such a test passes only if

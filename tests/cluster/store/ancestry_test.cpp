@@ -64,6 +64,13 @@ TEST_F(EtcdAncestry, AFolderIsSupersededOnlyUpToWhereTheNextGenerationBegan) {
   EXPECT_FALSE(supersedes(wednesday_.ancestry, {.end = restored_.end, .ancestry = restored_.ancestry}));
 }
 
+TEST_F(EtcdAncestry, ALogThatWasBegunOnEmptyDisksIgnoresAWholeOne) {
+  const DiskSummary disk{.end = wednesday_.end, .ancestry = wednesday_.ancestry};
+  EXPECT_TRUE(ignores(restarted({}, 9).ancestry, disk));
+  EXPECT_FALSE(ignores(restored_.ancestry, disk));
+  EXPECT_FALSE(ignores(restored_.ancestry, {}));
+}
+
 TEST_F(EtcdAncestry, NoDamageGivesAnotherList) {
   const std::string sound = encode_ancestry(wednesday_.ancestry);
   std::string_view in = sound;

@@ -351,14 +351,14 @@ Action RestartMachine::propose_cold_restart(const std::array<PeerState, kCoordin
 }
 
 // The quorum that a peer claimed earlier is not of this generation.
-Action RestartMachine::record(Coordinator proposer, Ancestry ancestry) {
+Action RestartMachine::record(Coordinator proposer, const Ancestry& ancestry) {
   disk_.seal.reset();
   via_.reset();
   return {.kind = Kind::kRecord,
           .via = proposer,
           .generation = ancestry.back().generation,
           .end = disk_.end,
-          .ancestry = std::move(ancestry)};
+          .ancestry = ancestry};
 }
 
 // Removes this coordinator's former member. etcd allows one learner at a time, so this also waits for any

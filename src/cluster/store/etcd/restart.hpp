@@ -175,7 +175,7 @@ class RestartMachine {
   Action wait(const Observation& seen);
   Action agree_on_cold_restart(const Observation& seen);
   Action propose_cold_restart(const std::array<PeerState, kCoordinators>& disks, std::int64_t wall_ms);
-  Action record(Coordinator proposer, Ancestry ancestry);
+  Action record(Coordinator proposer, const Ancestry& ancestry);
   [[nodiscard]] PeerState full_state() const;
   Action make_room(const Observation& seen);
   Action learn(const Observation& seen);

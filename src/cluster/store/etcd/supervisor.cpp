@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/io/thread.hpp"
+#include "cluster/store/etcd/database_file.hpp"
 #include "cluster/store/etcd/redial.hpp"
 #include "cluster/store/etcd/spent_files.hpp"
 
@@ -416,8 +417,13 @@ void Supervisor::start_alone(Generation generation) {
     disk_.inspect();
   }
   disk_.prepare_cold_restart(generation);
-  launch_alone(Launch::Mode::kAlone);
-  refuse_if_damaged();
+  try {
+    launch_alone(Launch::Mode::kAlone);
+  } catch (const Error&) {
+    if (!process_.running()) refuse_if_damaged(find_damage_in_database_file(disk_.folder()));
+    throw;
+  }
+  refuse_if_damaged(find_damage_(*clients_[self_], true));
   auto& local = *clients_[self_];
   update_address(local.members(), local.status().id);
   // A lone member is sent no snapshot.
@@ -428,8 +434,7 @@ void Supervisor::start_alone(Generation generation) {
 }
 
 // The others would copy the damage. This disk counts as a lost one, unless that would make two.
-void Supervisor::refuse_if_damaged() {
-  const std::string damage = find_damage_(*clients_[self_], true);
+void Supervisor::refuse_if_damaged(const std::string& damage) {
   if (damage.empty()) return;
   process_.stop();
   const auto peers = ask_peers(kStartPatience);

@@ -66,7 +66,7 @@ class Supervisor {
   bool is_stranded();
   ActionResult perform(const Action& action);
   void start_alone(Generation generation);
-  void refuse_if_damaged();
+  void refuse_if_damaged(const std::string& damage);
   void watch_for_damage();
   void launch_alone(Launch::Mode mode);
   bool stop_in_place();

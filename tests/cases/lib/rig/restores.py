@@ -6,7 +6,7 @@ import time
 
 from rig.archives import await_level_archives
 from rig.core import gt
-from rig.disks import COORDINATORS, generate, kill, lose_memory
+from rig.disks import generate, kill, lose_memory
 from rig.system import listed, rule
 
 
