@@ -16,4 +16,4 @@ it is still reading. The look goes on. An exit stops it at the next read. The pr
 **Test** A case, in which the list does not answer until the host has joined;
 `ProofOfRestart.ADomainIsKnownByItsIdWhateverFileHasItsNumbersNow` for the exit; and `ProofOfRestart.AShiftingListThatLacksTheOwnLockIsSoonGivenUp`.
 
-**Since then** [The list is no longer read](proof-by-lock-list-outlasts-tests.md), and these tests have gone with it.
+**Since then** [The list is no longer read](proof-by-lock-list-outlasts-tests.md), and these tests have gone with it. `tests/cases/members/slow-proof-delays-join` holds up a look in another way.

@@ -1,8 +1,13 @@
 // `gracetree segments`: lists domains' segments, removes abandoned ones, and vouches for one in doubt.
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <iostream>
 #include <memory>
 
 #include "cli/command.hpp"
+#include "cluster/agent/fencing/evidence.hpp"
+#include "cluster/agent/identity/ownership.hpp"
 #include "gracetree/domain.hpp"
 #include "observe/json.hpp"
 #include "observe/text.hpp"
@@ -20,9 +25,35 @@ struct SegmentsArguments {
   bool json = false;
 };
 
+struct MembersDomain {
+  std::filesystem::path folder;
+  DomainId id;
+};
+
+// Nothing for a domain that cannot be read, or whose folder is not this user's.
+std::optional<MembersDomain> find_member(const std::string& name,
+                                         const std::filesystem::path& directory) try {
+  const auto domain = Domain::open(name, {.directory = directory, .create = false, .housekeeping = false});
+  const auto folder = cluster::folder_of(domain);
+  struct stat status {};
+  if (!folder || ::stat(folder->c_str(), &status) != 0 || status.st_uid != ::geteuid()) return std::nullopt;
+  return MembersDomain{*folder, domain.id()};
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// Spares the member's next agent a proof that it may be unable to make.
+void note_removal(const MembersDomain& member) try {
+  cluster::note_destroyed(member.folder, member.id);
+} catch (const cluster::Error& error) {
+  std::cout << error.what() << "; the next agent must prove by itself that its domain is gone\n";
+}
+
 bool remove_if_abandoned(const SegmentInfo& segment, const std::filesystem::path& directory) {
+  const auto member = segment.in_use ? std::nullopt : find_member(segment.name, directory);
   if (!Domain::remove_if_abandoned(segment.name, directory)) return false;
   std::cout << "removed " << segment.name << " (" << observe::size_text(segment.resident_bytes) << ")\n";
+  if (member) note_removal(*member);
   return true;
 }
 

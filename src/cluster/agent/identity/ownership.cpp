@@ -146,6 +146,11 @@ void check_domain(const Domain& domain, const Config& config, MemberIndex member
   if (has_data && ResumeState::find(domain) == nullptr) refuse(self, kHasOwnData);
 }
 
+std::optional<fs::path> folder_of(const Domain& domain) {
+  const auto* binding = FolderBinding::find(domain);
+  return binding != nullptr ? std::optional<fs::path>(binding->path.data()) : std::nullopt;
+}
+
 std::optional<std::string> close_earlier_domain(const Domain& domain, const Config& config,
                                                 MemberIndex member) {
   if (ResumeState::find(domain) == nullptr) return "is no member's";

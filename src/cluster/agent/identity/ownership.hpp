@@ -17,6 +17,9 @@ std::optional<std::string> other_owner(const Domain& domain, const Config& confi
 void check_domain(const Domain& domain, const Config& config, MemberIndex member,
                   std::string_view application, bool has_data);
 
+/// The folder of the member whose agent last used the domain, if any has.
+std::optional<fs::path> folder_of(const Domain& domain);
+
 /// Stops a domain that this member has used from admitting readers. If it may not, says whose the domain is.
 std::optional<std::string> close_earlier_domain(const Domain& domain, const Config& config,
                                                 MemberIndex member);

@@ -1,7 +1,7 @@
 /* A defer queue whose automatic reclaiming is off (trigger_reclaim_limit above size), as DPDK documents it.
  *
- * "lock": the writer enqueues under its table's lock, which the free function takes too, and reclaims outside it.
- * "pair": one thread enqueues and one reclaims, on a single-producer, single-consumer queue. */
+ * "lock": the writer enqueues under its table's lock, which the free function takes too, and reclaims outside
+ * it. "pair": one thread enqueues and one reclaims, on a single-producer, single-consumer queue. */
 #include <errno.h>
 #include <pthread.h>
 #include <rte_eal.h>
@@ -20,8 +20,10 @@ static atomic_uchar frees[kEntries];
 static atomic_uint self_deadlocks, all_enqueued, freed;
 
 static void free_under_lock(void* p, void* e, unsigned n) {
-  if (pthread_mutex_lock(&table) == EDEADLK) ++self_deadlocks;
-  else pthread_mutex_unlock(&table);
+  if (pthread_mutex_lock(&table) == EDEADLK)
+    ++self_deadlocks;
+  else
+    pthread_mutex_unlock(&table);
 }
 
 static void count_free(void* p, void* e, unsigned n) { ++frees[*(uint32_t*)e], ++freed; }
@@ -34,16 +36,21 @@ static void* reclaimer(void* unused) {
 
 int main(int argc, char** argv) {
   const int pair = strcmp(argv[1], "pair") == 0, never_full = getenv("CONTROL") && atoi(getenv("CONTROL"));
-  char* eal[] = {"eal", "--no-huge", "--no-pci", "--no-shconf", "--no-telemetry", "-m", "64", "--log-level=*:crit"};
+  char* eal[] = {"eal", "--no-huge", "--no-pci",          "--no-shconf", "--no-telemetry",
+                 "-m",  "64",        "--log-level=*:crit"};
   cpu_set_t cores;
   sched_getaffinity(0, sizeof cores, &cores);
   if (rte_eal_init(sizeof eal / sizeof *eal, eal) < 0) return 2;
   sched_setaffinity(0, sizeof cores, &cores);
   struct rte_rcu_qsbr* v = rte_zmalloc(NULL, rte_rcu_qsbr_get_memsize(4), 64);
   if (rte_rcu_qsbr_init(v, 4) != 0) return 2;
-  const struct rte_rcu_qsbr_dq_parameters parameters = {
-      .name = "queue", .flags = pair ? RTE_RCU_QSBR_DQ_MT_UNSAFE : 0, .size = kSize, .esize = 4,
-      .trigger_reclaim_limit = kSize + 1, .free_fn = pair ? count_free : free_under_lock, .v = v};
+  const struct rte_rcu_qsbr_dq_parameters parameters = {.name = "queue",
+                                                        .flags = pair ? RTE_RCU_QSBR_DQ_MT_UNSAFE : 0,
+                                                        .size = kSize,
+                                                        .esize = 4,
+                                                        .trigger_reclaim_limit = kSize + 1,
+                                                        .free_fn = pair ? count_free : free_under_lock,
+                                                        .v = v};
   if ((queue = rte_rcu_qsbr_dq_create(&parameters)) == NULL) return 2;
 
   if (!pair) {
