@@ -1,0 +1,113 @@
+"""A cluster with a server of the remote API on each host, and a link to a server that a case can hold up."""
+import contextlib
+import importlib
+import os
+import socket
+import subprocess
+import sys
+import threading
+
+from rig.core import gt, need, rule_lines, until
+from rig.members import COORDINATORS, agent, joined, line, spawn, write_cluster
+
+sys.path.append(os.path.join(os.environ["PREFIX"], "share/gracetree/python"))
+os.environ["PYTHONPATH"] += os.pathsep + sys.path[-1]
+gracetree = importlib.import_module("gracetree")
+
+
+def serve(host, listen="127.0.0.1:0", prefix=()):
+    """Returns the process and its address."""
+    server = spawn("server", *prefix, "gracetree", "serve", "--listen", listen, "--host", host, stdout=subprocess.PIPE)
+    said = line(server, 60)
+    need("serving" in said, "no server")
+    return server, said.split()[2].rstrip(",")
+
+
+def through(address, client="detector", timeout=60):
+    return "--server", address, "--credentials", client, "--table", "ddos", "--timeout", timeout
+
+
+def start(*words, stdout=subprocess.PIPE):
+    return spawn("command", "gracetree", *words, stdin=subprocess.PIPE, stdout=stdout)
+
+
+def send(stream, edit):
+    """Gives a running `rules apply` an edit, and returns its verdict."""
+    print(edit, file=stream.stdin, flush=True)
+    return line(stream, 120)
+
+
+def rules(host="host0"):
+    return rule_lines(gt("rules", "list", "--table", "ddos", "--host", host, "--timeout", 60, show=False).stdout)
+
+
+def failure_of(call, *arguments):
+    """The text of the client's error, or "" if the call works."""
+    try:
+        call(*arguments)
+    except gracetree.Error as error:
+        return str(error)
+    return ""
+
+
+class Served:
+    """The client `detector` may write the table `ddos`, and `boss` administers."""
+
+    def __init__(self, hosts=1, **settings):
+        coordinators = COORDINATORS[:1 if hosts == 1 else 3]
+        write_cluster(hosts, len(coordinators), **settings)
+        names = [f"host{each}" for each in range(hosts)]
+        self.agents = {name: agent(name) for name in (*coordinators, *names)}
+        joined(*names, seconds=60)
+        gt("tables", "create", "ddos", "--wait", "--timeout", 60)
+        gt("certificates", "client", "detector", "--write", "ddos", "--out", "detector", show=False)
+        gt("certificates", "client", "boss", "--admin", "--out", "boss", show=False)
+        self.servers, self.addresses = zip(*map(serve, names))
+        self.address = ",".join(self.addresses)
+
+    def connect(self, timeout=60):
+        return gracetree.Client(self.address, "detector", "ddos", timeout=timeout)
+
+    def revoke(self, client):
+        gt("certificates", "revoke", client)
+        until(lambda: "revoked" in gt("rules", "revision", *through(self.address, client), ok=False, show=False).stderr,
+              60, "the server learns of the revocation")
+
+
+class Relay:
+    """Carries one connection to a server. The server never hears that the client has gone."""
+
+    def __init__(self, target, passes=float("inf")):
+        self.passes = passes  # The client's bytes past this many are held.
+        self.held = b""
+        self.drops_answer = lambda: False  # It is asked before each piece that goes to the client.
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._target = target.split(":")
+        self.address = "%s:%d" % self._listener.getsockname()
+        threading.Thread(target=self._carry_requests, daemon=True).start()
+
+    def release(self):
+        with contextlib.suppress(OSError):
+            self._server.sendall(self.held)
+
+    def close(self):
+        with contextlib.suppress(OSError):
+            self._server.shutdown(socket.SHUT_RDWR)
+
+    def _carry_requests(self):
+        client = self._listener.accept()[0]
+        self._listener.close()
+        self._server = socket.create_connection(self._target)
+        threading.Thread(target=self._carry_answers, args=(client,), daemon=True).start()
+        with contextlib.suppress(OSError):
+            while data := client.recv(1 << 16):
+                self.passes -= len(data)
+                if self.passes < 0:
+                    self.held += data
+                else:
+                    self._server.sendall(data)
+
+    def _carry_answers(self, client):
+        with contextlib.suppress(OSError):
+            while (data := self._server.recv(1 << 16)) and not self.drops_answer():
+                client.sendall(data)
