@@ -15,9 +15,12 @@ cluster::ClientRights Callers::rights_of(std::string_view pem) {
   revocations_.refresh();
   if (revocations_.covers(*certificate))
     throw Stranger("the certificate of client " + rights->name + " is revoked");
+  // A shortage of descriptors says nothing about the client.
+  const auto authorities = x509::read_certificates(config_.credentials_of(host_).authority);
+  if (authorities.empty()) throw cluster::Error("the server cannot read its ca.crt");
   const auto signed_it = [&](const auto& authority) { return x509::is_signed_by(*certificate, *authority); };
   if (x509::expiry(*certificate) < std::chrono::system_clock::now() ||
-      std::ranges::none_of(x509::read_certificates(config_.credentials_of(host_).authority), signed_it))
+      std::ranges::none_of(authorities, signed_it))
     throw Stranger("the certificate has expired, or is of a former authority");
   return rights_.emplace(pem, *rights).first->second;
 }

@@ -54,13 +54,14 @@ Call::~Call() {
 }
 
 void Call::require_wanted() {
+  if (context_.IsCancelled()) lose_client();
   try {
     calls_.callers_.rights_of(certificate_);
   } catch (const Stranger&) {
     stop_.request_stop();
     throw;
   }
-  if (stop_.stop_requested() || context_.IsCancelled()) lose_client();
+  if (stop_.stop_requested()) lose_client();
 }
 
 void Call::lose_client() {

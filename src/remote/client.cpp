@@ -114,7 +114,7 @@ class GrpcClient final : public Client {
           const v1::Answers out = answers_for(batch, false);
           numbers.assign(out.numbers().begin(), out.numbers().end());
         },
-        Family::kAny, packets, stdout);
+        answers_for({}, false).only_ipv4() ? Family::kIpv4 : Family::kAny, packets, stdout);
   }
 
   void watch(std::optional<std::uint64_t> after, const Watcher& watcher) override {

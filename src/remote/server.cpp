@@ -22,6 +22,8 @@ using grpc::ServerContext;
 using grpc::StatusCode;
 
 constexpr auto kWaitSlice = 200ms;
+// Watches poll. Each makes their pause this much longer, so that together they take a part of a core.
+constexpr auto kPauseForEachWatch = 200us;
 constexpr auto kBeatPeriod = 250ms;
 
 std::chrono::steady_clock::time_point deadline_of(const v1::Scope& scope) {
@@ -151,6 +153,7 @@ class Server final : public v1::Rules::Service {
         out->add_numbers(line.key.number);
         if (in->whole_rules()) out->add_rules(line.key.number != 0 ? format_rule_line(line) : "");
       }
+      if (packets.empty()) out->set_only_ipv4(service->families() == Family::kIpv4);
       name_table(*out, *service);
     });
   }
@@ -299,7 +302,7 @@ class Server final : public v1::Rules::Service {
     const TableId id = service->table().id();
     service.reset();
     bool begun = false;
-    changes.follow([&](std::uint64_t revision, std::span<const service::PrintedChange> printed) {
+    const auto send = [&](std::uint64_t revision, std::span<const service::PrintedChange> printed) {
       call.require_wanted();
       if (begun && printed.empty()) host_.require_current();
       begun = true;
@@ -308,7 +311,8 @@ class Server final : public v1::Rules::Service {
       out.set_table_id(id);
       for (const service::PrintedChange& change : printed) fill(*out.add_events(), change);
       return writer.Write(out);
-    });
+    };
+    changes.follow(send, [counted = watches_] { return counted.use_count() * kPauseForEachWatch; });
   }
 
   const std::filesystem::path file_;
@@ -318,6 +322,7 @@ class Server final : public v1::Rules::Service {
   // Each lookup takes one of the domain's processors, which the host's own readers need.
   std::array<std::mutex, 16> lookup_turns_;
   std::atomic<std::size_t> lookups_ = 0;
+  const std::shared_ptr<void> watches_ = std::make_shared<char>();  // Each watch holds a copy.
   std::mutex adding_hosts_;
 };
 

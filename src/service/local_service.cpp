@@ -8,6 +8,7 @@
 #include "classifier/table/timed_section.hpp"
 #include "classifier/text/input.hpp"
 #include "classifier/text/print_answers.hpp"
+#include "host/os/clock.hpp"
 #include "service/service.hpp"
 
 namespace gracetree::service {
@@ -97,6 +98,10 @@ class LocalService final : public HostService {
     if (!table.exists()) refuse_table(name_);
     return lines;
   }
+  Family families() override {
+    Processor processor(client_.table().domain(), processor_name());
+    return families_of(client_.table(), processor, timeout_);
+  }
   void print_answers(const std::filesystem::path& packets) override {
     Processor processor(client_.table().domain(), processor_name());
     classifier::print_answers(client_.table(), processor, packets, stdout, timeout_);
@@ -140,13 +145,21 @@ std::vector<TableInfo> HostService::tables_here() {
   return list_tables(Domain::open(table().domain().name(), {.create = false, .housekeeping = false}));
 }
 
-void OpenWatch::follow(const Service::Watcher& watcher) const {
+void OpenWatch::follow(const Service::Watcher& watcher,
+                       const std::function<std::chrono::microseconds()>& pause) const {
   constexpr std::size_t kEditsAtOnce = 256;
+  const auto await_change = [&] {
+    const auto deadline = std::chrono::steady_clock::now() + 200ms;
+    for (;; host::sleep_for(std::max(5000us, pause ? pause() : 0us))) {
+      std::optional<WatchedChange> change = changes->next(0ms);
+      if (change || std::chrono::steady_clock::now() >= deadline) return change;
+    }
+  };
   std::uint64_t through = after;
   for (std::vector<PrintedChange> ready; watcher(through, ready);) try {
       ready.clear();
       for (std::size_t edits = 0; edits < kEditsAtOnce; edits += 1 + ready.back().edits.size()) {
-        std::optional<WatchedChange> change = changes->next(ready.empty() ? 200ms : 0ms);
+        std::optional<WatchedChange> change = ready.empty() ? await_change() : changes->next(0ms);
         if (!change) break;
         through = ready.emplace_back(printed(*std::move(change))).revision;
       }

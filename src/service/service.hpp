@@ -78,8 +78,9 @@ struct OpenWatch {
   std::unique_ptr<classifier::RuleWatch> changes;
   std::uint64_t after = 0;
 
-  // As Service::watch() does.
-  void follow(const Service::Watcher& watcher) const;
+  // As Service::watch() does. `pause` may lengthen the time between two looks at a quiet table.
+  void follow(const Service::Watcher& watcher,
+              const std::function<std::chrono::microseconds()>& pause = {}) const;
 };
 
 class HostService : public Service {
@@ -88,6 +89,8 @@ class HostService : public Service {
   const classifier::Table& table() { return client().table(); }
   // As this host has them now.
   std::vector<classifier::TableInfo> tables_here();
+  // As classifier::families_of().
+  virtual classifier::Family families() = 0;
   virtual OpenWatch open_watch(std::optional<std::uint64_t> after) = 0;
   void watch(std::optional<std::uint64_t> after, const Watcher& watcher) final {
     open_watch(after).follow(watcher);

@@ -96,6 +96,19 @@ class Commands(Fleet):
         self.assertEqual(run("rules", "revision", "--table", "more", "--host", "new", "--timeout", "60"), "0\n")
         run("down", "--erase")
 
+    def test_a_capture_with_cut_ipv6_headers_is_read_as_locally(self):
+        packet = ipv6_packet(17, bytes(8))
+        Path("cut.pcap").write_bytes(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 30, 101) +
+                                     struct.pack("<IIII", 0, 0, 30, len(packet)) + packet[:30])
+        for rule, answer in (("dst 10.0.0.0/8", "^0\n$"), ("dst 2001:db8::/32", "^exit 2")):
+            self.remote("load", "-", "--wait", text=rule + "\n")
+            self.assertRegex(run("rules", "lookup", "cut.pcap", "--table", "ddos"), answer)
+            self.assertRegex(self.remote("lookup", "cut.pcap"), answer)
+
+    def test_text_that_is_not_utf8_is_a_mistake(self):
+        self.assertRegex(self.remote("insert", "1", "any", "--author", b"\xe9"), "^exit 2: .*an author is")
+        self.assertRegex(run("tables", "create", b"\xe9", *self.as_client("boss")), "^exit 2: .*a table's name")
+
 
 class Rights(Fleet):
     def test_a_client_changes_only_its_tables_until_it_is_revoked(self):
@@ -202,6 +215,13 @@ class Failover(Fleet):
             self.assertEqual(run("settings", "set", "fanout", later, *self.as_client("boss")), "fanout = 9\n")
             self.assertRaisesRegex(Exception, "another version", link.call, "SetSetting", delayed)
             self.assertEqual(link.call("GetSettings", message("Scope", **link.scope)).values["fanout"], "9")
+
+    def test_a_delayed_setting_cannot_follow_a_local_one_that_changes_no_value(self):
+        link = self.link("boss")
+        version = link.call("GetSettings", message("Scope", **link.scope)).version
+        self.assertEqual(run("settings", "set", "reclaim", "cluster"), "reclaim = cluster\n")
+        delayed = message("SettingRequest", scope=link.scope, key="reclaim", value="host", version=version)
+        self.assertRaisesRegex(Exception, "another version", link.call, "SetSetting", delayed)
 
     def test_an_ended_session_changes_nothing_through_any_server(self):
         link = self.link("boss")

@@ -12,16 +12,12 @@
 #include "classifier/text/input.hpp"
 
 namespace gracetree::classifier {
-namespace {
 
-// The families that the table's rules may match.
 Family families_of(const Table& table, Processor& processor, std::chrono::milliseconds timeout) {
   const TimedSection section(processor, timeout);
   const Index index = table.index();
   return index && index.has_wide_rules() ? Family::kAny : Family::kIpv4;
 }
-
-}  // namespace
 
 std::uint64_t print_answers(const Table& table, Processor& processor, const std::filesystem::path& packets,
                             std::FILE* out, std::chrono::milliseconds timeout) {

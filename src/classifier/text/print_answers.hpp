@@ -9,6 +9,9 @@
 
 namespace gracetree::classifier {
 
+// The families that the table's rules may match.
+Family families_of(const Table& table, Processor& processor, std::chrono::milliseconds timeout);
+
 // Prints a line for each record of a trace or capture: the number of its rule, or 0. No input or output
 // happens inside a read section. If a record is bad, the lines before it are printed and InputError is
 // thrown. Frames that are not classified are counted on standard error. Returns the number of records.

@@ -191,9 +191,9 @@ gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const cha
 bool gracetree_rules_tables(gracetree_rules* rules, void (*table)(const char* name, void* context),
                             void* context) {
   return c_api::or_zero([&] {
-    rules->client.cluster().wait_until_joined(rules->timeout);
+    const bool joined = rules->client.cluster().wait_until_joined(rules->timeout);
     const Domain domain = Domain::open(rules->domain, {.create = false, .housekeeping = false});
-    if (!domain.membership().admits_readers())
+    if (!joined || !domain.membership().admits_readers())
       throw Error("this host has not joined the cluster, so its tables may be stale; see `gracetree status`");
     for (const TableInfo& each : list_tables(domain)) table(each.name.c_str(), context);
     return true;

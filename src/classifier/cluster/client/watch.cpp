@@ -120,10 +120,16 @@ class RuleWatch::Impl {
 
   bool stays_out() const try {
     if (source_->table.domain().membership().state != Membership::State::left) return false;
-    cluster::Session agent(config_, config_.index_of(member_.name), {});
-    return agent.wait(10 * kPoll,
-                      [](const auto& view) { return view.membership == Membership::State::left; });
+    asio::io_context io;
+    return cluster::connect_to_agent(io, config_.directory_of(config_.index_of(member_.name))).has_value();
   } catch (const std::exception&) {
+    return false;
+  }
+
+  // Then the host has no other domain, and opening one to see costs far more.
+  bool is_current() const try {
+    return cluster::Staleness(source_->table.domain()).get().value_or(1s) < 1s;
+  } catch (const cluster::Error&) {
     return false;
   }
 
@@ -132,6 +138,7 @@ class RuleWatch::Impl {
     if (Clock::now() - looked_at_ < kLookForNewDomain) return;
     looked_at_ = Clock::now();
     require_member();
+    if (is_current()) return;
     std::optional<Table> table;
     try {
       const Domain domain = Domain::open(member_.domain, {.create = false, .housekeeping = false});
