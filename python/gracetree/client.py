@@ -19,7 +19,6 @@ MOST_CHANGE_BYTES = 62 << 20  # A message has 64 MiB.
 TOO_LARGE = Receipt("refused", reason="the change's record is too long; make it in parts")
 
 KEYWORD = re.compile(r"\ufeff?\s*(begin|commit)\b", re.IGNORECASE)
-NO_EDIT = re.compile(r"\ufeff?\s*(#[^\r\n]*[\r\n]*)?")
 
 
 def in_batches(changes: Iterable[Any]) -> list[Any]:
@@ -65,13 +64,12 @@ class Client:
     def apply(self, changes: Iterable[str | Sequence[str]]) -> list[Receipt]:
         """Makes many changes in order, without waiting for each. A change is one edit, or a list of them.
 
-        An edit may be a line of a file. Blank lines and comments are left out, and have no receipts.
+        An edit may be a line of a file. A blank line or a comment by itself is a change that does nothing.
         """
-        listed = [each for each in changes if not (isinstance(each, str) and NO_EDIT.fullmatch(each))]
+        listed = list(changes)
         if isinstance(changes, str) or any(isinstance(each, str) and KEYWORD.match(each) for each in listed):
             raise ValueError("give a list of changes, with the edits of one change as a list and not after `begin`")
-        return self._apply([{"edits": [each] if isinstance(each, str) else itertools.filterfalse(NO_EDIT.fullmatch, each)}
-                            for each in listed])
+        return self._apply([{"edits": [each] if isinstance(each, str) else each, "skip_blanks": True} for each in listed])
 
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
@@ -102,7 +100,7 @@ class Client:
         numbers: list[int] = []
         for start in range(0, len(packets), PACKETS_IN_CALL):
             some = [{"text": text} for text in packets[start:start + PACKETS_IN_CALL]]
-            numbers += self._look_up(some)
+            numbers += self._ask_current("LookUp", message("LookUpRequest", scope=self._link.scope, packets=some)).numbers
         return numbers
 
     def watch(self, after_revision: int | None = None) -> Iterator[Event]:
@@ -117,7 +115,7 @@ class Client:
             stream = self._link.call("Watch", request)
             first = next(stream)
             request.after_revision, request.table_id = first.revision, first.table_id
-            self._link.scope.setdefault("table_id", first.table_id)
+            self._link.use_table(first.table_id)
             return stream
 
         def resume() -> tuple[Any, list[Any]]:
@@ -142,8 +140,7 @@ class Client:
         return events(self._link.ask(begin), [])
 
     def counters(self) -> Counters:
-        answer = self._ask("ReadCounters")
-        self._link.bind(answer)
+        answer = self._ask_current("ReadCounters", message("Scope", **self._link.scope))
         return Counters([value_of(Count, count) for count in answer.rules], list(answer.missing_hosts))
 
     def tables(self) -> list[Table]:
@@ -154,7 +151,10 @@ class Client:
         return [value_of(Table, table) for table in listed]
 
     def create_table(self, name: str) -> Receipt:
-        return self._change_tables("CreateTable", name)
+        receipt = self._change_tables("CreateTable", name)
+        if receipt and name == self._link.scope["table"] and not self._link.has_used_table:
+            self._link.scope.pop("table_id", None)  # It had only seen the earlier table in a list.
+        return receipt
 
     def delete_table(self, name: str) -> Receipt:
         return self._change_tables("DeleteTable", name)
@@ -163,18 +163,18 @@ class Client:
         request = message(kind, scope=self._link.scope, **fields) if kind else message("Scope", **self._link.scope)
         return self._link.ask(lambda: self._link.call(method, request))
 
-    def _look_up(self, packets: list[dict[str, str]]) -> list[int]:
+    def _ask_current(self, method: str, request: Any) -> Any:
         """A host that gets no changes answers only if no other server's host does better."""
-        request = message("LookUpRequest", scope=self._link.scope, packets=packets)
+        scope = getattr(request, "scope", request)
         servers, tries = len(self._link.targets), itertools.count(1)
 
         def attempt() -> Any:
-            request.only_if_current = servers > 1 and next(tries) <= servers
+            scope.only_if_current = servers > 1 and next(tries) <= servers
             with self._link.uploading([request]):
-                return self._link.call("LookUp", request)
-        answer = self._link.ask(attempt)
+                return self._link.call(method, request)
+        answer = self._link.ask(attempt, rounds=min(servers, 2))
         self._link.bind(answer)
-        return list(answer.numbers)
+        return answer
 
     def _apply(self, given: list[dict[str, Any]]) -> list[Receipt]:
         changes = [message("Change", **each) for each in given]

@@ -74,6 +74,7 @@ class Link:
         self._heard_at = 0.0
         self._session = 0
         self._has_unknown = False
+        self.has_used_table = False
         self.scope: dict[str, Any] = {"table": table, "author": author, "timeout_ms": max(1, round(1000 * timeout))}
 
     def _read_credentials(self) -> list[bytes]:
@@ -107,7 +108,11 @@ class Link:
     def bind(self, answer: Any) -> None:
         """The first answer that gives the table's id binds the client to that table."""
         if answer.HasField("table_id"):
-            self.scope.setdefault("table_id", answer.table_id)
+            self.use_table(answer.table_id)
+
+    def use_table(self, table_id: int) -> None:
+        self.scope.setdefault("table_id", table_id)
+        self.has_used_table = True
 
     def close(self) -> None:
         for channel in self._channels:
@@ -145,8 +150,8 @@ class Link:
         self._channels.append(self._channels.pop(0))
         self._heard_at = 0.0
 
-    def ask(self, attempt: Callable[[], T]) -> T:
-        """Makes a call that may be repeated, on one server after another."""
+    def ask(self, attempt: Callable[[], T], rounds: int = 1) -> T:
+        """Makes a call that may be repeated, on one server after another, and on each at least `rounds` times."""
         deadline = time.monotonic() + self._timeout
         tries = itertools.count(1)
         while True:
@@ -162,8 +167,9 @@ class Link:
                 self._channels[0].close()
                 self._channels[0] = self._dial(self.targets[0])
                 self.move()
-                if next(tries) % len(self._channels) == 0:
-                    if time.monotonic() >= deadline:
+                rounds_made, rest = divmod(next(tries), len(self._channels))
+                if rest == 0:
+                    if rounds_made >= rounds and time.monotonic() >= deadline:
                         raise Unavailable(failure.details()) from None
                     time.sleep(0.1)
 
@@ -186,6 +192,7 @@ class Link:
         must_bind = own_table and "table_id" not in self.scope
         if (self._has_unknown or has_paused or must_bind) and not self._begin(own_table):
             return [Receipt("refused", "no_table", reason=f'there is no table "{self.scope["table"]}"')] * count
+        self.has_used_table |= own_table
         self._has_unknown = True  # also if the caller is interrupted
         receipts: list[Receipt] = []
         rest = Receipt("unknown", reason="the server gave no receipt")

@@ -144,7 +144,8 @@ class GrpcClient final : public Client {
   }
 
   RuleCounts counters() override {
-    const v1::Counters out = ask(&Stub::ReadCounters, link_.scope());
+    v1::Scope scope = link_.scope();
+    const v1::Counters out = ask_current(&Stub::ReadCounters, scope, scope);
     RuleCounts counts{{}, {out.missing_hosts().begin(), out.missing_hosts().end()}};
     for (const auto& rule : out.rules())
       counts.rules.push_back({{rule.number()}, rule.packets(), rule.bytes()});
@@ -260,22 +261,29 @@ class GrpcClient final : public Client {
     return status.ok() ? link_.receive(out) : link_.lose(status, context);
   }
 
-  // A host that gets no changes answers only if no other server's host does better.
+  // A host that gets no changes answers only if no other server's host does better. `scope` is that of `in`.
+  template <typename In, typename Out>
+  Out ask_current(Method<In, Out> method, const In& in, v1::Scope& scope) {
+    const bool is_long = in.ByteSizeLong() > Connection::kShortUploadBytes;
+    Out out;
+    std::size_t tries = 0;
+    link_.ask(
+        [&](Connection& connection, ClientContext& context) {
+          ++tries;
+          scope.set_only_if_current(link_.servers() > 1 && tries <= link_.servers());
+          if (is_long) connection.follow_heartbeat();
+          return (connection.stub().*method)(&context, in, &out);
+        },
+        link_.servers() > 1 ? 2 : 1);
+    link_.bind_to_table_of(out);
+    return out;
+  }
+
   v1::Answers answers_for(std::span<const WidePacket> packets, bool whole_rules) {
     auto request = scoped<v1::LookUpRequest>();
     request.set_whole_rules(whole_rules);
     for (const WidePacket& packet : packets) fill(*request.add_packets(), packet);
-    const bool is_long = request.ByteSizeLong() > Connection::kShortUploadBytes;
-    v1::Answers out;
-    std::size_t tries = 0;
-    link_.ask([&](Connection& connection, ClientContext& context) {
-      ++tries;
-      request.set_only_if_current(link_.servers() > 1 && tries <= link_.servers());
-      if (is_long) connection.follow_heartbeat();
-      return connection.stub().LookUp(&context, request, &out);
-    });
-    link_.bind_to_table_of(out);
-    return out;
+    return ask_current(&Stub::LookUp, request, *request.mutable_scope());
   }
 
   Link link_;

@@ -100,7 +100,7 @@ void Link::bind(TableId table) {
   if (!scope_.has_table_id()) scope_.set_table_id(table);
 }
 
-void Link::ask(const Attempt& attempt) {
+void Link::ask(const Attempt& attempt, std::size_t rounds) {
   const auto deadline = Clock::now() + std::chrono::milliseconds(scope().timeout_ms());
   for (std::size_t tries = 1;; ++tries) {
     std::size_t place = current_;
@@ -116,7 +116,7 @@ void Link::ask(const Attempt& attempt) {
     if (is_mistake(status) || status.error_code() == StatusCode::OUT_OF_RANGE) fail(status);
     const std::string& address = target_.addresses[place];
     current_.compare_exchange_strong(place, (place + 1) % servers());
-    if (tries >= servers() && Clock::now() >= deadline)
+    if (tries >= rounds * servers() && Clock::now() >= deadline)
       throw cluster::Error(fmt::format("no server can answer; {}: {}", address, status.error_message()));
     // A channel makes its connection again only while some thread waits in gRPC.
     if (tries >= servers()) {

@@ -26,8 +26,8 @@ class Link {
   }
 
   // Makes a call that may be repeated, on one server after another, until it works, or the timeout has passed
-  // and each has been tried. Throws InputError or cluster::Error.
-  void ask(const Attempt& attempt);
+  // and each has been tried `rounds` times. Throws InputError or cluster::Error.
+  void ask(const Attempt& attempt, std::size_t rounds = 1);
   // Makes the next call go to the next server.
   void move() { current_ = (current_ + 1) % servers(); }
 

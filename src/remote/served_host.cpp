@@ -120,7 +120,11 @@ ServedHost::Service ServedHost::open(Call& call, const v1::Scope& scope, Need ne
 }
 
 ServedHost::Service ServedHost::open_as_it_is(Call& call, const v1::Scope& scope) {
-  return connect(call, admit(call, scope, Need::kRead), id_in(scope), timeout_of(scope));
+  if (scope.only_if_current()) require_current();
+  Service service = connect(call, admit(call, scope, Need::kRead), id_in(scope), timeout_of(scope));
+  if (scope.only_if_current() && !service->client().has_latest_table())
+    throw cluster::Error(name_ + " cannot catch up");
+  return service;
 }
 
 ServedHost::Service ServedHost::open_main(Call& call, const v1::Scope& scope, Need need) {

@@ -34,7 +34,8 @@ class ServedHost {
   // These three admit the call. The table is the one of the scope's id, or else the one that has its name
   // once the host has caught up.
   Service open(Call& call, const v1::Scope& scope, Need need);
-  // For reading with no root: on a host that cannot catch up, the name is taken as it is there.
+  // For reading with no root: on a host that cannot catch up, the name is taken as it is there, unless
+  // the scope has only_if_current.
   Service open_as_it_is(Call& call, const v1::Scope& scope);
   // For a call that does not need the scope's table to exist.
   Service open_main(Call& call, const v1::Scope& scope, Need need);

@@ -141,7 +141,6 @@ class Server final : public v1::Rules::Service {
 
   grpc::Status LookUp(ServerContext* context, const v1::LookUpRequest* in, v1::Answers* out) override {
     return answer(context, [&](Call& call) {
-      if (in->only_if_current()) host_.require_current();
       const auto service = host_.open_as_it_is(call, in->scope());
       if (in->packets_size() > kMaxPackets)
         throw InputError(fmt::format("a call looks up at most {} packets", kMaxPackets));
