@@ -71,7 +71,8 @@ bool Intake::reserve(Room& room, const Run& run, bool may_close) const {
   const bool handlers =
       fits(load.handlers, room.total.handlers, 2 * config_.handler_limit, room.handlers_closed);
   // Origins bound their empty records themselves.
-  const bool log = run.changes() == 0 || room.total.log < usable(config_.log_limit, run.emergency);
+  const bool log = run.changes() == 0 || room.total.log - (run.emergency ? room.log_spared_emergencies : 0) <
+                                             usable(config_.log_limit, run.emergency);
   if (!retired || !handlers || !log) return false;
   room.total += load;
   return true;
@@ -142,6 +143,7 @@ std::optional<Time> Intake::take_runs(BatchBody& batch, std::uint64_t bytes, Tim
     if (origin.small_work() >= (follows_large ? 1 : kBacklogWork)) last_behind_ = {incarnation, now};
   }
   Room room{ledger_.load_with_files(config_)};
+  room.log_spared_emergencies = room.total.log - ledger_.load_with_files(config_, true).log;
   if (own_ && bytes > 0 && reserve(room, *own_, false)) {
     bytes_ -= batch.runs.emplace_back(*std::move(own_)).size();
     own_.reset();

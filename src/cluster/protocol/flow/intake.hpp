@@ -72,6 +72,7 @@ class Intake {
   /// The caps' room in the batch that is being made.
   struct Room {
     Load total;
+    std::uint64_t log_spared_emergencies = 0;  ///< Of that.
     bool retired_closed = false;
     bool reserve_closed = false;  ///< The same cap, to emergencies.
     bool handlers_closed = false;

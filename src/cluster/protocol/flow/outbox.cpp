@@ -59,7 +59,7 @@ Refusal Outbox::check(const Load& load, const Ledger& ledger, bool emergency) co
       load.handlers > config_.handler_limit) {
     return Refusal::kTooLarge;
   }
-  const Load total = ledger.load_with_files(config_) + load_ + load;
+  const Load total = ledger.load_with_files(config_, emergency) + load_ + load;
   if (load.retired > 0 && total.retired > std::max(load.retired, usable(config_.retired_limit, emergency)))
     return Refusal::kRetiredLimit;
   if (load.handlers > 0 && total.handlers > config_.handler_limit) return Refusal::kHandlerLimit;
@@ -210,7 +210,7 @@ std::optional<Withdraw> Outbox::withdrawal(const Ledger& ledger) const {
                      (next.retired > 0 && held.retired > 0 &&
                       held.retired + next.retired > usable(config_.retired_limit, emergency)) ||
                      (runs_.front().changes() > 0 &&
-                      ledger.load_with_files(config_).log >= usable(config_.log_limit, emergency));
+                      ledger.load_with_files(config_, emergency).log >= usable(config_.log_limit, emergency));
   if (!waits) return std::nullopt;
   return Withdraw{self_.incarnation, self_.session, accepted_};
 }

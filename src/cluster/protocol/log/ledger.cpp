@@ -37,7 +37,10 @@ void Ledger::apply(const Batch& batch) {
     retired += run.load().retired;
   });
   retire(retired);
-  if (batch.switches_to) files_.switch_to(*batch.switches_to, last_record_);
+  if (batch.switches_to) {
+    files_.switch_to(*batch.switches_to, last_record_);
+    switched_by_ = point_.offset;
+  }
   for (const Control& control : batch.controls) {
     if (accepts(control)) std::visit([this](const auto& each) { this->enact(each); }, control);
   }
@@ -318,6 +321,7 @@ std::optional<Departure> Ledger::departure(Incarnation incarnation) const {
 
 void Ledger::after_decode() {
   require(trimmed_.offset <= point_.offset, "the ledger is trimmed past its end");
+  switched_by_ = point_.offset;
   seating_.index();
   roster_.index();
   for (const auto& [incarnation, standing] : standings_)

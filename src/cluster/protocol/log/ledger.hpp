@@ -61,7 +61,10 @@ class Ledger {
     return {point_.offset - trimmed_.offset, retired_bytes_, handler_bytes_};
   }
   /// What writers are admitted by: load(), and the loaded files that count as log.
-  [[nodiscard]] Load load_with_files(const Config& config) const {
+  [[nodiscard]] Load load_with_files(const Config& config, bool emergency = false) const {
+    // A Switch makes the file before it count at once. That must not take the emergencies' part.
+    if (emergency && point_.offset - switched_by_ < config.log_limit - usable(config.log_limit, false))
+      return load();
     return load() + Load{.log = files_.counted_as_log(reclaimed_through(), config.log_limit)};
   }
   [[nodiscard]] const std::map<Position, PendingHandler>& handlers() const { return handlers_; }
@@ -219,6 +222,8 @@ class Ledger {
   Position reclaimed_by_host_;
 
   Position before_;  ///< Where the log ended before the batch that is being applied.
+
+  std::uint64_t switched_by_ = 0;  ///< No Switch lies after this offset. It is not stored.
 
   // Derived from the above.
   std::uint64_t retired_bytes_ = 0;

@@ -1,4 +1,5 @@
 // app agent MEMBER     A replica that takes 4 µs for each step of a record, asleep, so that it needs no core.
+//                      A third word sets another number of µs.
 // app write HOST RATE  Offers that many records a second for 6 s, and prints how many verdicts came, how many
 //                      of them were refusals, how many took over 1 s, and the longest in seconds.
 #include <gracetree/cluster.hpp>
@@ -12,8 +13,9 @@ using Clock = std::chrono::steady_clock;
 constexpr std::uint32_t kSteps = 100;
 
 struct Slow final : cluster::Replica {
+  std::chrono::microseconds step = 4us;
   void begin_batch(std::span<const cluster::Record> records) override {
-    std::this_thread::sleep_for(4us * kSteps * records.size());
+    std::this_thread::sleep_for(step * kSteps * records.size());
   }
   void apply(const cluster::Record&) override {}
   void release(cluster::Position) override {}
@@ -21,12 +23,13 @@ struct Slow final : cluster::Replica {
   void restore(std::istream&) override {}
 };
 
-int main(int, char** words) {
+int main(int count, char** words) {
   const auto config = cluster::Config::load(cluster::default_cluster_file());
   const auto member = config.index_of(words[2]);
   if (words[1] == std::string("agent")) {
     auto domain = config.open_domain(member);
     Slow replica;
+    if (count > 3) replica.step = std::stoi(words[3]) * 1us;
     cluster::Agent(config, member, domain, replica).run();
     return 0;
   }
