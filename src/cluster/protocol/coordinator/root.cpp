@@ -96,11 +96,11 @@ void Root::take_removal(Remove remove, Time now) {
   if (const Member* member = ledger.find(remove.incarnation);
       member != nullptr && remove.booted_ms_ago != 0) {
     if (remove.why != Departure::kProvenGone) return;
-    if (!remove.root_boot.empty() && remove.root_boot != driver.own_boot()) return;
     // A reboot proves nothing about a member that was heard after it: the sender is a clone.
     const Time booted_at =
         now - std::chrono::milliseconds(std::min(remove.booted_ms_ago, std::uint64_t{1} << 48));
     if (watch_.lived_after(*member, booted_at)) return intake_.add(Cloned{remove.incarnation});
+    if (!remove.root_boot.empty() && remove.root_boot != driver.own_boot()) return;
     if (watch_.may_have_lived_after(*member, booted_at)) return;
   }
   intake_.add(std::move(remove));
