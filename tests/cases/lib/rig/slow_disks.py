@@ -1,5 +1,4 @@
 """Delays the flushes of running coordinators."""
-import os
 import subprocess
 from contextlib import contextmanager
 
@@ -14,10 +13,10 @@ def delaying(milliseconds):
 
 
 @contextmanager
-def slow_flushes(agents, milliseconds):
-    """`agents` are process ids. Their etcds are slowed too."""
+def slow_flushes(agents, milliseconds, etcds=True):
+    """`agents` are process ids."""
     open("flushes", "w").close()
-    targets = [word for agent in agents for pid in (agent, *children(agent)) for word in ("-p", str(pid))]
+    targets = [word for agent in agents for pid in (agent, *(children(agent) if etcds else ())) for word in ("-p", str(pid))]
     tracer = subprocess.Popen([*delaying(milliseconds), *targets])
     try:
         yield
