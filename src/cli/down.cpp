@@ -198,9 +198,24 @@ void erase_folder(const fs::path& folder, bool keeps_revocations) {
   cluster::remove_if_empty(folder);
 }
 
+/// The disk behind such a link may only be unmounted, and a later erasure would need the cluster file.
+void refuse_dangling_links(const cluster::Config& config) {
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    for (auto path = fs::absolute(config.directory_of(member)); !fs::exists(path);
+         path = path.parent_path()) {
+      if (!fs::is_symlink(path)) continue;
+      throw cluster::Error(
+          fmt::format("nothing is erased, since {} is a link to {}, which is missing; bring that back, or "
+                      "remove the link",
+                      path.string(), fs::read_symlink(path).string()));
+    }
+  }
+}
+
 void down(const Arguments& arguments) {
   if (!fs::exists(arguments.file)) return fmt::print("nothing is up: there is no {}\n", arguments.file);
   const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
+  if (arguments.erase) refuse_dangling_links(config);
   const auto members = own_members(config);
   cluster::Confirmation confirmed;
   if (!arguments.erase && members.size() == config.members.size())
