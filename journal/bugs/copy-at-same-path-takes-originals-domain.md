@@ -8,10 +8,11 @@ rule that was inserted into the copy appeared in the original's table.
 **Cause.** An equal path was taken for a folder that had been put back in place.
 
 **Fix.** The domain also remembers where its folder really is: the device, and the path within that file system. A folder with the same token and
-another inode keeps the domain only if it is in that very place, or is seen through the same mounts. Agents and `down` refuse any other.
+another inode keeps the domain only if it is in that very place, or on another device under the same root directory. Agents and `down` refuse any other.
 
 **Test.** `tests/cases/members/copy-at-same-path-takes-originals-domain`.
 
-**What is left.** A domain is guarded only once an agent of this release has used it.
+**What is left.** A copy on another device, mounted at the same path under the same root directory, looks like a move to a new disk, and is accepted. A
+domain is guarded only once an agent of this release has used it.
 
-**Cost.** A folder that is restored to another disk, and started under new mounts, is refused until its old domain is removed.
+**Cost.** A folder that is copied to another volume, and started in a new container, is refused until its old domain is removed.

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/files/manifest.hpp"
@@ -240,10 +240,10 @@ void refuse_lost_certificates(const Config& config, const fs::path& file) {
 }
 
 void refuse_shared_disk(const Config& config, const fs::path& file, MemberIndex member) {
-  const auto has_folder = [&](MemberIndex each) { return fs::exists(config.directory_of(each)); };
-  const auto coordinators =
-      std::views::iota(MemberIndex{0}, static_cast<MemberIndex>(config.coordinator_count()));
-  if (member >= coordinators.size() || has_folder(member) || std::ranges::none_of(coordinators, has_folder))
+  const auto has_folder = [&](const Member& each) { return fs::exists(config.state_directory / each.name); };
+  const auto coordinators = std::span(config.members).first(config.coordinator_count());
+  if (member >= coordinators.size() || has_folder(coordinators[member]) ||
+      std::ranges::none_of(coordinators, has_folder))
     return;
   const auto on_the_way = folders_to(file);
   for (const auto& target : signposted(on_the_way, signpost_prefix(config, kData))) {

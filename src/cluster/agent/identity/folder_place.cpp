@@ -16,7 +16,6 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr const char* kMounts = "/proc/thread-self/mountinfo";
-constexpr const char* kNamespace = "/proc/thread-self/ns/mnt";
 
 struct statx examine(const fs::path& path) {
   struct statx status {};
@@ -54,16 +53,18 @@ std::uint64_t hash_path_in_mount(const fs::path& folder, std::uint64_t mount) {
 
 FolderPlace FolderPlace::of(const fs::path& folder) {
   const auto status = examine(folder);
-  const std::string view = (fs::exists(kNamespace) ? inode_of(kNamespace) : "") + "/" + inode_of("/");
+  const std::string root = inode_of("/");
   const bool has_mount = (status.stx_mask & STATX_MNT_ID) != 0;
   return {makedev(status.stx_dev_major, status.stx_dev_minor),
           has_mount ? hash_path_in_mount(fs::canonical(folder), status.stx_mnt_id) : 0,
-          XXH3_64bits(view.data(), view.size())};
+          XXH3_64bits(root.data(), root.size())};
 }
 
+// Another device under the same root is a new disk. The mount namespace shows nothing: a service gets a new
+// one at each start, and the kernel reuses their numbers.
 bool FolderPlace::can_replace(const FolderPlace& earlier) const {
-  return view == earlier.view ||
-         (device == earlier.device && path_hash != 0 && path_hash == earlier.path_hash);
+  if (device != earlier.device || path_hash == 0 || earlier.path_hash == 0) return root == earlier.root;
+  return path_hash == earlier.path_hash;
 }
 
 }  // namespace gracetree::cluster

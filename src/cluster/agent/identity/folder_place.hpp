@@ -9,7 +9,7 @@ namespace gracetree::cluster {
 struct FolderPlace {
   std::uint64_t device = 0;
   std::uint64_t path_hash = 0;  ///< Of the path within that file system. Zero if the kernel does not tell.
-  std::uint64_t view = 0;  ///< Names the mount namespace and the root directory of the process that looked.
+  std::uint64_t root = 0;       ///< Names the root directory of the process that looked.
 
   /// Throws Error if a call fails.
   static FolderPlace of(const std::filesystem::path& folder);
