@@ -107,8 +107,8 @@ struct Config {
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
   /// `fence_after`. Exit status 0 must mean that the machine's power is off. If a machine with the host's
-  /// identity has booted and joined since, `returned` follows. Status 0 may then also mean that it is the
-  /// same one.
+  /// identity has booted and joined since, `returned` follows. That one must stay on, and status 0 means that
+  /// no other runs.
   std::vector<std::string> fence_program;
   std::chrono::milliseconds fence_after{30'000};
   /// The operator's word that no two machines ever have one firmware UUID and one host's folder. A host's

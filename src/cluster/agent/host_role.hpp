@@ -60,9 +60,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] protocol::Duration booted_ago(const protocol::Identity& earlier) const override {
     return prover_.booted_ago(earlier);
   }
-  [[nodiscard]] std::string root_boot() const override {
-    return prover_.own().is_unique() ? "" : prover_.own().boot;
-  }
+  [[nodiscard]] std::string root_boot() const override;
   [[nodiscard]] bool proof_pending() const override { return prover_.undecided(); }
   void fetch_checkpoint(protocol::Position at_least) override;
   void replay_cache() override;

@@ -155,6 +155,18 @@ void HostRole::state_changed(HostState state) {
   emit(context_.options.events.joined, Incarnation{membership_.incarnation().value});
 }
 
-bool HostRole::proves_gone(const protocol::Identity& earlier) { return prover_.proves_gone(earlier); }
+// A reboot that cannot count is claimed too, for a root on no kernel, since only the root can see a clone by
+// it.
+bool HostRole::proves_gone(const protocol::Identity& earlier) {
+  const Evidence& own = prover_.own();
+  return prover_.proves_gone(earlier) ||
+         (own.doubt_of_reboots() && own.looks_like_reboot_of(Evidence::parse(earlier.evidence)));
+}
+
+std::string HostRole::root_boot() const {
+  const Evidence& own = prover_.own();
+  if (own.doubt_of_reboots()) return "none";
+  return own.is_unique() ? "" : own.boot;
+}
 
 }  // namespace gracetree::cluster

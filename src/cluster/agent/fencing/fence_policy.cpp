@@ -13,6 +13,10 @@ constexpr std::chrono::seconds kLongestBreak{1};
 using Namesakes = std::vector<const protocol::MemberStatus*>;
 
 bool seem_one_machine(const protocol::MemberStatus& member, const Namesakes& namesakes) {
+  const auto has_returned = [&](const auto* other) {
+    return !other->silent_for && member.joined_at < other->joined_at;
+  };
+  if (namesakes.size() > 1 && std::ranges::none_of(namesakes, has_returned)) return false;
   const auto evidence = Evidence::parse(member.identity.evidence);
   return std::ranges::all_of(namesakes, [&](const auto* other) {
     return other == &member ||

@@ -7,7 +7,8 @@
 // - While the log is lost nobody is chosen, since any host's memory may be the last copy.
 // - A name that two machines are known to share is never chosen, since the program could confirm the wrong
 // one.
-//   A host that seems to have rebooted is chosen, and counts as silent, since the program may power it off.
+//   A host that seems to have rebooted is chosen while it answers, and counts as silent, since the program
+//   may power it off.
 #pragma once
 
 #include <map>

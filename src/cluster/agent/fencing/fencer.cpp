@@ -6,6 +6,8 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr auto kProgramTimeout = std::chrono::seconds(120);
+/// By then a host whose power is off has been named as silent.
+constexpr auto kSilenceShowsWithin = std::chrono::seconds(5);
 constexpr std::ptrdiff_t kMaxPrograms = 32;
 
 std::set<std::string> listed_hosts(const Directory& directory) {
@@ -29,17 +31,19 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   if (context_.config.fence_program.empty()) return;
   std::set<protocol::Incarnation> members;
   for (const auto& member : status.members) members.insert(member.identity.incarnation);
-  for (auto& [incarnation, attempt] : attempts_) follow(incarnation, attempt);
+  if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
+  policy_.set_fence_after(context_.logged.fence_after.load());
+  const bool was_holding_back = policy_.most_are_silent();
+  const auto due = policy_.observe(status, now());
+  for (auto& [incarnation, attempt] : attempts_)
+    follow(incarnation, attempt, std::ranges::count(due, incarnation, &protocol::Identity::incarnation) > 0);
   std::erase_if(attempts_, [&](const auto& each) {
     const auto& attempt = each.second;
     if (attempt.program) return false;
     if (attempt.confirmed) return status.is_root && !members.contains(each.first);
     return Clock::now() - attempt.started > context_.logged.fence_after.load();
   });
-  if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
-  policy_.set_fence_after(context_.logged.fence_after.load());
-  const bool was_holding_back = policy_.most_are_silent();
-  for (const auto* host : policy_.observe(status, now())) {
+  for (const auto* host : due) {
     if (!attempts_.contains(host->incarnation)) start(*host, status);
   }
   if (policy_.most_are_silent() && !was_holding_back) {
@@ -73,9 +77,10 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
-  if (std::ranges::count(status.members, host.name,
-                         [](const auto& each) { return std::string_view(each.identity.name); }) > 1)
-    arguments.emplace_back("returned");
+  attempt.returned = std::ranges::count(status.members, host.name, [](const auto& each) {
+                       return std::string_view(each.identity.name);
+                     }) > 1;
+  if (attempt.returned) arguments.emplace_back("returned");
   context_.log.warn("running the fencing program for {}", member.name);
   try {
     attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",
@@ -85,15 +90,20 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   }
 }
 
-void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt) {
+void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt, bool is_due) {
   if (attempt.program) {
     const auto status = attempt.program->exit_status();
     if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
     attempt.program.reset();
     attempt.confirmed = status == 0;
+    attempt.ended = Clock::now();
     context_.log.warn("the fencing program {} that {} is off",
                       attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
   }
+  // A program that has powered off the machine which returned may have hit a clone, and left the original
+  // running.
+  if (attempt.returned && !is_due) attempt.confirmed = false;
+  if (attempt.returned && Clock::now() - attempt.ended < kSilenceShowsWithin) return;
   if (attempt.confirmed) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
 }
 

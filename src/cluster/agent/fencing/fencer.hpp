@@ -23,11 +23,13 @@ class Fencer {
     std::string host;
     Clock::time_point started;
     std::optional<Child> program;
+    bool returned = false;  // The host seems to have rebooted.
     bool confirmed = false;
+    Clock::time_point ended;
   };
 
   void start(const protocol::Identity& host, const protocol::ClusterStatus& status);
-  void follow(protocol::Incarnation incarnation, Attempt& attempt);
+  void follow(protocol::Incarnation incarnation, Attempt& attempt, bool is_due);
 
   Context& context_;
   protocol::Coordinator& coordinator_;
