@@ -6,7 +6,7 @@
 
 **Cause.** DPDK initialises two variables for each queue pair, and each made a domain at once.
 
-**Fix.** The domain is made at the first registration. Until then the variable counts its tokens itself, and each is over at once.
+**Fix.** Past a process's first four variables, the domain is made at the first registration. Until then the variable counts its tokens itself, and each is over at once.
 
 **Test.** `tests/cases/api/crypto-queues-fill-shm-with-domains`.
 

@@ -20,6 +20,9 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "rte_rcu_qsbr.";
 constexpr std::uint64_t kFirstToken = 1;  // as DPDK's
+// So many variables get their domain at once, in case the program then confines itself. DPDK's libraries make
+// hundreds that are never used.
+constexpr std::size_t kEagerVariables = 4;
 // A process that exits removes the domain's name a moment before it lets go of the domain.
 constexpr std::chrono::seconds kExitPatience{5};
 
@@ -167,6 +170,14 @@ void part_from_original(rte_rcu_qsbr& copy) {
   copy.home_lock = 0;
 }
 
+void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
+  for (unsigned id = 0; id < shared.max_threads; ++id) {
+    const std::uint64_t view = std::atomic_ref(readers_of(shared)[id].online_in).load();
+    const auto has_view = [&](const auto& each) { return gracetree_dpdk_view(each.first) == view; };
+    if (view != 0 && std::ranges::any_of(handles->by_address, has_view)) variable.watch_moved_id(id, view);
+  }
+}
+
 void end_handle(std::unique_ptr<Variable>& variable) {
   variable->remove_if_last();
   handles->lender->run([&] { variable.reset(); });
@@ -181,9 +192,19 @@ void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
   host::make_robust(mutex_of(shared));
   shared.magic = kMagic;
   const host::CancellationHeld held;
-  const std::scoped_lock lock(handles->mutex);
-  if (auto earlier = handles->by_address.extract(&shared))
-    std::ranges::for_each(earlier.mapped(), end_handle);
+  std::unique_lock lock(handles->mutex);
+  const auto earlier = handles->by_address.find(&shared);
+  if (earlier != handles->by_address.end()) {
+    for (auto& variable : std::exchange(earlier->second, {})) end_handle(variable);
+  } else if (handles->by_address.size() >= kEagerVariables) {
+    return;
+  }
+  lock.unlock();
+  try {
+    find_handle(shared);
+  } catch (const std::exception&) {
+    return;  // The first registration tries again.
+  }
 }
 
 Variable& find_handle(rte_rcu_qsbr& shared) {
@@ -207,7 +228,7 @@ Variable& find_handle(rte_rcu_qsbr& shared) {
   }
   auto made =
       std::make_unique<Variable>(open_domain(shared), shared.max_threads, *handles->lender, handles->mutex);
-  if (is_copy) made->inherit_online_ids(shared);
+  is_copy ? made->inherit_online_ids(shared) : watch_moved_ids(*made, shared);
   Variable& variable = *known.emplace_back(std::move(made));
   if (is_copy || shared.maker == view) {
     shared.maker = view;

@@ -8,6 +8,8 @@
 namespace gracetree::dpdk {
 namespace {
 
+constexpr std::chrono::microseconds kRecordsPoll{100};
+
 // Evicts the ids that linger offline, and finishes their climbs, until it meets one that is online and late.
 // It goes by watermarks, since a climber can drop the advice that a processor lingers.
 void evict_offline_ids(const host::Tree& tree, Ticket ticket) noexcept {
@@ -55,7 +57,8 @@ void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
     if (!try_placing(id)) continue;
     const std::uint64_t earlier = reader.place;
     // A thread may still be in a call on a place that is online, so that place stays its process's.
-    const Mode left_as = reader.online_in != 0 ? Mode::idle : Mode::offline;
+    const bool moved = std::ranges::count(moved_ids_, std::pair(id, reader.online_in)) > 0;
+    const Mode left_as = reader.online_in != 0 && !moved ? Mode::idle : Mode::offline;
     go_online(shared, id);
     if (earlier != reader.place) evict_place(earlier, left_as);
     return;
@@ -127,13 +130,21 @@ Ticket Variable::start() const noexcept {
   return ticket;
 }
 
+// For the ids of which the tree knows too little, after a copy or a move.
+bool Variable::records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  const auto has_passed = [&](Reader& reader) {
+    return std::atomic_ref(reader.online_in).load() == 0 ||
+           Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
+  };
+  if (copied_at_ && *copied_at_ >= ticket) return std::ranges::all_of(readers_of(shared), has_passed);
+  return std::ranges::all_of(moved_ids_, [&](const auto& moved) {
+    Reader& reader = readers_of(shared)[moved.first];
+    return std::atomic_ref(reader.online_in).load() != moved.second || has_passed(reader);
+  });
+}
+
 bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
-  if (copied_at_ && *copied_at_ >= ticket) [[unlikely]] {
-    return std::ranges::all_of(readers_of(shared), [&](Reader& reader) {
-      return std::atomic_ref(reader.online_in).load() == 0 ||
-             Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
-    });
-  }
+  if (!records_have_passed(shared, ticket)) return false;
   if (tracker_.segment.tracking.header->completed.load() >= ticket && !host::detecting_races()) return true;
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
@@ -143,11 +154,7 @@ bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
 }
 
 bool Variable::await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
-  if (copied_at_ && *copied_at_ >= ticket) [[unlikely]] {
-    keep_house();
-    for (const host::Instant begin = host::now(); !is_over(shared, ticket);)
-      host::back_off(host::now() - begin, kForever);
-  }
+  while (!records_have_passed(shared, ticket)) host::sleep_for(kRecordsPoll);
   if (tracker_.tree.completed() >= ticket) return true;
   keep_house();
   return tracker_.grace.wait(ticket, host::Urgency::expedited, kForever) == Status::ok;

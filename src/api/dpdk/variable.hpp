@@ -29,6 +29,9 @@ class Variable {
   Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mutex);
   // For a copy of a variable. Ends the program if it cannot.
   void inherit_online_ids(rte_rcu_qsbr& copy) noexcept;
+  // For an id that was online as shared memory was moved. Its place may end with the handle of the old
+  // address, so tokens wait for its record too.
+  void watch_moved_id(unsigned id, std::uint64_t online_in) { moved_ids_.emplace_back(id, online_in); }
 
   // Brings a registered id online for the calling thread, wherever it was. Throws Error.
   void take_over(rte_rcu_qsbr& shared, unsigned id);
@@ -47,6 +50,7 @@ class Variable {
  private:
   static constexpr unsigned kSparePlaces = 56;  // for stopped processes, which have no patrol
 
+  bool records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;
   bool try_placing(unsigned id);
   void go_online(rte_rcu_qsbr& shared, unsigned id) noexcept;
   // `shown` is Mode::offline if the place is to be given up.
@@ -60,6 +64,7 @@ class Variable {
   Domain domain_;
   host::Tracker& tracker_;
   std::optional<Ticket> copied_at_;  // tokens up to this one are the original's, and unknown to the tree
+  std::vector<std::pair<unsigned, std::uint64_t>> moved_ids_;
   std::vector<std::unique_ptr<Processor>> processors_;  // by id. The Lender makes and destroys them
 };
 
