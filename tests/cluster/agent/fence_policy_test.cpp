@@ -23,9 +23,10 @@ class Fencing : public testing::Test {
   void reboot(std::size_t host, const std::string& evidence = "token/id second-boot 00:01:8 board") {
     status_.members.at(host).identity.evidence = "token/id first-boot 00:01:7 board";
     silence(host);
-    status_.members.push_back(
-        {.identity = {
-             .name = "host" + std::to_string(host), .incarnation = {100 + host}, .evidence = evidence}});
+    status_.members.push_back({.identity = {.name = "host" + std::to_string(host),
+                                            .incarnation = {100 + host},
+                                            .evidence = evidence},
+                               .joined_at = {9}});
   }
 
   /// Returns the hosts that were due at any tick.
@@ -80,6 +81,14 @@ TEST_F(Fencing, ASharedNameIsChosenOnlyIfItsMachineSeemsToHaveRebooted) {
   reboot(3);
   status_.members[3].cloned = true;
   EXPECT_THAT(watch(1min), ElementsAre("host1"));
+}
+
+TEST_F(Fencing, AnEarlierIncarnationThatAnswersIsNoReturn) {
+  reboot(1);
+  silence(4);
+  EXPECT_THAT(watch(1min), IsEmpty());
+  status_.members[1].silent_for.reset();
+  EXPECT_THAT(watch(1min), IsEmpty());
 }
 
 TEST_F(Fencing, AFleetThatHasRebootedIsNotPoweredOff) {
