@@ -12,4 +12,4 @@ into use again, the next agent links them back.
 
 **Test.** `tests/cases/store/loaded-files-deleted-while-the-log-is-lost`.
 
-**Cost.** Those files keep their room until the operator deletes `etcd/damaged-*`.
+**Cost.** Those files keep their room until the operator deletes `etcd/damaged-*` and `set-aside-files/`.

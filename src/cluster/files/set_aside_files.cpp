@@ -1,26 +1,16 @@
 #include "cluster/files/set_aside_files.hpp"
 
-#include <fcntl.h>
-
 #include "cluster/files/file_copy.hpp"
 #include "cluster/store/etcd/folder_names.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
-constexpr const char* kKept = "kept";
-constexpr const char* kDraft = "kept.new";
+/// Has a folder for each member of etcd. It is not in `etcd/`, which may be a disk of its own.
+constexpr const char* kKept = "set-aside-files";
 
-/// `etcd/` may be a disk of its own, which takes only copies.
 void share_file(const fs::path& from, const fs::path& to) {
-  if (fs::exists(to)) return;
-  std::error_code failed;
-  fs::create_hard_link(from, to, failed);
-  if (!failed) return;
-  const fs::path draft = to.parent_path() / kDraft;
-  fs::copy_file(from, draft, fs::copy_options::overwrite_existing);
-  File(draft, O_RDONLY).sync();
-  fs::rename(draft, to);
+  if (!fs::exists(to)) fs::create_hard_link(from, to);
 }
 
 void share_files(const fs::path& from, const fs::path& to) {
@@ -38,21 +28,23 @@ void share_files(const fs::path& from, const fs::path& to) {
 }  // namespace
 
 void keep_files_of_set_aside_logs(const fs::path& folder) {
+  const std::string_view prefix = etcd::kSetAsidePrefix;
   for (const std::string& name : list_directory(folder / "etcd")) {
-    const fs::path aside = folder / "etcd" / name;
-    if (!name.starts_with(etcd::kSetAsidePrefix) || !fs::exists(aside / "member") ||
-        fs::exists(aside / kKept))
-      continue;
-    share_files(folder, aside / kDraft);
-    rename_durably(aside / kDraft, aside / kKept);
+    if (!name.starts_with(prefix) || !fs::exists(folder / "etcd" / name / "member")) continue;
+    const fs::path kept = folder / kKept / name.substr(prefix.size(), etcd::kFolderNameDigits);
+    if (fs::exists(kept)) continue;
+    const fs::path draft = kept.string() + ".new";
+    share_files(folder, draft);
+    rename_durably(draft, kept);
   }
 }
 
 void take_back_files(const fs::path& folder) {
   for (const fs::path& member : etcd::member_folders(folder / "etcd")) {
-    if (!fs::exists(member / kKept)) continue;
-    share_files(member / kKept, folder);
-    fs::remove_all(member / kKept);
+    const fs::path kept = folder / kKept / member.filename();
+    if (!fs::exists(kept)) continue;
+    share_files(kept, folder);
+    fs::remove_all(kept);
   }
 }
 
