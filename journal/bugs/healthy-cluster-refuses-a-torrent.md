@@ -31,3 +31,5 @@
 - In the third row both refused at 40.5 s, when a probe's flushes took 0.10 to 0.14 s. Batches grow by a quarter with each commit, which is too slow when commits suddenly take that long.
 - There a host's memory also grew by 18.5 MB, where 18 are allowed. That seed has few large records in the first half of the weighing and six in the second, and each in the cache took pages of its own. [That is fixed](huge-batches-swell-a-hosts-cache.md).
 - With two spinners on each core, most short trials still had refusals.
+
+**Test** `tests/cases/members/healthy-cluster-refuses-a-torrent`, which is expected to fail, shows the refusals when flushes suddenly take 0.1 s.

@@ -11,3 +11,6 @@
 **Test** `tests/cases/store/load-crowds-out-heartbeats`, which is expected to fail, and races.
 
 **Cost** None.
+
+**Tried since** Parts of the file that reach a coordinator now count as the loader's sign of life, and a handshake that advances is not dropped. At 40 kbit/s the case still fails:
+the file's connection times out, and the load is refused all the same.

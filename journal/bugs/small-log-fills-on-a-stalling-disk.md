@@ -40,3 +40,5 @@ A large record holds the log for about 0.3 s. We found no quadratic buffer and n
 By the count of page faults, six members' event loops make over 20 copies of it in all, and each archive five. Three came from a string that doubled for its last few bytes, and are gone; that gain was not timed. The rest would need runs that share their frame's bytes.
 
 [Later work](../large-records.md) removed those writes and most copies, and found that a coordinator's low priority made trims late.
+
+`tests/cases/members/small-log-fills-on-a-stalling-disk`, which is expected to fail, delays the flushes of checkpoints.

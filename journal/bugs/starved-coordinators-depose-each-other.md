@@ -32,3 +32,5 @@ handshakes was too little, and sparing all sound connections without the timeout
 A first form of the doubling counted every brief epoch, so repeated kills on a busy machine could have slowed a takeover.
 
 **Cost** None.
+
+Narrower forms of both changes have [since eased it](starved-coordinators-find-no-root.md#since-eased).

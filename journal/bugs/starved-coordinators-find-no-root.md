@@ -29,3 +29,9 @@ break the promise of a takeover within 2 s. The roster and sites change none of 
 **Test** `tests/cases/members/starved-coordinators-find-no-root`, which is expected to fail.
 
 **Cost** None.
+
+## Since eased
+
+The agents now [call etcd's elections](slow-flushes-depose-the-root.md), and count etcd's wait for a core as a slow disk. A standby whose own polls are late waits longer for the root,
+and a handshake that advances is not dropped. Beside 22 loops on a busy machine, one run of 35 s made 19 of 20 changes with one takeover, where 0.6.0 made 1 of 6 in 11 epochs.
+Beside 40, before the standby's longer wait, none was made. Hosts still leave a root that is silent for 0.55 s.

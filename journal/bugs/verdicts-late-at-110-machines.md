@@ -28,3 +28,5 @@ of 0.64 times the capacity, of which the present code refused none. Each figure 
 A second attempt counted the whole time of an answer. It passed the case, but in the simulator a store with commits of 100 ms then refused a load that it could carry.
 
 **Cost** The case has 6,100 to 7,200 refusals of 21,600, where it had about 5,000.
+
+**Open** `tests/cases/members/verdicts-late-on-a-quick-host`, which is expected to fail, has one slow replica and three quick ones. On a busy machine 4% of its verdicts took 1 to 1.8 s.

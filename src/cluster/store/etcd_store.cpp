@@ -7,6 +7,7 @@
 #include "cluster/store/etcd/backlog.hpp"
 #include "cluster/store/etcd/call_watch.hpp"
 #include "cluster/store/etcd/padding.hpp"
+#include "cluster/store/etcd/peer_asker.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -29,12 +30,11 @@ std::string encode(const etcd::PeerState& state) {
          etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed);
 }
 
-std::optional<etcd::PeerState> ask(Requests& requests, etcd::Coordinator peer, const etcd::Question& question,
-                                   std::chrono::milliseconds timeout) {
+std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator peer,
+                                   const etcd::Question& question, std::chrono::milliseconds timeout) {
   try {
-    const auto reply = requests.call_and_wait(
-        peer, Service::kEtcdState, pack(question.from, question.reading, question.presented, question.waits),
-        timeout);
+    const auto reply =
+        asker.ask(peer, pack(question.from, question.reading, question.presented, question.waits), timeout);
     if (!reply) return std::nullopt;
     std::string_view in = *reply;
     const auto flag = [&] { return take<std::uint8_t>(in) != 0; };
@@ -62,8 +62,9 @@ class EtcdStore : public Store {
   explicit EtcdStore(Context& context)
       : config_(context.config),
         self_(context.self),
+        asker_(context.io, context.requests),
         supervisor_(
-            config_, self_, context.log, std::bind_front(ask, std::ref(context.requests)),
+            config_, self_, context.log, std::bind_front(ask, std::ref(asker_)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
             is_log_lost, [&context] { return context.is_quiet.load(); }),
         calls_(context.requests, self_, supervisor_),
@@ -151,6 +152,7 @@ class EtcdStore : public Store {
   std::mutex mutex_;  // Guards idle_.
   std::vector<std::unique_ptr<etcd::Client>> idle_;
   etcd::Padding padding_{config_, self_};
+  etcd::PeerAsker asker_;
   etcd::Supervisor supervisor_;
   etcd::CallWatch calls_;
   Archiver archiver_;

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "cluster/store/etcd/backlog.hpp"
 #include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 #include "cluster/store/etcd_fixture.hpp"
@@ -80,6 +81,14 @@ TEST_F(Elections, AMemberThatCannotWinDoesNotStand) {
   std::this_thread::sleep_for(2s);
   for (const pid_t each : {others[1], others[0]}) ::kill(each, SIGCONT);
   EXPECT_EQ(settled_term(), term);
+}
+
+TEST(EtcdBacklog, SlowsWritesMoreAndMoreAndThenRefusesThem) {
+  constexpr std::uint64_t kWrite = 1 << 20;
+  EXPECT_EQ(pause_before_write(kBacklogToPace, kWrite), 0us);
+  EXPECT_GT(pause_before_write(kBacklogToPace + kWrite, kWrite), 0us);
+  EXPECT_GE(pause_before_write(kMostBacklog, kWrite), 250ms);
+  EXPECT_THROW(pause_before_write(kMostBacklog + 1, 1), Error);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr auto kPeerMemory = 2s;
 constexpr std::size_t kSamples = 8;
 /// The fixed timeouts have room for flushes as quick as this.
 constexpr auto kHealthy = 30ms;
+constexpr auto kNear = 100ms;
 /// etcd's work on a commit counts as a flush of this length, for each time that it waits as long for a core,
 constexpr auto kWork = 10ms;
 /// beyond the first few, for which the fixed timeouts have room.
@@ -84,8 +85,9 @@ FlushGauge::Milliseconds FlushGauge::own(Clock::time_point now) const {
     second = std::max(second, std::min(longest, took));
     longest = std::max(longest, took);
   }
-  const auto flush =
-      std::max({latest, second, std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
+  const auto distance = round_trip_.load() > kNear ? round_trip_.load() : 0ms;
+  const auto flush = std::max(
+      {latest, second, distance, std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
   return flush < kHealthy ? 0ms : std::min(flush, kLongest);
 }
 

@@ -1,6 +1,6 @@
 // How long a flush takes on each coordinator's disk just now. That tells a slow store from a dead one, which
 // no timeout can: every wait for etcd grows with it. It decides nothing else. An etcd that is starved of
-// cores counts as having a disk that would slow it as much.
+// cores, or far from a peer, counts as having a disk that would slow it as much.
 //
 // The disk is measured only while etcd is late, so a healthy cluster pays nothing.
 #pragma once
@@ -37,6 +37,8 @@ class FlushGauge {
     etcd_ = etcd;
     alarm_.ring();
   }
+  /// The round trip to the farthest peer.
+  void note_distance(Milliseconds round_trip) { round_trip_ = round_trip; }
   /// What another coordinator says of its disk.
   void note(Coordinator peer, Milliseconds flush);
 
@@ -61,6 +63,7 @@ class FlushGauge {
   Coordinator self_;
   Alarm alarm_;
   std::atomic<pid_t> etcd_ = 0;
+  std::atomic<Milliseconds> round_trip_{};
   CoreTimes core_times_;  // These two belong to thread_.
   Milliseconds starvation_{};
 

@@ -162,6 +162,7 @@ Observation Supervisor::observe(const Query& query) {
   const auto timeout = machine_.ask_timeout(seen.probe, machine_time());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
+  gauge_.note_distance(longest_round_trip());
   note_releases(seen);
   follow_files();
   seen.running = process_.running();

@@ -1,0 +1,42 @@
+// Asks the other coordinators about their etcds, allowing for their distance.
+#pragma once
+
+#include <asio/post.hpp>
+
+#include "cluster/io/requests.hpp"
+#include "cluster/store/etcd/types.hpp"
+
+namespace gracetree::cluster::etcd {
+
+class PeerAsker {
+ public:
+  PeerAsker(asio::io_context& io, Requests& requests) : io_(io), requests_(requests) {}
+
+  /// Waits for `timeout` and the peer's quickest round trip, which an answer that comes too late shows too.
+  /// Not for the event loop's thread.
+  Requests::Reply ask(Coordinator peer, std::string question, std::chrono::milliseconds timeout) {
+    const auto promise = std::make_shared<std::promise<Requests::Reply>>();
+    auto answer = promise->get_future();
+    const auto done = [this, peer, promise, asked_at = Clock::now()](Requests::Reply reply) {
+      const auto took = Clock::now() - asked_at;
+      if (const auto known = quickest_[peer].load(); reply && (known == Clock::duration{} || took < known))
+        quickest_[peer] = took;
+      promise->set_value(std::move(reply));
+    };
+    asio::post(io_, [this, peer, question = std::move(question), done] {
+      requests_.call(peer, Service::kEtcdState, question, kLongestRoundTrip, done);
+    });
+    if (answer.wait_for(timeout + quickest_[peer].load()) != std::future_status::ready) return std::nullopt;
+    return answer.get();
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::seconds kLongestRoundTrip{2};
+
+  asio::io_context& io_;
+  Requests& requests_;
+  std::array<std::atomic<Clock::duration>, kCoordinators> quickest_{};  // Zero until one has answered.
+};
+
+}  // namespace gracetree::cluster::etcd
