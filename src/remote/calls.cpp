@@ -11,12 +11,27 @@ std::string certificate_of(const grpc::ServerContext& context) {
   return pems.empty() ? "" : std::string(pems[0].data(), pems[0].size());
 }
 
+// The peer is named as in "ipv4:127.0.0.1:40000".
+std::uint16_t peer_port_of(const grpc::ServerContext& context) {
+  const std::string peer = context.peer();
+  return static_cast<std::uint16_t>(std::stoul(peer.substr(peer.rfind(':') + 1)));
+}
+
 }  // namespace
+
+void Calls::stop_longest_stalled() {
+  constexpr std::chrono::seconds kStalledAfter{5};
+  const auto since = [](const Call* call) { return call->awaits_client_since_.load(); };
+  const auto longest = std::ranges::min_element(open_, {}, since);
+  if (longest != open_.end() && since(*longest) < std::chrono::steady_clock::now() - kStalledAfter)
+    (*longest)->stop_.request_stop();
+}
 
 // A handler has until the next sweep to tell its client why the call ends. Cancelling frees one that waits
 // for its client.
 void Calls::sweep() {
   const std::lock_guard lock(mutex_);
+  if (memory_.take_shortage()) stop_longest_stalled();
   for (Call* call : open_) {
     if (call->was_swept_) {
       call->context_.TryCancel();
@@ -33,6 +48,7 @@ void Calls::sweep() {
 Call::Call(Calls& calls, grpc::ServerContext& context)
     : calls_(calls),
       context_(context),
+      peer_port_(peer_port_of(context)),
       certificate_(certificate_of(context)),
       rights_(calls.callers_.rights_of(certificate_)),
       memory_(calls.memory_) {
@@ -54,7 +70,7 @@ Call::~Call() {
 }
 
 void Call::require_wanted() {
-  if (context_.IsCancelled()) lose_client();
+  if (context_.IsCancelled() || !calls_.sockets_.has_peer_at(peer_port_)) lose_client();
   try {
     calls_.callers_.rights_of(certificate_);
   } catch (const Stranger&) {
@@ -67,6 +83,14 @@ void Call::require_wanted() {
 void Call::lose_client() {
   stop_.request_stop();
   throw Failure(grpc::StatusCode::CANCELLED, "the client has gone");
+}
+
+bool Call::await_client(const std::function<bool()>& transfer) {
+  if (memory() != 0) awaits_client_since_ = std::chrono::steady_clock::now();
+  const bool done = transfer();
+  awaits_client_since_ = Time::max();
+  note_progress();
+  return done;
 }
 
 void Call::hold_memory(std::uint64_t bytes, std::chrono::milliseconds patience) {

@@ -10,6 +10,7 @@
 
 #include "remote/callers.hpp"
 #include "remote/memory_budget.hpp"
+#include "remote/sockets.hpp"
 
 namespace gracetree::remote {
 
@@ -26,18 +27,22 @@ class Calls {
  public:
   // Past `most`, a tenth more are taken, but only from clients that have few. So one client cannot shut out
   // the others.
-  Calls(Callers& callers, MemoryBudget& memory, std::size_t most)
-      : callers_(callers), memory_(memory), most_(most) {}
+  Calls(Callers& callers, const Sockets& sockets, MemoryBudget& memory, std::size_t most)
+      : callers_(callers), sockets_(sockets), memory_(memory), most_(most) {}
 
   static constexpr std::size_t with_reserve(std::size_t most) { return most + most / 10; }
 
-  // Stops the calls that are no longer wanted. To be called a few times a second.
+  // Stops the calls that are no longer wanted, or that stand still with memory that others need. To be called
+  // a few times a second.
   void sweep();
 
  private:
   friend class Call;
 
+  void stop_longest_stalled();
+
   Callers& callers_;
+  const Sockets& sockets_;
   MemoryBudget& memory_;
   const std::size_t most_;
   std::mutex mutex_;  // Guards the rest.
@@ -66,19 +71,26 @@ class Call {
   std::uint64_t memory() const { return memory_.bytes(); }
   void note_progress() { memory_.note_progress(); }
 
+  // Reads or writes a piece, and returns what `transfer` does. If that takes long, the call may be stopped
+  // for its memory.
+  bool await_client(const std::function<bool()>& transfer);
+
   // From now on, the call's failure does not show that it has changed nothing.
   void note_change_begun() { has_begun_change_ = true; }
   bool has_begun_change() const { return has_begun_change_; }
 
  private:
   friend class Calls;
+  using Time = std::chrono::steady_clock::time_point;
 
   Calls& calls_;
   grpc::ServerContext& context_;
+  const std::uint16_t peer_port_;
   const std::string certificate_;
   const cluster::ClientRights rights_;
   std::stop_source stop_;
   MemoryBudget::Share memory_;
+  std::atomic<Time> awaits_client_since_ = Time::max();  // while it holds memory
   bool has_begun_change_ = false;
   bool was_swept_ = false;  // Guarded by the mutex of calls_.
 };

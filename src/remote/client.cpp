@@ -85,7 +85,7 @@ class GrpcClient final : public Client {
       bool begun = false;
       for (; reader->Read(&piece); begun = true) write(piece.text());
       grpc::Status status = reader->Finish();
-      if (begun && !status.ok()) fail(status);
+      if (begun && !status.ok()) fail({status.error_code(), "the list broke off: " + status.error_message()});
       return status;
     });
     link_.bind_to_table_of(piece);

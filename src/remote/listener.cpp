@@ -1,7 +1,6 @@
 #include "remote/listener.hpp"
 
 #include <netinet/tcp.h>
-#include <sys/stat.h>
 
 #include <asio/ip/v6_only.hpp>
 
@@ -17,15 +16,10 @@ constexpr std::chrono::milliseconds kPauseInShortage{50};
 // A client whose machine acknowledges no byte for this long has gone.
 constexpr int kUnacknowledgedMilliseconds = 60'000;
 
-ino_t inode_of(int descriptor) {
-  struct stat status {};
-  return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
-}
-
 }  // namespace
 
-Listener::Listener(const std::string& address, std::size_t most, Take take)
-    : most_(most), take_(std::move(take)) {
+Listener::Listener(const std::string& address, Sockets& sockets, Take take)
+    : sockets_(sockets), take_(std::move(take)) {
   const std::size_t colon = address.rfind(':');
   std::string name = address.substr(0, colon);
   if (name.starts_with('[') && name.ends_with(']')) name = name.substr(1, name.size() - 2);
@@ -64,27 +58,21 @@ void Listener::accept(tcp::acceptor& acceptor) {
   acceptor.async_accept([this, &acceptor](asio::error_code error, tcp::socket socket) {
     if (error) {
       host::sleep_for(kPauseInShortage);
-    } else if (has_room()) {
+    } else {
       hand_over(std::move(socket));
     }
     accept(acceptor);
   });
 }
 
-bool Listener::has_room() {
-  if (handed_over_.size() < most_) return true;
-  std::erase_if(handed_over_, [](const auto& each) { return inode_of(each.first) != each.second; });
-  return handed_over_.size() < most_;
-}
-
 void Listener::hand_over(tcp::socket socket) {
   asio::error_code error;
-  socket.native_non_blocking(true, error);
+  const std::uint16_t peer_port = socket.remote_endpoint(error).port();
+  if (!error) socket.native_non_blocking(true, error);
   if (!error) socket.set_option(tcp::no_delay(true), error);
-  if (error) return;
+  if (error || !sockets_.add(socket.native_handle(), peer_port)) return;
   const int descriptor = socket.release();
   setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMilliseconds, sizeof(int));
-  handed_over_[descriptor] = inode_of(descriptor);
   take_(descriptor);
 }
 

@@ -2,14 +2,13 @@
 // lets connections take those that calls need.
 #pragma once
 
-#include <sys/types.h>
-
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <functional>
 #include <list>
-#include <map>
 #include <thread>
+
+#include "remote/sockets.hpp"
 
 namespace gracetree::remote {
 
@@ -18,9 +17,9 @@ class Listener {
   // Is given a connection's descriptor, and closes it in the end.
   using Take = std::function<void(int descriptor)>;
 
-  // Listens at each address of ADDRESS:PORT, or throws InputError. A connection past `most` is closed at
-  // once.
-  Listener(const std::string& address, std::size_t most, Take take);
+  // Listens at each address of ADDRESS:PORT, or throws InputError. A connection that `sockets` has no room
+  // for is closed at once.
+  Listener(const std::string& address, Sockets& sockets, Take take);
   ~Listener() { io_.stop(); }
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
@@ -31,14 +30,12 @@ class Listener {
   bool listen_at(asio::ip::tcp::endpoint endpoint);
   void accept(asio::ip::tcp::acceptor& acceptor);
   void hand_over(asio::ip::tcp::socket socket);
-  bool has_room();
 
-  const std::size_t most_;
+  Sockets& sockets_;
   const Take take_;
   std::uint16_t port_ = 0;
   asio::io_context io_{1};
   std::list<asio::ip::tcp::acceptor> acceptors_;
-  std::map<int, ino_t> handed_over_;  // A connection is open while its descriptor has that inode.
   std::jthread thread_;
 };
 

@@ -42,7 +42,8 @@ std::vector<RuleLine> receive_rules(const cluster::Config& config, Call& call, v
         std::fflush(file.get()) != 0)
       throw std::system_error(errno, std::generic_category(), "cannot keep the rule file");
     if (piece.last()) break;
-    if (!read(piece)) throw InputError("the stream ended before its last piece");
+    if (!call.await_client([&] { return read(piece); }))
+      throw InputError("the stream ended before its last piece");
     if (piece.has_options()) throw InputError("only a load's first piece has options");
   }
   const std::string path = fmt::format("/proc/self/fd/{}", fileno(file.get()));

@@ -1,6 +1,14 @@
 #include "remote/memory_budget.hpp"
 
+#include <utility>
+
 namespace gracetree::remote {
+
+bool MemoryBudget::take_shortage() {
+  const std::lock_guard lock(mutex_);
+  const bool has_refused = std::exchange(has_refused_, false);
+  return has_refused || waiting_ != 0;
+}
 
 bool MemoryBudget::Share::hold(std::uint64_t bytes, std::chrono::milliseconds patience,
                                const std::stop_token& stop) {
@@ -10,9 +18,15 @@ bool MemoryBudget::Share::hold(std::uint64_t bytes, std::chrono::milliseconds pa
   const auto others = [&] { return budget_.counted_ - (budget_.uncounted_ == this ? 0 : bytes_); };
   const auto fits = [&] { return others() + bytes <= budget_.limit_; };
   const auto may_hold = [&] { return fits() || budget_.uncounted_ == nullptr || budget_.uncounted_ == this; };
+  ++budget_.waiting_;
   for (std::uint64_t seen = budget_.advances_; !budget_.released_.wait_for(lock, stop, patience, may_hold);
        seen = budget_.advances_) {
-    if (stop.stop_requested() || budget_.advances_ == seen) return false;
+    if (stop.stop_requested() || budget_.advances_ == seen) break;
+  }
+  --budget_.waiting_;
+  if (!may_hold()) {
+    budget_.has_refused_ = true;
+    return false;
   }
   if (fits()) {
     budget_.counted_ = others() + bytes;

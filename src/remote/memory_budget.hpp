@@ -19,6 +19,8 @@ class MemoryBudget {
   explicit MemoryBudget(std::uint64_t limit) : limit_(limit) {}
 
   std::uint64_t limit() const { return limit_; }
+  // Whether a share waits for room, or has been refused since the last call.
+  bool take_shortage();
 
   // For one thread.
   class Share {
@@ -48,6 +50,8 @@ class MemoryBudget {
   std::uint64_t counted_ = 0;
   const Share* uncounted_ = nullptr;
   std::uint64_t advances_ = 0;
+  std::size_t waiting_ = 0;
+  bool has_refused_ = false;
 };
 
 }  // namespace gracetree::remote

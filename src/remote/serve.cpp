@@ -94,8 +94,9 @@ void serve(const Serving& serving) {
   Callers callers(config, index);
   ServedHost host(config, index, callers);
   MemoryBudget memory(memory_for_rules(config));
-  Calls calls(callers, memory, limits.calls);
-  Calls heartbeats(callers, memory, limits.calls);
+  Sockets sockets(limits.connections);
+  Calls calls(callers, sockets, memory, limits.calls);
+  Calls heartbeats(callers, sockets, memory, limits.calls);
   const auto handlers = make_handlers(serving.cluster_file, host, calls, heartbeats);
   callers.refresh();
   // This outlasts Shutdown(), which waits for the calls that it has cancelled.
@@ -126,7 +127,7 @@ void serve(const Serving& serving) {
           .BuildAndStart();
   if (!server) throw cluster::Error("gRPC cannot start a server");
   {
-    const Listener listener(serving.listen, limits.connections, [&](int descriptor) {
+    const Listener listener(serving.listen, sockets, [&](int descriptor) {
       grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters connection;
       connection.fd = descriptor;
       acceptor->HandleNewConnection(&connection);

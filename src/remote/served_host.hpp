@@ -18,7 +18,7 @@ std::chrono::milliseconds timeout_of(const v1::Scope& scope);
 inline std::uint64_t memory_for_rules(const cluster::Config& config) {
   return std::max<std::uint64_t>(config.heap_bytes, 1 << 30);
 }
-// About what a copy of the table takes, with the text that is printed from it at a time.
+// At most about what a copy of the table takes, with the text that is printed from it at a time.
 std::uint64_t memory_of_listing(const classifier::Table& table);
 
 class ServedHost {

@@ -123,18 +123,21 @@ class Server final : public v1::Rules::Service {
   grpc::Status List(ServerContext* context, const v1::Scope* scope,
                     grpc::ServerWriter<v1::ListPiece>* writer) override {
     return answer(context, [&](Call& call) {
-      const auto service = host_.open(call, *scope, Need::kRead);
+      ServedHost::Service service = host_.open(call, *scope, Need::kRead);
       call.hold_memory(memory_of_listing(service->table()), timeout_of(*scope));
+      const RuleClient::Listing listing = service->listing();
+      call.hold_memory(std::min(call.memory(), service::memory_to_write(listing)));
       v1::ListPiece last;
       last.set_table_id(service->table().id());
-      last.set_revision(service->list([&](std::string_view text) {
+      last.set_revision(listing.revision);
+      service.reset();
+      service::write_listing(listing, [&](std::string_view text) {
         for (v1::ListPiece piece; !text.empty(); text.remove_prefix(piece.text().size())) {
           piece.set_text(std::string(text.substr(0, kPieceBytes)));
           call.require_wanted();
-          if (!writer->Write(piece)) call.lose_client();
-          call.note_progress();
+          if (!call.await_client([&] { return writer->Write(piece); })) call.lose_client();
         }
-      }));
+      });
       writer->Write(last);
     });
   }

@@ -17,6 +17,8 @@ namespace {
 using namespace classifier;
 using namespace std::chrono_literals;
 
+constexpr std::size_t kRulesInPiece = 16 * 1024;
+
 // Rules of one number are printed in the order in which they win.
 std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end) {
   std::vector<std::size_t> order(end - first);
@@ -72,11 +74,14 @@ class LocalService final : public HostService {
     if (!receipt) throw cluster::Error("cannot learn the latest revision: " + receipt.reason);
     return receipt.revision;
   }
-  std::uint64_t list(const Write& write) override {
+  RuleClient::Listing listing() override {
     catch_up(" (--local lists its rules as they are)");
-    const RuleClient::Listing listing = client_.list();
-    write_listing(listing, write);
-    return listing.revision;
+    return client_.list();
+  }
+  std::uint64_t list(const Write& write) override {
+    const RuleClient::Listing rules = listing();
+    write_listing(rules, write);
+    return rules.revision;
   }
   std::vector<TableInfo> tables() override {
     catch_up(" (--local lists its tables as they are)");
@@ -169,8 +174,17 @@ void OpenWatch::follow(const Service::Watcher& watcher,
     }
 }
 
+std::uint64_t memory_to_write(const RuleClient::Listing& listing) {
+  constexpr std::uint64_t kBytesOfPlainLine = 100;
+  constexpr std::uint64_t kMostPiecesAtOnce = 32;
+  const std::uint64_t rules = std::max<std::uint64_t>(listing.rules.size(), 1);
+  std::uint64_t details = listing.details.size() * sizeof(Details);
+  for (const Details& each : listing.details) details += each ? each->size() : 0;
+  return rules * sizeof(Rule) + details +
+         std::min(rules, kMostPiecesAtOnce * kRulesInPiece) * (kBytesOfPlainLine + details / rules);
+}
+
 void write_listing(const RuleClient::Listing& listing, const Service::Write& write) {
-  constexpr std::size_t kRulesInPiece = 16 * 1024;
   const std::vector<Rule>& rules = listing.rules;
   write(fmt::format("{}\n", kListBegins));
   InOrder<std::string> printers(0, write);

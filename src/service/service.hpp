@@ -89,6 +89,8 @@ class HostService : public Service {
   const classifier::Table& table() { return client().table(); }
   // As this host has them now.
   std::vector<classifier::TableInfo> tables_here();
+  // What list() writes.
+  virtual classifier::RuleClient::Listing listing() = 0;
   // As classifier::families_of().
   virtual classifier::Family families() = 0;
   virtual OpenWatch open_watch(std::optional<std::uint64_t> after) = 0;
@@ -107,5 +109,7 @@ std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, clus
 
 // As Service::list() does.
 void write_listing(const classifier::RuleClient::Listing& listing, const Service::Write& write);
+// About how many bytes that takes, with the listing's own.
+std::uint64_t memory_to_write(const classifier::RuleClient::Listing& listing);
 
 }  // namespace gracetree::service
