@@ -40,12 +40,13 @@ bool is_spreadsheet_error(std::string_view line, std::size_t mark,
   const std::size_t next = comment.find_first_not_of(" \t", cell.size());
   const bool is_last = next == std::string_view::npos;
   const bool tab_follows = !is_last && comment.substr(0, next).find('\t') != std::string_view::npos;
-  const bool cell_follows = !is_last && (comment[next] == '#' || begins_with_data(comment.substr(next)));
+  const bool cell_follows = !is_last && (comment[next] == '#' || comment[next] == '"' || begins_with_data(comment.substr(next)));
   // A number that is wider than its column is shown as "###".
   if (cell.size() >= 2 && cell.find_first_not_of('#') == std::string_view::npos) {
     const bool follows_data = line.find_first_not_of(" \t") < mark;
-    if (follows_data && line[mark - 1] == '\t') return is_last || tab_follows || cell_follows;
-    return tab_follows && cell_follows;
+    if (follows_data && line[mark - 1] == '\t') return is_last || tab_follows;
+    const bool is_aligned = follows_data && !is_last && next > cell.size() + 1;
+    return (tab_follows || is_aligned) && cell_follows;
   }
   const bool shouts = cell.size() >= 5 && (cell.ends_with('!') || cell.ends_with('?')) &&
                       std::ranges::none_of(cell, is_lower_case);
