@@ -40,7 +40,8 @@ bool is_spreadsheet_error(std::string_view line, std::size_t mark,
   const std::size_t next = comment.find_first_not_of(" \t", cell.size());
   const bool is_last = next == std::string_view::npos;
   const bool tab_follows = !is_last && comment.substr(0, next).find('\t') != std::string_view::npos;
-  const bool cell_follows = !is_last && (comment[next] == '#' || comment[next] == '"' || begins_with_data(comment.substr(next)));
+  const bool cell_follows =
+      !is_last && (comment[next] == '#' || comment[next] == '"' || begins_with_data(comment.substr(next)));
   // A number that is wider than its column is shown as "###".
   if (cell.size() >= 2 && cell.find_first_not_of('#') == std::string_view::npos) {
     const bool follows_data = line.find_first_not_of(" \t") < mark;
