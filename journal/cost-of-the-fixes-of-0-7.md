@@ -1,0 +1,38 @@
+# What the fixes of 0.7.0 cost
+
+## Speed
+
+Release 0.6.0 (3d2c0ce8) and 0731e4a3 ran `bench/scripts/hot-paths` in turn, three times each, on a virtual machine with 32 AMD EPYC cores. No run is left out.
+The cores waited for the hypervisor 4.3, 1.5 and 10.3 s in the runs of 0.6.0, and 4.8, 10.2 and 14.1 s in the others. The durable job's times follow those waits,
+so these runs neither show nor rule out a cost there of about a tenth.
+
+| Path | Figure | 0.6.0 | 0731e4a3 |
+|---|---|---|---|
+| Durable job | p50 until in force, ms | 2.9, 2.2, 3.5 | 2.7, 3.9, 4.5 |
+| | p99 | 8.3, 7.7, 11.4 | 9.3, 12.7, 14.3 |
+| | M reads/s | 225, 235, 224 | 223, 219, 211 |
+| qsbr | Offline and online, ns | 32.7, 33.6, 40.1 | 41.7, 36.6, 36.0 |
+| | A section, ns | 2.5, 2.5, 3.0 | 2.8, 2.6, 2.5 |
+| DPDK, in a plain loop beside that script | Quiescent state, ns | 1.28, 1.27, 1.44 | 1.35, 1.28, 1.25 |
+| | Offline and online, ns | 12.5, 12.2, 15.0 | 13.7, 13.2, 15.0 |
+| fw1_10k | M lookups/s beside edits | 35.5, 37.5, 22.2 | 22.4, 34.9, 22.8 |
+| nested:10000 | The same | 3.7, 3.8, 3.1 | 3.5, 3.2, 3.7 |
+| A million local edits | s | 0.89, 0.77, 0.87 | 0.83, 0.97, 0.81 |
+| Remote | A round trip, ms | 1.02, 0.94, 1.03 | 1.11, 1.07, 1.10 |
+| | A change of 100,000 edits, s | 0.27, 0.26, 0.28 | 0.29, 0.32, 0.34 |
+| | A million lookups, s | 1.23, 1.21, 1.12 | 1.37, 1.24, 1.32 |
+| Three coordinators | A waiting writer's p50, ms | 2.16, 1.98, 2.08 | 2.19, 2.01, 2.14 |
+| | A flood, M changes/s | 1.29, 1.23, 1.27 | 1.21, 1.24, 1.20 |
+| | 100 changes of 0.8 MB, s | 1.72, 1.81, 1.66 | 1.78, 1.72, 1.73 |
+
+## Availability
+
+- **A crashed host's reboot holds every free until a fence,** unless `machines_are_never_cloned` is set. The promise of 2 s gives way there to the first promise.
+- A host whose cache is ahead of the log stops writers with `log-lost`. Two histories that the disks cannot rank, and an old write-ahead log whose end is in doubt, wait for the operator.
+- If all three etcds are killed at once, a root returns in 0.7 to 1.1 s, where it took 0.4. A lone coordinator waits 30 s or more for a hung disk.
+- With fewer than two working archives, writers stop at 160 MiB of log.
+- Near the room, a change that needs a new span can be refused for one grace period. With over half of the room taken, a load, a rollback or a table's deletion waits up to 1 s for its frees.
+- After a huge change of like rules, lookups use the index until the next plan. A table whose plan passes the limit on memory stays uncompiled.
+- Before a remote load's switch, writers are held for one round trip to its client. A server takes fewer than 1,000 calls under a hard limit of 10,160 open files.
+- A static destructor that waits for closures without a barrier now waits for good.
+- Members of 0.6.0 and 0.7.0 do not talk to each other.
