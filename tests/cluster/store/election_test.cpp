@@ -50,7 +50,15 @@ TEST_F(Elections, ALeaderIsLeftAlone) {
   EXPECT_EQ(status(0).leader, identity(leader()));
 }
 
-TEST_F(Elections, EachTieIsBroken) {
+TEST_F(Elections, EachTieIsBrokenByExactlyOneElection) {
+  // The supervisors stop at their next question, so only the first member looks for a leader.
+  const std::lock_guard lock(mutex_);
+  std::this_thread::sleep_for(5s);
+  const auto look = [&] {
+    // Slow voters are given all the time that a crowded machine needs.
+    for (const MemberIndex peer : {1, 2}) supervisors_[0]->gauge().note(peer, FlushGauge::kLongest);
+    supervisors_[0]->note_trouble();
+  };
   for (int tie = 0; tie < 2; ++tie) {
     // As after a split vote, every member is in a term that has no leader.
     const std::uint64_t term = settled_term() + 1;
@@ -59,7 +67,15 @@ TEST_F(Elections, EachTieIsBroken) {
       port.deliver(raftpb::MessageType::kMsgVoteResp, port.voter(), port.voter(),
                    field(raftpb::Message::kTerm, term));
     }
-    EXPECT_GT(settled_term(), term);
+    ASSERT_TRUE(eventually([&] {
+      look();
+      return status(0).term > term;
+    }));
+    for (int again = 0; again < 20; ++again) {
+      look();
+      std::this_thread::sleep_for(50ms);
+    }
+    EXPECT_EQ(settled_term(), term + 1);
   }
 }
 

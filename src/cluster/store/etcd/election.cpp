@@ -113,8 +113,9 @@ void Elector::note_answer() {
 // A call fails if its connection is from an earlier process, or the leader changes, so each is repeated.
 Elector::Finding Elector::examine(Coordinator member) {
   Finding found;
+  std::atomic_flag answered;
   const auto note = [&](Role role) {
-    if (found.role == Role::kAbsent) note_answer();
+    if (!answered.test_and_set()) note_answer();
     found.role = std::max(found.role, role);
     if (role == Role::kFollower || (role == Role::kLeader && !has_slow_disk(member))) leader_found_ = true;
   };
@@ -126,6 +127,7 @@ Elector::Finding Elector::examine(Coordinator member) {
       try {
         const PeerPort port(config_, self_, member, look_began_ + kLongestLook,
                             [this] { return look_is_over(); });
+        if (!answered.test_and_set()) note_answer();
         return {Role::kStarting, port.electorate(), port.voter() != MemberId{}};
       } catch (const std::exception&) {
         // It may be about to listen.
