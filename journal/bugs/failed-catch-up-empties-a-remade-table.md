@@ -13,4 +13,4 @@ A table that does not fit no longer keeps later ones from switching, since they 
 
 **Test.** `tests/cases/classifier/failed-catch-up-empties-a-remade-table`, and `CatchingUp.*` and `CatchingUpInASmallHeap.*`.
 
-**Cost.** A table that was made anew needs room beside its namesake, as a load does. The host then keeps one more slot, of under 1 MiB, which the room does not count.
+**Cost.** A table that was made anew is built beside its namesake, [if both fit](remade-large-table-bars-catch-up.md). The host then keeps one more slot, of under 1 MiB, which the room does not count.

@@ -177,16 +177,21 @@ class CatchingUpInASmallHeap : public testing::Test {
   Member host_{Domain::anonymous({.heap_bytes = 128 << 20, .max_processors = 64, .log_reports = false})};
 };
 
-TEST_F(CatchingUpInASmallHeap, KeepsATableWhoseSuccessorDoesNotFit) {
+TEST_F(CatchingUpInASmallHeap, DeletesATableOnlyIfThatLetsItsSuccessorIn) {
   remake(coordinator_, "block", over_half_);
   advance(host_, coordinator_);
   remake(coordinator_, "block", over_half_);
   coordinator_.edit("delete 1", 2);
-  for (int attempt = 0; attempt < 2; ++attempt) {
+  coordinator_.load(over_half_);
+  for (int attempt = 0; attempt < 3; ++attempt) {
     EXPECT_THROW(advance(host_, coordinator_), OutOfRoom);
     EXPECT_EQ(rules_in(host_.domain, "block"), "1100");
   }
-  remake(coordinator_, "block", image_with(3));
+  coordinator_.load(image_with(3));
+  for (const char* rules : {"1100", "none"}) {
+    EXPECT_THROW(advance(host_, coordinator_), OutOfRoom);
+    EXPECT_EQ(rules_in(host_.domain, "block"), rules);
+  }
   advance(host_, coordinator_);
   EXPECT_EQ(host_.snapshot(), coordinator_.snapshot());
 }

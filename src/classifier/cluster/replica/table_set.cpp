@@ -215,6 +215,20 @@ void TableSet::restore_table(TableId id, ImageReader& image, const TableList& li
   if (namesake != nullptr) drop(*namesake, gate);
 }
 
+// The room admitted a table only after its namesake had gone. So once all the others have switched, that is
+// sure to make room. A first shortage may pass with the frees of the attempt's own switches.
+void TableSet::make_room_for_successors(std::span<const TableId> left_out, const TableList& list,
+                                        std::optional<cluster::Position> gate) {
+  const bool are_new = !left_out.empty() &&
+                       std::ranges::none_of(left_out, [this](TableId id) { return tables_.contains(id); });
+  const bool were_new = std::exchange(lacked_only_new_tables_, are_new);
+  if (!are_new || !were_new) return;
+  for (const TableId id : left_out) {
+    if (TableSlot* const namesake = TableDirectory::make(domain()).slot_named(list.names.at(id)))
+      drop(*namesake, gate);
+  }
+}
+
 void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) {
   if (in.peek() == kLegacyFormat) {
     std::istringstream converted(image_of_legacy_snapshot(in));
@@ -227,6 +241,7 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   std::vector ids{kMainTable};
   for (const auto& [id, name] : list.names) ids.push_back(id);
   std::exception_ptr shortage;
+  std::vector<TableId> left_out;
   for (const TableId id : ids) {
     using Ending = ImageReader::Ending;
     ImageReader image(in, LogTime::min(), id == ids.back() ? Ending::kWithStream : Ending::kBeforeAnother);
@@ -239,9 +254,11 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
       }
       // A later table may have shrunk, and so make room for the next attempt.
       shortage = std::current_exception();
+      left_out.push_back(id);
       while (!image.next().blocks.empty()) continue;
     }
   }
+  make_room_for_successors(left_out, list, gate);
   if (shortage) std::rethrow_exception(shortage);
 }
 

@@ -51,6 +51,9 @@ class TableSet {
   // A table that this member lacks gets its name only once it has its rules.
   void restore_table(TableId id, ImageReader& image, const TableList& list,
                      std::optional<cluster::Position> gate);
+  // After an attempt that had no room for these tables: may delete their namesakes, as the log did.
+  void make_room_for_successors(std::span<const TableId> left_out, const TableList& list,
+                                std::optional<cluster::Position> gate);
   void drop(TableSlot& slot, std::optional<cluster::Position> gate);
   void drop_unfinished(TableDirectory& directory, std::optional<cluster::Position> gate);
 
@@ -59,6 +62,7 @@ class TableSet {
   EndedSessions ended_sessions_{commons_.domain};
   std::uint64_t directory_bytes_ = 0;
   std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.
+  bool lacked_only_new_tables_ = false;              // at the end of the last restore
 
   std::atomic<bool> is_open_ = false;
   std::recursive_mutex mutex_;  // Held to change tables_, and by other threads to read it.
