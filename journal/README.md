@@ -133,6 +133,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Readers that write fall into a bunch](bunched-writers.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
+- [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0-7.md)
 - [Making the benchmark take the customer's path](customers-path.md)
 - [Measuring the fleet at 1,000 and 110 machines](fleet-measurements.md)
 - [Where the time goes on 110 one-core machines](fleet-profile.md)

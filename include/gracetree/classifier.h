@@ -94,7 +94,7 @@ size_t gracetree_format_rule(const gracetree_rule* rule_in_table, char* text, si
 
 typedef struct gracetree_table gracetree_table;
 
-/* Opens the domain's table, creating it if need be. */
+/* Opens a table of the program's own, creating it if need be. NULL in the domain of a cluster's member. */
 gracetree_table* gracetree_table_create(gracetree_domain* domain);
 /* The same, but gives NULL if the domain has no table. */
 gracetree_table* gracetree_table_open(gracetree_domain* domain);

@@ -87,7 +87,8 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                               .location = self.address,
                               .port = self.port,
                               .site = self.site,
-                              .heap_bytes = context_.config.heap_bytes};
+                              .heap_bytes = context_.config.heap_bytes,
+                              .wire_version = kWireVersion};
   if (!context_.is_coordinator()) {
     std::error_code unknown;  // The size is then the largest number, which aborts no load.
     identity.memory_bytes = fs::space(kDefaultDirectory, unknown).capacity;

@@ -4,7 +4,6 @@ namespace gracetree::cluster {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x4c544721;
-constexpr std::uint32_t kWireVersion = 6;
 
 std::string pack_text(const std::string& text) { return pack(static_cast<std::uint8_t>(text.size())) + text; }
 

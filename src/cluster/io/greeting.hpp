@@ -6,6 +6,9 @@
 
 namespace gracetree::cluster {
 
+/// Members of different versions refuse each other.
+inline constexpr std::uint32_t kWireVersion = 6;
+
 enum class Channel : std::uint8_t {
   kGreeting,
   kProtocol,

@@ -87,13 +87,14 @@ struct Identity {
   std::uint16_t port = 0;  ///< Zero before format 4, which has the next two as well.
   std::string site;
   std::uint64_t heap_bytes = 0;
+  std::uint32_t wire_version = 0;  ///< Of the links between members. Zero before version 6.
 
   [[nodiscard]] bool is_of_earlier_release() const { return port == 0; }
   static void fields(auto& self, auto& visit) {
     visit(self.name, self.address, self.incarnation, self.session, self.evidence, self.handler_kinds,
           self.near_root);
     if (visit.version() >= 3) visit(self.location, self.memory_bytes);
-    if (visit.version() >= 4) visit(self.port, self.site, self.heap_bytes);
+    if (visit.version() >= 4) visit(self.port, self.site, self.heap_bytes, self.wire_version);
   }
 };
 

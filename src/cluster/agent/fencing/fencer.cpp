@@ -59,7 +59,7 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   auto& attempt = attempts_[host.incarnation];
   attempt.host = host.name;
   attempt.started = Clock::now();
-  if (host.is_of_earlier_release()) {
+  if (host.wire_version != kWireVersion) {
     return context_.log.warn(
         "the fencing program is not run for {:?}: it joined under an earlier release, and may be waiting for "
         "its "
