@@ -1,29 +1,15 @@
-#include <rte_eal.h>
-#include <rte_malloc.h>
-#include <rte_rcu_qsbr.h>
-#include <stdlib.h>
-#include <string.h>
-
-static struct rte_rcu_qsbr* make(void) {
-  struct rte_rcu_qsbr* v = rte_zmalloc(NULL, rte_rcu_qsbr_get_memsize(4), 64);
-  if (v == NULL || rte_rcu_qsbr_init(v, 4) != 0) exit(2);
-  return v;
-}
+#include "dpdk_heap.h"
 
 int main(void) {
   const int control = getenv("CONTROL") && atoi(getenv("CONTROL"));
-  char lcores[32];
-  sprintf(lcores, "--lcores=0@%d", sched_getcpu());
-  char* words[] = {"program",  lcores,        "--no-huge",      "-m",           "64",
-                   "--no-pci", "--no-shconf", "--no-telemetry", "--log-level=1"};
-  if (rte_eal_init(9, words) < 0) return 2;
-  struct rte_rcu_qsbr* v = make();
+  start_eal();
+  struct rte_rcu_qsbr* v = make_variable();
   rte_rcu_qsbr_thread_register(v, 0);
   rte_rcu_qsbr_thread_online(v, 0);
   /* The record grows while id 0 is online and in no call. The next variable gets the old address. */
   void* const old = v;
   if (!control && (v = rte_realloc(v, 1 << 20, 64)) == NULL) return 2;
-  if (make() != old && !control) return 2;
+  if (make_variable() != old && !control) return 2;
   const int early = rte_rcu_qsbr_check(v, rte_rcu_qsbr_start(v), false);
   puts(early ? "BUG: the token was over under an online reader" : "right: the token waited for the reader");
   return early;

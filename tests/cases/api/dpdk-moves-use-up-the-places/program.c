@@ -1,23 +1,9 @@
-#include <rte_eal.h>
-#include <rte_malloc.h>
-#include <rte_rcu_qsbr.h>
-#include <stdlib.h>
-#include <string.h>
-
-static struct rte_rcu_qsbr* make(void) {
-  struct rte_rcu_qsbr* v = rte_zmalloc(NULL, rte_rcu_qsbr_get_memsize(4), 64);
-  if (v == NULL || rte_rcu_qsbr_init(v, 4) != 0) exit(2);
-  return v;
-}
+#include "dpdk_heap.h"
 
 int main(void) {
   const int control = getenv("CONTROL") && atoi(getenv("CONTROL"));
-  char lcores[32];
-  sprintf(lcores, "--lcores=0@%d", sched_getcpu());
-  char* words[] = {"program",  lcores,        "--no-huge",      "-m",           "64",
-                   "--no-pci", "--no-shconf", "--no-telemetry", "--log-level=1"};
-  if (rte_eal_init(9, words) < 0) return 2;
-  struct rte_rcu_qsbr* v = make();
+  start_eal();
+  struct rte_rcu_qsbr* v = make_variable();
   rte_rcu_qsbr_thread_register(v, 0);
   rte_rcu_qsbr_thread_online(v, 0);
   for (int i = 1; i <= 100; ++i) {
