@@ -11,6 +11,8 @@ constexpr std::uint64_t kReplayCost = 2;
 constexpr std::uint64_t kPausesInLog = 8;
 /// A checkpoint is logged, and so is the trim to it. Those batches must not call for the next.
 constexpr std::uint64_t kBytesOfUpkeep = 4 << 10;
+/// A tail this short bars no record even from a log of 4 MiB, the least that a cluster may have.
+constexpr std::uint64_t kHarmlessTail = idle_log_bytes(4 << 20) / 4 * 3;
 constexpr Duration kCopyAgainAfter = std::chrono::seconds(5);
 /// A coordinator whose snapshot never returns must not stop trimming for good.
 constexpr Duration kLongestWrite = std::chrono::seconds(120);
@@ -69,7 +71,7 @@ CheckpointPolicy::Need CheckpointPolicy::need(const CheckpointerNews& own, const
   const bool replaced = loaded != 0 && last.file.bytes >= config_.early_checkpoint_bytes;
   if (tail >= config_.checkpoint_bytes || loaded >= outgrown || replaced) return Need::kUrgent;
   // No record may come that would make a checkpoint due, if the next does not fit.
-  const bool bars_a_record = tail >= idle_log_bytes(config_.log_limit) / 2 &&
+  const bool bars_a_record = tail >= std::max(idle_log_bytes(config_.log_limit) / 2, kHarmlessTail) &&
                              tail + kMaxRecordBytes > usable(config_.log_limit, false);
   return tail + loaded >= outgrown || bars_a_record ? Need::kEarly : Need::kNone;
 }
