@@ -526,11 +526,12 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
     if (const auto named = largest_named(edits)) conditions.assumed_block = with_growth(*named, edits);
     bytes = declared_bytes(edits, conditions.assumed_block);
   }
-  // Erasures take no more of the heap, so they never make a change too large.
-  bytes = std::max(bytes, std::min(bytes + erased_bytes(edits, conditions.assumed_block), left));
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
   // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
   if (left < retired_reserve) bytes = bytes * (retired_reserve / kRoomUnit) / (left / kRoomUnit);
+  // Erasures take no more of the heap, so they never make a change too large.
+  if (const std::uint64_t erased = erased_bytes(edits, conditions.assumed_block))
+    bytes = std::max(bytes, std::min(bytes + erased, limits.cap_now()));
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
 }

@@ -39,12 +39,7 @@ class RoomLimits {
   // The room, and what is set aside for old versions. The rest of the heap is for the agent. The least heap
   // has less than the cap for old versions, so that it holds a table at all.
   Conditions now() const {
-    // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
-    const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
-    const std::uint64_t heap = lowered != 0 ? std::min(heap_, lowered) : heap_;
-    const std::uint64_t logged =
-        agent_ != nullptr ? agent_->retired_limit.load(std::memory_order_relaxed) : 0;
-    const std::uint64_t cap = std::min(logged != 0 ? logged : cap_, heap / 4);
+    const std::uint64_t heap = heap_now(), cap = cap_now();
     const auto left_by = [&](std::uint64_t bytes) {
       return (heap - std::min(heap, bytes)) / kRoomUnit * kRoomUnit;
     };
@@ -56,7 +51,20 @@ class RoomLimits {
         .retired_reserve = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
   }
 
+  // The cap on retired bytes.
+  std::uint64_t cap_now() const {
+    const std::uint64_t logged =
+        agent_ != nullptr ? agent_->retired_limit.load(std::memory_order_relaxed) : 0;
+    return std::min(logged != 0 ? logged : cap_, heap_now() / 4);
+  }
+
  private:
+  // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
+  std::uint64_t heap_now() const {
+    const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
+    return lowered != 0 ? std::min(heap_, lowered) : heap_;
+  }
+
   std::uint64_t heap_, cap_;
   std::uint64_t regions_ = 3 * kExtentUnitBytes;
   const cluster::ResumeState* agent_;
