@@ -8,7 +8,7 @@ apply the log. The room and the cap were all but unused.
 **Cause.** A deletion gave the table's room back at once, though its spans wait for the deletion's frees.
 
 **Fix.** Each record says how far frees could run when it was logged. From that, every replica counts the same held spans: those of deleted tables, of replaced
-tables, and of sizes that have lost rules. A change that needs more spans is rejected unless they fit beside those, with a sixteenth of the room kept for
+tables, and of sizes that have lost rules. A change that needs more spans is rejected unless they fit beside those, with up to a sixteenth of the room kept for
 emergencies. Writers count them when they scale the cap. Only records that ask for it are judged so, and stored ones keep their verdicts.
 
 **Test.** `tests/cases/classifier/deleted-tables-fill-the-heap-behind-a-stall` and `HeldFrees.*`.

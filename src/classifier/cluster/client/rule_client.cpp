@@ -516,6 +516,11 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   conditions.revision = options.if_revision;
   if (needs_room(edits) || (!edits.empty() && edits.front().operation == Operation::kErase))
     conditions.held_rule = options.emergency ? HeldRule::kEmergency : HeldRule::kOrdinary;
+  // An emergency may borrow only what old versions have left of the cap.
+  if (options.emergency && conditions.retired_reserve > kExtentUnitBytes && held_bytes() != 0) {
+    conditions.retired_reserve = retired_reserve - std::min(retired_reserve - kExtentUnitBytes,
+                                                            main.domain().counters().retired_bytes);
+  }
   conditions.table = table.id();
   conditions.author = scope.author;
   conditions.session = scope.session;

@@ -10,11 +10,6 @@
 
 namespace gracetree::classifier {
 
-// The most that the live tables and the held spans may take together. A sixteenth is kept for emergencies.
-inline std::uint64_t room_with_held(const Conditions& conditions) {
-  return conditions.held_rule == HeldRule::kEmergency ? conditions.room : conditions.room / 16 * 15;
-}
-
 // For the applier's thread.
 class HeldRoom {
  public:
