@@ -19,6 +19,7 @@
 
 #include "api/domain_chain.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/exit_gate.hpp"
 #include "host/os/machine.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/threads.hpp"
@@ -253,11 +254,12 @@ void require(Status status, const char* call) {
   std::abort();
 }
 
-// Bounded, since a reader may be waiting for a lock that the caller holds. In a deleter it returns at once.
+// Bounded, since a reader may be waiting for a lock that the caller holds. In a deleter it returns at once,
+// and so it does during exit, when no deleter begins.
 [[gnu::noinline]] void hold_at_cap() {
   own.passed_cap = false;
   update_fast_path();
-  domain_chain::await_deleters(kLongestHold);
+  if (!host::exit_has_begun()) domain_chain::await_deleters(kLongestHold);
 }
 
 void open_inner_region() noexcept {
