@@ -12,3 +12,10 @@ add_library(case_urcu_programs OBJECT EXCLUDE_FROM_ALL ${urcu_programs})
 target_include_directories(case_urcu_programs PRIVATE lib)
 target_link_libraries(case_urcu_programs PRIVATE gracetree::urcu)
 target_compile_definitions(case_urcu_programs PRIVATE _GNU_SOURCE CONTROL=0)
+
+# Some of those programs are written for DPDK.
+pkg_check_modules(DPDK_FOR_CASES IMPORTED_TARGET libdpdk)
+if(DPDK_FOR_CASES_FOUND)
+  target_link_libraries(case_urcu_programs PRIVATE gracetree::dpdk PkgConfig::DPDK_FOR_CASES)
+  target_compile_definitions(case_urcu_programs PRIVATE ALLOW_EXPERIMENTAL_API)
+endif()
