@@ -21,14 +21,14 @@ static void* reader(void* number) {
   for (long round = 1;; ++round) {
     while (begun < round) continue;
     for (int steps = rand_r(&seed) % 12; steps > 0; --steps) {
-      const int own = rand_r(&seed) % kIdsOfAThread, id = own * kThreads + (long)number;
+      const int own = rand_r(&seed) % kIdsOfAThread, id = own * kThreads + (int)(long)number;
       if (!online[own]) rte_rcu_qsbr_thread_online(v, id);
       online[own] = control || rand_r(&seed) % 3 == 0;
       if (!online[own]) rte_rcu_qsbr_thread_offline(v, id);
     }
     while (deleted < round) continue;
     for (int own = 0; own < kIdsOfAThread; ++own)
-      if (online[own]) rte_rcu_qsbr_quiescent(v, own * kThreads + (long)number);
+      if (online[own]) rte_rcu_qsbr_quiescent(v, own * kThreads + (int)(long)number);
     ++passed;
   }
 }
