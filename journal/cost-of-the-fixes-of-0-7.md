@@ -25,6 +25,23 @@ so these runs neither show nor rule out a cost there of about a tenth.
 | | A flood, M changes/s | 1.29, 1.23, 1.27 | 1.21, 1.24, 1.20 |
 | | 100 changes of 0.8 MB, s | 1.72, 1.81, 1.66 | 1.78, 1.72, 1.73 |
 
+The later fixes to the room and to signal handlers were timed in the same way, at e87dd506. The waits were 0.9, 0.3 and 0.4 s, and 6.5, 0.2 and 0.9 s.
+Both series show a cost of about a tenth in going offline and online, and in remote lookups.
+
+| Path | Figure | 0.6.0 | e87dd506 |
+|---|---|---|---|
+| Durable job | p50 until in force, ms | 2.2, 2.2, 2.1 | 2.6, 2.1, 2.2 |
+| | p99 | 4.9, 4.8, 6.0 | 7.7, 4.5, 5.6 |
+| | M reads/s | 241, 241, 255 | 231, 280, 226 |
+| qsbr | Offline and online, ns | 34.2, 34.9, 32.9 | 38.7, 37.1, 37.2 |
+| `rcu_retire` | ns | 174, 148, 148 | 175, 130, 160 |
+| A million local edits | s | 0.90, 0.77, 0.90 | 0.85, 0.92, 0.84 |
+| Remote | A round trip, ms | 0.97, 0.91, 0.97 | 0.99, 0.92, 0.95 |
+| | A load of a million rules, s | 0.70, 0.68, 0.68 | 0.76, 0.76, 0.72 |
+| | A million lookups, s | 1.09, 1.06, 1.15 | 1.27, 1.24, 1.28 |
+
+The frame parser, the lone log's large records and `down` were not timed.
+
 ## Availability
 
 - **A crashed host's reboot holds every free until a fence,** unless `machines_are_never_cloned` is set. The promise of 2 s gives way there to the first promise.
@@ -32,6 +49,7 @@ so these runs neither show nor rule out a cost there of about a tenth.
 - If all three etcds are killed at once, a root returns in 0.7 to 1.1 s, where it took 0.4. A lone coordinator waits 30 s or more for a hung disk.
 - With fewer than two working archives, writers stop at 160 MiB of log.
 - Near the room, a change that needs a new span can be refused for one grace period. With over half of the room taken, a load, a rollback or a table's deletion waits up to 1 s for its frees.
+- After an emergency change has borrowed from the cap, the last changes under a full cap may wait for frees.
 - After a huge change of like rules, lookups use the index until the next plan. A table whose plan passes the limit on memory stays uncompiled.
 - Before a remote load's switch, writers are held for one round trip to its client. A server takes fewer than 1,000 calls under a hard limit of 10,160 open files.
 - A static destructor that waits for closures without a barrier now waits for good.

@@ -44,5 +44,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Commands | With a stale cluster file, `certificates revoke` revokes only a namesake client. An unreadable `revoked/` beside the certificates stops an agent's start. `status` bounds the cap by the smallest heap that its own member knows |
 | Remote | A running command adopted an empty `server-name`, and then refused edits. `DeleteTable` and `SetSetting` may act for a dead caller after the server was paused |
 | Table | Over a full table in a heap of 16 to 24 MiB, a load of three rules with comments of different sizes is refused for room. One rule always loaded |
+| Stores | `set-aside-files` has no way out where hard links fail. A domain that was upgraded, or made by a reader, keeps its small queues of frees |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |

@@ -45,7 +45,7 @@ bool is_spreadsheet_error(std::string_view line, std::size_t mark,
   // A number that is wider than its column is shown as "###".
   if (cell.size() >= 2 && cell.find_first_not_of('#') == std::string_view::npos) {
     const bool follows_data = line.find_first_not_of(" \t") < mark;
-    if (follows_data && line[mark - 1] == '\t') return is_last || tab_follows;
+    if (follows_data && line[mark - 1] == '\t' && (is_last || tab_follows)) return true;
     const bool is_aligned = follows_data && !is_last && next > cell.size() + 1;
     return (tab_follows || is_aligned) && cell_follows;
   }
