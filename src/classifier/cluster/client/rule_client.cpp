@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -380,24 +381,35 @@ class RuleClient::Impl {
         {sent, largest_given(sending), largest_known_, shared.largest_staged_block, shared.largest_block})));
   }
 
-  // The largest block of the rules that these edits replace or erase, as this host has them now or will after
-  // this client's earlier changes, or that they give. Nothing if the domain is gone, or has no room for a
+  struct NamedBlocks {
+    std::uint32_t largest = 0;
+    std::uint64_t erased = 0;  // As erased_bytes(), by each rule's own block.
+  };
+
+  // The blocks of the rules that these edits replace or erase, as this host has them now or will after this
+  // client's earlier changes, and those that they give. Nothing if the domain is gone, or has no room for a
   // processor.
-  std::optional<std::uint32_t> largest_named(std::span<const RuleEdit> edits) const try {
+  std::optional<NamedBlocks> named_blocks(std::span<const RuleEdit> edits) const try {
     const Table current = has_old_domain_ ? reopened() : table;
     Processor processor(current.domain(), "rule-client", Admission::exempt);
-    std::uint32_t largest = largest_given(edits);
+    NamedBlocks named{.largest = largest_given(edits)};
     std::vector<const Rule*> found;
-    std::set<std::uint32_t> seen;
+    std::map<std::uint32_t, std::uint32_t> by_number;
     for (const RuleEdit& edit : edits) {
-      if (edit.bytes || edit.operation == Operation::kInsert || !seen.insert(edit.number).second) continue;
-      largest =
-          std::max(largest, on_their_way.largest(edit.number));  // first, as they leave it for the table
-      const Guard guard(processor);
-      current.find_numbered(edit.number, found);
-      for (const Rule* rule : found) largest = std::max(largest, current.bytes_of(*rule));
+      if (edit.bytes || edit.operation == Operation::kInsert) continue;
+      std::uint32_t& block = by_number[edit.number];
+      if (block == 0) {
+        // Those on their way come first, as they leave there for the table.
+        block = std::max<std::uint32_t>(kMinRuleBytes, on_their_way.largest(edit.number));
+        const Guard guard(processor);
+        current.find_numbered(edit.number, found);
+        for (const Rule* rule : found) block = std::max(block, current.bytes_of(*rule));
+      }
+      named.largest = std::max(named.largest, block);
+      if (edit.operation == Operation::kErase) named.erased += Domain::rounded_bytes(block) - kMinRuleBytes;
     }
-    return static_cast<std::uint32_t>(Domain::rounded_bytes(largest));
+    named.largest = static_cast<std::uint32_t>(Domain::rounded_bytes(named.largest));
+    return named;
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -526,17 +538,19 @@ RuleClient::Encoded RuleClient::Impl::encode(std::span<const RuleEdit> edits,
   conditions.session = scope.session;
   conditions.assumed_block = with_growth(largest_block(edits), edits);
   std::uint64_t bytes = declared_bytes(edits, conditions.assumed_block);
-  // One large rule must not make a change of small ones too large for the cap.
-  if (bytes + erased_bytes(edits, conditions.assumed_block) > left / 2) {
-    if (const auto named = largest_named(edits)) conditions.assumed_block = with_growth(*named, edits);
+  std::uint64_t erased = erased_bytes(edits, conditions.assumed_block);
+  // One large rule must not make a change of small ones too large for the cap, or its erasures fill the cap.
+  const bool seems_too_large = bytes + erased > left / 2;
+  if (const auto named = seems_too_large || erased > left / 64 ? named_blocks(edits) : std::nullopt) {
+    if (seems_too_large) conditions.assumed_block = with_growth(named->largest, edits);
     bytes = declared_bytes(edits, conditions.assumed_block);
+    erased = named->erased;
   }
   bytes = std::min<std::uint64_t>(bytes, UINT32_MAX);
   // The root knows only the cap. So that it is reached when what is left is, each byte counts for more.
   if (left < retired_reserve) bytes = bytes * (retired_reserve / kRoomUnit) / (left / kRoomUnit);
   // Erasures take no more of the heap, so they never make a change too large.
-  if (const std::uint64_t erased = erased_bytes(edits, conditions.assumed_block))
-    bytes = std::max(bytes, std::min(bytes + erased, limits.cap_now()));
+  if (erased != 0) bytes = std::max(bytes, std::min(bytes + erased, limits.cap_now()));
   return {encode_change(conditions, edits),
           static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX))};
 }
