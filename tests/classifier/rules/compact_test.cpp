@@ -179,6 +179,25 @@ TEST_P(CompactReplicaOnRandomLogs, WritesWhatItFrozeWhileItIsEdited) {
   }
 }
 
+// The flag is relaxed, so under ThreadSanitizer only the replica can order the edit after the other thread's
+// reads.
+TEST(CompactReplica, IsEditedOnlyAfterTheReadsOfASnapshotThatWasLetGo) {
+  AnyMember member(small_domain(), kCompact);
+  ASSERT_TRUE(member.load(image_of(plain_lines(10))).took_effect());
+  const std::string expected = member.snapshot();
+  std::ostringstream written;
+  std::atomic<bool> let_go = false;
+  std::jthread writer([&, frozen = member.replica->freeze()]() mutable {
+    frozen(written);
+    frozen = nullptr;
+    let_go.store(true, std::memory_order_relaxed);
+  });
+  while (!let_go.load(std::memory_order_relaxed)) std::this_thread::yield();
+  EXPECT_TRUE(member.change({{.number = 1, .action = 7}, {.number = 2, .action = 7}}).took_effect());
+  writer.join();
+  EXPECT_TRUE(written.str() == expected);
+}
+
 TEST(CompactReplica, WritesWhatItFrozeOfTablesThatAreGoneSince) {
   AnyMember member(small_domain(), kCompact);
   member.create("gone");

@@ -162,15 +162,14 @@ std::uint64_t Store::replace(const Conditions& conditions, const RuleEdit& edit,
   root.begin_steps(totals);
   editing([&] {
     if (moves) return make_steps(root);
-    LeafEditor::overwrite(leaf, entry, step.put, frozen_.lock().get());
+    LeafEditor::overwrite(leaf, entry, step.put, wanted_frozen());
     root.end_steps();
   });
   return totals.revision;
 }
 
 void Store::make_steps(Root& root) {
-  const std::shared_ptr<FrozenLeaves> frozen = frozen_.lock();
-  LeafEditor editor(root, directory_, processor(), frozen.get());
+  LeafEditor editor(root, directory_, processor(), wanted_frozen());
   std::array<const StoredStep*, Directory::kMostFetched> steps;
   std::array<std::uint32_t, Directory::kMostFetched> numbers;
   std::size_t count = 0;
@@ -244,8 +243,14 @@ RuleSource Store::freeze() {
   return [frozen](const RuleVisitor& visit) { frozen->read(visit); };
 }
 
+FrozenLeaves* Store::wanted_frozen() {
+  // Dropping the last reference acquires. That pairs with the reader's drop, so later edits follow its reads.
+  if (frozen_.use_count() == 1) frozen_.reset();
+  return frozen_.get();
+}
+
 void Store::thaw() {
-  if (const auto frozen = frozen_.lock()) frozen->save_all();
+  if (FrozenLeaves* const frozen = wanted_frozen()) frozen->save_all();
   frozen_.reset();
 }
 

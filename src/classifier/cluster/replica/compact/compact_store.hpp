@@ -52,6 +52,8 @@ class Store final : public RuleStore {
   void make_steps(Root& root);
   void drop_many_steps(Root& root);
   void erase_live_root();
+  // Null once their reader has let the frozen rules go.
+  FrozenLeaves* wanted_frozen();
   // Leaves the frozen rules, if any are still wanted, with no need of the live table.
   void thaw();
   // Puts an empty table in the slot, and retires what was there.
@@ -68,7 +70,7 @@ class Store final : public RuleStore {
   const unsigned threads_;
   const bool is_observed_;  // and so every edit is judged
   Directory directory_;     // empty until settle() has found a table
-  std::weak_ptr<FrozenLeaves> frozen_;
+  std::shared_ptr<FrozenLeaves> frozen_;
   std::uint64_t listing_beats_ = 0;
   bool snapshot_was_short_ = false;
 
