@@ -1,6 +1,9 @@
 // A *stray* line is neither a keyword nor like an edit, so it may be a misspelt `begin` or `commit`. No edit
 // between it and the next keyword is made. Before a `commit` those edits belong to the stray line's change,
 // and share its verdict. Before a `begin` or the end, each gets a refusal of its own.
+//
+// A comment may hide the `begin` of a file that was joined to it. The verdicts after it are *postponed* until
+// the next keyword shows whether it did.
 #include "classifier/text/change_stream.hpp"
 
 #include <fmt/format.h>
@@ -12,6 +15,19 @@
 
 namespace gracetree::classifier {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A remark may end in the word, too, and its writer may be waiting for the next verdict.
+constexpr auto kLongestWaitForCommit = std::chrono::seconds(2);
+
+// The joined line may have a comment of its own.
+bool may_hide_begin(std::string_view comment) {
+  for (; !comment.empty(); comment = comment.substr(0, comment.rfind('#'))) {
+    if (ends_in_begin(comment)) return true;
+  }
+  return false;
+}
 
 std::string fault_at(std::uint64_t line, std::string_view cause) {
   return fmt::format("line {}: {}", line, cause);
@@ -42,8 +58,22 @@ class Grouper {
     if (!begun_at_) end();
   }
 
+  void read_comment(std::string_view comment, std::uint64_t line) {
+    if (begun_at_ || doubt_ || hidden_ || !may_hide_begin(comment)) return;
+    hidden_ = Hidden{.line = line, .postponed = {}};
+  }
+
+  // Called before each wait for input.
+  void await_keyword(const LineBlocks& blocks) {
+    if (!hidden_ || hidden_->postponed.empty()) return;
+    const auto deadline = Clock::now() + hidden_->patience;
+    if (!blocks.goes_on_by(deadline)) return release();
+    hidden_->patience = deadline - Clock::now();
+  }
+
   // No `commit` has come.
   void finish() {
+    release();
     if (begun_at_) {
       spoil(*begun_at_, "begin has no commit");
       end();
@@ -57,6 +87,24 @@ class Grouper {
     std::uint64_t line = 0;  // The stray one.
     std::size_t held = 0;    // The lines after it that have no verdict yet.
   };
+
+  struct Hidden {
+    std::uint64_t line = 0;  // The comment's.
+    std::vector<StreamedChange> postponed;
+    Clock::duration patience = kLongestWaitForCommit;
+  };
+
+  void emit(const StreamedChange& change) {
+    if (!hidden_) return visit_(change);
+    hidden_->postponed.push_back(change);
+    if (hidden_->postponed.size() > kMaxEditsInRecord) release();  // They are too many for one change.
+  }
+
+  void release() {
+    if (const auto hidden = std::exchange(hidden_, std::nullopt)) {
+      for (const StreamedChange& change : hidden->postponed) visit_(change);
+    }
+  }
 
   void add(const RuleEdit& edit, std::uint64_t line) {
     if (doubt_) return hold();
@@ -74,11 +122,15 @@ class Grouper {
   void refuse_held() {
     const StreamedChange refusal{
         .fault = fault_at(doubt_->line, "it cannot be read, and this edit may belong with it")};
-    for (; doubt_->held != 0; --doubt_->held) visit_(refusal);
+    for (; doubt_->held != 0; --doubt_->held) emit(refusal);
   }
 
   void commit(std::uint64_t line) {
     const bool after_stray = std::exchange(doubt_, std::nullopt).has_value();
+    if (const auto hidden = std::exchange(hidden_, std::nullopt)) {
+      spoil(hidden->line, "this change's begin is inside a comment; end each file's last line");
+      return end();
+    }
     if (!begun_at_ && after_stray) return;  // The stray line has given the change its verdict.
     if (!begun_at_) spoil(line, "commit has no begin");
     end();
@@ -89,7 +141,7 @@ class Grouper {
   }
 
   void end() {
-    visit_(change_);
+    emit(change_);
     change_.edits.clear();
     change_.fault.clear();
     begun_at_.reset();
@@ -99,6 +151,7 @@ class Grouper {
   std::optional<std::uint64_t> begun_at_;
   StreamedChange change_;
   std::optional<Doubt> doubt_;
+  std::optional<Hidden> hidden_;
 };
 
 }  // namespace
@@ -113,14 +166,15 @@ void for_each_change(LineBlocks& blocks, const std::function<void(const Streamed
     for (;;) {
       std::optional<std::string_view> record;
       try {
-        if (!(record = records.next())) break;
+        if (!(record = records.next_line())) break;
       } catch (const InputError& error) {
         grouper.refuse(records.text(), lines + records.lines(), error.what());
-        continue;
       }
-      grouper.read(*record, lines + records.lines());
+      if (record && !record->empty()) grouper.read(*record, lines + records.lines());
+      grouper.read_comment(records.comment(), lines + records.lines());
     }
     lines += records.lines();
+    grouper.await_keyword(blocks);
   }
   grouper.finish();
 }

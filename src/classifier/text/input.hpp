@@ -12,6 +12,8 @@ namespace gracetree::classifier {
 
 // Whether the record is just this word, in either case.
 bool is_keyword(std::string_view record, std::string_view keyword);
+// As when a file whose last line has no end is joined to the next.
+bool ends_in_begin(std::string_view text);
 // Whether a record that cannot be read was still meant as an edit: its verb or its rule number is in place.
 bool resembles_edit(std::string_view record);
 // Adds the words of a command to an edit that has its operation, its number and perhaps an --action.

@@ -1,6 +1,7 @@
 #include "classifier/text/lines.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -28,6 +29,18 @@ std::size_t start_of_comment(std::string_view line) {
     if (line[i] == '\\' && in_quotes) ++i;
   }
   return std::string_view::npos;
+}
+
+std::string_view take_last_word(std::string_view& text) {
+  text = text.substr(0, text.find_last_not_of(" \t") + 1);
+  const std::string_view word = text.substr(text.find_last_of(" \t") + 1);
+  text.remove_suffix(word.size());
+  return word;
+}
+
+// Whether it ends in the term `comment` with a text that has no double quotes, and so may have gone on.
+bool ends_in_bare_note(std::string_view text) {
+  return !take_last_word(text).ends_with('"') && spells(take_last_word(text), "comment");
 }
 
 bool is_pipe_or_socket(int descriptor, const std::string& name) {
@@ -74,37 +87,55 @@ std::string LineBlocks::next() {
   }
 }
 
+bool LineBlocks::goes_on_by(std::chrono::steady_clock::time_point deadline) const {
+  for (;;) {
+    const auto left =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    pollfd input{.fd = descriptor_, .events = POLLIN, .revents = 0};
+    const int ready = ::poll(&input, 1, std::max(static_cast<int>(left.count()), 0));
+    if (ready >= 0 || errno != EINTR) return ready != 0;
+  }
+}
+
 Records::Records(std::string_view block, bool cut_short)
     : rest_(block), has_cr_(block.find('\r') != std::string_view::npos), cut_short_(cut_short) {}
 
 std::optional<std::string_view> Records::next() {
-  while (!rest_.empty()) {
-    std::string_view line = rest_.substr(0, kLongestLine + 1);
-    line = line.substr(0, line.find('\n'));
-    if (has_cr_) line = line.substr(0, line.find('\r'));
-    const bool too_long = line.size() > kLongestLine;
-    rest_.remove_prefix(too_long ? std::min(rest_.find_first_of("\r\n"), rest_.size()) : line.size());
-    const bool ended = !rest_.empty();
-    rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
-    ++lines_;
-    if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
-    text_ = line.substr(0, start_of_comment(line));
-    const std::string_view comment = line.substr(text_.size());
-    if (line.find('\0') != std::string_view::npos) {
-      throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
-    }
-    if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
-    if (!comment.empty() && cluster::is_spreadsheet_error(line, text_.size(), begins_with_column_or_term))
-      throw InputError(cluster::kSpreadsheetError);
-    if (text_.find_first_not_of(" \t") == std::string_view::npos) {
-      open_lists_ += int{comment.starts_with(kListBegins)} - int{comment.starts_with(kListEnds)};
-    } else if (cut_short_ && !ended && comment.empty()) {
-      throw InputError("the pipe ended inside this line, which may be cut short; end the last line too");
-    } else {
-      return text_;
-    }
+  for (;;) {
+    const auto record = next_line();
+    if (!record || !record->empty()) return record;
   }
-  return std::nullopt;
+}
+
+std::optional<std::string_view> Records::next_line() {
+  if (rest_.empty()) return std::nullopt;
+  std::string_view line = rest_.substr(0, kLongestLine + 1);
+  line = line.substr(0, line.find('\n'));
+  if (has_cr_) line = line.substr(0, line.find('\r'));
+  const bool too_long = line.size() > kLongestLine;
+  rest_.remove_prefix(too_long ? std::min(rest_.find_first_of("\r\n"), rest_.size()) : line.size());
+  const bool ended = !rest_.empty();
+  rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
+  ++lines_;
+  if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
+  text_ = line.substr(0, start_of_comment(line));
+  comment_ = line.substr(text_.size());
+  if (line.find('\0') != std::string_view::npos) {
+    throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
+  }
+  if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
+  if (!comment_.empty() && cluster::is_spreadsheet_error(line, text_.size(), begins_with_column_or_term))
+    throw InputError(cluster::kSpreadsheetError);
+  if (!comment_.empty() && ends_in_bare_note(text_))
+    throw InputError(
+        R"(this # may be part of the rule's comment; put that in double quotes, as in comment "#7")");
+  if (text_.find_first_not_of(" \t") == std::string_view::npos) {
+    open_lists_ += int{comment_.starts_with(kListBegins)} - int{comment_.starts_with(kListEnds)};
+    return std::string_view();
+  }
+  if (cut_short_ && !ended && comment_.empty())
+    throw InputError("the pipe ended inside this line, which may be cut short; end the last line too");
+  return text_;
 }
 
 InputError at_line(const std::string& name, std::uint64_t line, const std::string& cause) {

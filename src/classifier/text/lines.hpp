@@ -1,6 +1,7 @@
 // Splits text, as people save it, into records: the lines that hold more than blanks and a comment.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -25,6 +26,8 @@ class LineBlocks {
 
   // Empty at the end of the file. Throws InputError if the file cannot be read.
   std::string next();
+  // Waits until more can be read, or the file ends. False if the time runs out first.
+  bool goes_on_by(std::chrono::steady_clock::time_point deadline) const;
   const std::string& name() const { return name_; }
   // Whether a pipe or a socket ended inside the last block's last line, as when its writer dies. Editors save
   // plain files without a last line end, so there it proves nothing.
@@ -50,8 +53,11 @@ class Records {
   // Throws InputError for a line that is not text, is too long or is cut short. The next call goes on after
   // it.
   std::optional<std::string_view> next();
+  // The same, but a line that holds no record gives an empty one.
+  std::optional<std::string_view> next_line();
   // What stands before any comment in the last line, also if next() threw for it.
   std::string_view text() const { return text_; }
+  std::string_view comment() const { return comment_; }
   // The lines of the block that have been read, the last record's included.
   std::uint64_t lines() const { return lines_; }
   // How many of them are kListBegins, less those that are kListEnds.
@@ -60,6 +66,7 @@ class Records {
  private:
   std::string_view rest_;
   std::string_view text_;
+  std::string_view comment_;
   bool has_cr_;
   bool cut_short_;
   std::uint64_t lines_ = 0;

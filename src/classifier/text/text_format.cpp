@@ -87,11 +87,14 @@ bool is_keyword(std::string_view record, std::string_view keyword) {
   return fields.skip_word(keyword) && fields.done();
 }
 
-bool resembles_edit(std::string_view record) {
-  // As when a file whose last line has no end is joined to the next.
+bool ends_in_begin(std::string_view text) {
   constexpr std::string_view kBegin = "begin";
-  const std::size_t end = record.find_last_not_of(" \t") + 1;
-  if (end >= kBegin.size() && spells(record.substr(end - kBegin.size(), kBegin.size()), kBegin)) return false;
+  const std::size_t end = text.find_last_not_of(" \t") + 1;
+  return end >= kBegin.size() && spells(text.substr(end - kBegin.size(), kBegin.size()), kBegin);
+}
+
+bool resembles_edit(std::string_view record) {
+  if (ends_in_begin(record)) return false;
   Fields fields(record);
   if (fields.skip_word("insert") || fields.skip_word("replace") || fields.skip_word("delete")) return true;
   // Any other word may be a misspelt keyword, even with a number after it.

@@ -54,6 +54,36 @@ TEST(ChangeStream, AnEditWithAMistakeHoldsNoLaterOneBack) {
   EXPECT_EQ(piped("delte 1\ndelete 2\nreplace 3 action #N/A\ndelete 4\ncommit\n"), "- 2 - 4 - ");
 }
 
+TEST(ChangeStream, ABeginThatIsJoinedToACommentLetsNoEditThrough) {
+  for (const std::string joined : {"# ticket 4711begin", "# done BEGIN ",
+                                   "#\xEF\xBB\xBF"
+                                   "begin # why"}) {
+    const std::string rest = joined + "\ndelete 2\ndelete 3\ncommit\ndelete 4\n";
+    EXPECT_EQ(piped(rest), "- 4 ") << joined;
+    EXPECT_EQ(piped("delete 1 " + rest), "1 - 4 ") << joined;
+    EXPECT_EQ(piped("delte 1 " + rest), "- - 4 ") << joined;
+    EXPECT_EQ(piped("begin\ndelete 1\ncommit " + rest), "1 - 4 ") << joined;
+  }
+}
+
+TEST(ChangeStream, ARemarkThatEndsInBeginChangesNoVerdict) {
+  EXPECT_EQ(piped("# begin\ndelete 1\ndelte 2\ndelete 3\n"), "1 - 3 ");
+  EXPECT_EQ(piped("# begin\ndelete 1\nbegin # begin\ndelete 2\ndelete 3\ncommit\n"), "1 23 ");
+}
+
+TEST(ChangeStream, AWriterThatWaitsAfterSuchARemarkGetsItsVerdict) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  LineBlocks blocks(ends[0], "a pipe", "# begin\ndelete 1\n");
+  int changes = 0;
+  for_each_change(blocks, [&](const StreamedChange& change) {
+    EXPECT_EQ(change.fault, "");
+    if (++changes == 1) close(ends[1]);
+  });
+  close(ends[0]);
+  EXPECT_EQ(changes, 1);
+}
+
 TEST(ChangeStream, AMisspeltBeginWithNoCommitLetsNoEditThrough) {
   EXPECT_EQ(piped("delete 1\nbgin\ndelete 2\ndelete 3\n"), "1 - - - ");
   EXPECT_EQ(piped("start\ndelete 1\nbegin\ndelete 2\ncommit\ndelete 3\n"), "- - 2 3 ");
