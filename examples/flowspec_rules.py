@@ -3,8 +3,11 @@
 
 A route that discards gets action 0, and one that accepts or only samples gets 1. Any other route, such as one that
 limits a rate, is reported. It gets action 1 if it precedes a route that could discard its traffic, and else no rule.
+No packet is discarded unless the routes say so. So if rules cannot express a route, it is reported, and is left out if
+it discards, and widened if it does not.
 """
 import argparse
+import contextlib
 import ipaddress
 import itertools
 import json
@@ -113,9 +116,7 @@ def matches_of(path: Json) -> list[str]:
         implied = ["no", "first"] if any(header) else list(FRAGMENT_BITS)
         fragment = "" if kinds == implied else f"fragment {','.join(kinds)}"
         matches += [" ".join(filter(None, (*terms, *header, fragment))) for terms in itertools.product(*choices)]
-    if not matches or not kinds:
-        raise ValueError("no packet meets it")
-    return matches
+    return matches if kinds else []
 
 
 def fate_of(path: Json) -> Fate:
@@ -140,18 +141,40 @@ class Route:
     fate: Fate
     destination: Network
     matches: list[str]
+    wider: list[Json]  # The forms that it may still take, each wider than the last.
 
-    def leave_out(self, why: object) -> None:
-        print(f"left out {self.name}: {why}", file=sys.stderr)
+    def give_way(self, why: object) -> None:
+        print(f"{'widened' if self.wider else 'left out'} {self.name}: {why}", file=sys.stderr)
         self.matches = []
+        if self.wider:
+            self.take(self.wider.pop(0))
+
+    def take(self, path: Json) -> None:
+        try:
+            self.matches, self.destination = matches_of(path), destination_of(path)
+        except ValueError as why:
+            self.give_way(why)
+
+
+def wider_forms(path: Json) -> list[Json]:
+    """The route without the components that no term says, and then without each of the others, from the last."""
+    def with_only(components: list[Json]) -> Json:
+        return {**path, "nlri": {"value": components}}
+
+    if "<nil>" in json.dumps(path["nlri"]):  # GoBGP's word for an IPv4-mapped address, which no packet has.
+        return []
+    sayable = []
+    for component in path["nlri"]["value"]:
+        with contextlib.suppress(ValueError):
+            matches_of(with_only([component]))
+            sayable.append(component)
+    return [with_only(sayable[:count]) for count in range(len(sayable), -1, -1)]
 
 
 def translate(path: Json) -> Route:
-    route = Route(path["name"], fate_of(path), ipaddress.ip_network(0), [])
-    try:
-        route.destination, route.matches = destination_of(path), matches_of(path)
-    except ValueError as why:
-        route.leave_out(why)
+    fate = fate_of(path)
+    route = Route(path["name"], fate, ipaddress.ip_network(0), [], wider_forms(path) if fate in ("accept", "other") else [])
+    route.take(path)
     if route.fate in ("other", "continue"):
         print(f"left out the action of {route.name}: it neither discards nor accepts", file=sys.stderr)
     return route
@@ -230,7 +253,7 @@ class Mirror:
                 break
         self.loaded, self.revision = rules, self.require(receipt)
 
-    def leave_out_refused(self, routes: list[Route]) -> None:
+    def mend_refused(self, routes: list[Route]) -> None:
         """Tries the routes together, and halves them only if some are refused. The table's rules stay alive."""
         if time.monotonic() > self.renewed_at + self.life / 4:
             self.renew()
@@ -238,16 +261,17 @@ class Mirror:
         if tried.rejection != "malformed":
             self.require(tried)
         elif len(routes) == 1:
-            routes[0].leave_out(tried.reason)
+            routes[0].give_way(tried.reason)
+            self.mend_refused(routes)
         else:
-            self.leave_out_refused(routes[:len(routes) // 2])
-            self.leave_out_refused(routes[len(routes) // 2:])
+            self.mend_refused(routes[:len(routes) // 2])
+            self.mend_refused(routes[len(routes) // 2:])
 
     def follow(self, paths: list[Json]) -> None:
         keyed = {json.dumps([path["family"], path["nlri"], fate_of(path)]): path for path in paths}
         new = {key: translate(path) for key, path in keyed.items() if key not in self.known}
         if new:
-            self.leave_out_refused(list(new.values()))
+            self.mend_refused(list(new.values()))
         self.known = {key: new.get(key) or self.known[key] for key in keyed}
         self.store(rules_of(list(self.known.values())))
 
