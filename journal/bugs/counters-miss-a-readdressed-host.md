@@ -1,12 +1,13 @@
-# Counters miss a host that has a new address (open)
+# Counters missed a host that had a new address
 
 **Found by** a tester of changing hosts' addresses.
 
-**Symptom.** A host of the cluster file returns at a new address, while the other members run with the old file. It joins and takes changes,
-but `rules counters` leaves it out and names it as missing.
+**Symptom.** A host of the cluster file returned at a new address, while the other members ran with the old file. It joined and took changes, but `rules counters` named it as missing.
 
-**Cause.** By reading, `Directory::find` in cluster/io/directory.cpp prefers the file's address to the log's.
+**Cause.** A member dialled only the address in its own cluster file.
 
-**Fix.** None yet.
+**Fix.** Links and streams also try the address at which the log says that the host last joined. The certificate's name is checked at either.
 
-**Test.** `tests/cases/operator/counters-miss-a-readdressed-host`, which is expected to fail.
+**Test.** `tests/cases/operator/counters-miss-a-readdressed-host`, which failed before.
+
+**Cost.** If the old address drops packets, each dial first waits for it.

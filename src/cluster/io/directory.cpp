@@ -36,6 +36,17 @@ std::optional<Member> Directory::find(MemberId id) const {
   return first_of({&logged_.added, &file_, &logged_.others, &hearsay_}, id);
 }
 
+// The cluster file may be stale, or may give the only address that this machine can reach.
+std::vector<Member> Directory::homes(MemberId id) const {
+  const auto first = find(id);
+  if (!first) return {};
+  const auto joined = first_of({&logged_.others}, id);
+  if (!joined || joined->name != first->name || joined->port == 0 ||
+      (joined->address == first->address && joined->port == first->port))
+    return {*first};
+  return {*first, *joined};
+}
+
 std::optional<Member> Directory::find_listed(MemberId id) const {
   return first_of({&logged_.added, &file_}, id);
 }

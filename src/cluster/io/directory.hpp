@@ -36,6 +36,8 @@ class Directory {
   void forget_hearsay(MemberId id);
 
   [[nodiscard]] std::optional<Member> find(MemberId id) const;
+  /// Where to look for the member: where `find` says, and then where it last joined, if that is elsewhere.
+  [[nodiscard]] std::vector<Member> homes(MemberId id) const;
   [[nodiscard]] std::string name_of(MemberId id) const;
   [[nodiscard]] bool is_removed(const Member& member) const;
   /// The member, if the operator has listed it: by `host add`, or in this cluster file.

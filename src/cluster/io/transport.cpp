@@ -143,15 +143,22 @@ Connection* Transport::route(MemberId to, Channel channel, std::string_view head
 
 std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, TlsSource& tls,
                                                Deadline deadline, ShouldCancel should_cancel) {
-  auto member = directory_.find(to);
-  if (!member) asio::post(io_, [this, to] { ask_who_is(to); });
-  for (; !member; member = directory_.find(to)) {
+  auto homes = directory_.homes(to);
+  if (homes.empty()) asio::post(io_, [this, to] { ask_who_is(to); });
+  for (; homes.empty(); homes = directory_.homes(to)) {
     if (Clock::now() >= deadline || (should_cancel && should_cancel()))
       throw Error("no coordinator gives its address");
     std::this_thread::sleep_for(kLookupPoll);
   }
-  return cluster::open_stream(config_.id, self_, *member, kind, tls.current(), deadline,
-                              std::move(should_cancel), &tls);
+  const auto open = [&](const Member& home, Deadline until) {
+    return cluster::open_stream(config_.id, self_, home, kind, tls.current(), until, should_cancel, &tls);
+  };
+  if (homes.size() == 1) return open(homes.front(), deadline);
+  try {
+    return open(homes.front(), deadline - (deadline - Clock::now()) / 2);
+  } catch (const Error&) {
+    return open(homes.back(), deadline);
+  }
 }
 
 void Transport::flush() {
@@ -194,22 +201,25 @@ void Transport::dial(MemberId to, std::chrono::milliseconds pause) {
 
 void Transport::connect_by_name(MemberId to) {
   auto& link = links_[to];
-  const auto member = directory_.find(to);
-  if (!member && Clock::now() - link.dialled > kDialTimeout) return;
-  const auto known = member ? addresses_of(member->address) : KnownAddresses{};
-  if (!member || known.is_pending()) {
+  const auto homes = directory_.homes(to);
+  if (homes.empty() && Clock::now() - link.dialled > kDialTimeout) return;
+  bool is_pending = homes.empty();
+  std::string failure;
+  for (const Member& home : homes) {
+    const auto known = addresses_of(home.address);
+    is_pending = is_pending || known.is_pending();
+    failure = known.failure;
+    for (const auto& address : known.addresses)
+      link.endpoints.emplace(link.endpoints.begin(), address, home.port);
+  }
+  if (!link.endpoints.empty()) return connect(to);
+  if (is_pending) {
     if (unresolved_.empty()) await_lookups();
     unresolved_.insert(to);
     return;
   }
-  if (known.addresses.empty()) {
-    log_.warn("{}", known.failure);
-    link.dialled = Clock::now() + 1s;
-    return;
-  }
-  for (const auto& address : known.addresses)
-    link.endpoints.emplace(link.endpoints.begin(), address, member->port);
-  connect(to);
+  log_.warn("{}", failure);
+  link.dialled = Clock::now() + 1s;
 }
 
 void Transport::ask_who_is(MemberId id) {
