@@ -1,11 +1,13 @@
-# The last host stays in the cluster file after its removal (open)
+# The last host stayed in the cluster file after its removal
 
 **Found by** a tester of adding and removing hosts.
 
-**Symptom.** `host remove` of the only host succeeds, but the cluster file still lists it, even after another host is added.
+**Symptom.** `host remove` of the only host succeeded, but the cluster file still listed it, even after another host was added.
 
-**Cause.** A cluster file must list some host, so `forget_here` in cli/host_roster.cpp keeps the last entry. `host add` does not drop it later.
+**Cause.** A cluster file had to list some host.
 
-**Fix.** None yet. Adding the new host first avoids it.
+**Fix.** A file with three coordinators may list none.
 
-**Test.** `tests/cases/operator/removed-last-host-stays-in-cluster-file`, which is expected to fail.
+**Test.** `tests/cases/operator/removed-last-host-stays-in-cluster-file`, which failed before. It also restarts the coordinators on such a file.
+
+**Cost.** None.

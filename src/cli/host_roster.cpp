@@ -97,9 +97,8 @@ void forget_here(const Arguments& arguments, cluster::MemberId removed) {
   const auto host = config.index_of(name);
   if (config.ids()[host] > removed) return;
   if (std::ranges::count(cluster::running_members(config), host) != 0) stop_removed_agent(config, host);
-  // A cluster file must list some host.
-  if (config.members.size() > config.coordinator_count() + 1)
-    edit_own_file(arguments, std::span(&name, 1), {});
+  // The file of a cluster with one coordinator always has its one host.
+  if (config.coordinator_count() > 1) edit_own_file(arguments, std::span(&name, 1), {});
 }
 
 void remove(const Arguments& arguments) {

@@ -152,7 +152,6 @@ void Config::validate() const {
   require(id != 0, "id is missing");
   require(!state_directory.empty(), "state_directory is empty");
   require(members.size() <= kMaxMembers, fmt::format("a cluster has at most {} members", kMaxMembers));
-  require(members.size() > coordinators, "a cluster needs at least one host");
   require(coordinators == 3 || (coordinators == 1 && members.size() == 2),
           fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}. Once it "
                       "has run, that number cannot change",

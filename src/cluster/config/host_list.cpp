@@ -22,6 +22,7 @@ std::vector<std::string> lines_of(const std::string& text) {
 }
 
 std::string without_hosts(const std::string& text, const Config& config, const std::set<std::string>& names) {
+  if (config.members.size() == config.coordinator_count()) return text;
   const toml::table parsed = toml::parse(text);
   const auto ids = config.ids();
   auto lines = lines_of(text);
