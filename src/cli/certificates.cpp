@@ -116,12 +116,23 @@ void rotate(const Arguments& arguments) {
   });
 }
 
+/// The member that tells the others. Coordinators come last, and are the likeliest to reach them.
+MemberIndex messenger(const cluster::Config& config, const ClusterOptions& options, const std::string& name) {
+  auto running = cluster::running_members(config);
+  std::erase_if(running, [&](MemberIndex member) { return config.members[member].name == name; });
+  return !options.host.empty() || running.empty() ? options.member(config) : running.back();
+}
+
 void revoke(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.names.at(0);
-  const bool names_member = std::ranges::count(config.members, name, &cluster::Member::name) != 0;
+  const auto names_member = [&] {
+    return std::ranges::count(config.members, name, &cluster::Member::name) != 0 ||
+           cluster::knows_host(config, messenger(config, arguments.cluster, name), name,
+                               std::chrono::seconds(arguments.timeout_s));
+  };
   const bool names_client = !arguments.is_member && exists(cluster::kept_certificate(config, name));
-  if (names_member && names_client && !arguments.is_client)
+  if (names_client && !arguments.is_client && names_member())
     throw cluster::Error(name + " is the name of a member and of a client; give --member or --client");
   if (arguments.is_client || names_client) {
     revoke_host(config, arguments.cluster, cluster::common_name_of_client(name),
@@ -178,10 +189,7 @@ void AuthorityWatch::tell_if_prolonged() const {
 
 void revoke_host(const cluster::Config& config, const ClusterOptions& options, const std::string& name,
                  std::chrono::seconds timeout) {
-  // Coordinators come last, and are the likeliest to reach the others.
-  auto running = cluster::running_members(config);
-  std::erase_if(running, [&](MemberIndex member) { return config.members[member].name == name; });
-  const auto through = !options.host.empty() || running.empty() ? options.member(config) : running.back();
+  const auto through = messenger(config, options, name);
   if (const auto problem = cluster::revoke_certificates(config, through, name, timeout))
     throw Broken(*problem);
 }
