@@ -349,6 +349,8 @@ TEST_F(LoneLinks, CarryTheFirstMessageOverAUnixSocketAndReportALoss) {
   ASSERT_TRUE(run_until([&] { return coordinator.received.size() == sent.size(); }));
   EXPECT_TRUE(coordinator.received == sent);
   EXPECT_TRUE(eventually([&] { return count_unix_sockets() == 2; }));
+  io_.run_for(1s);  // A reset spares a new link for as long as its handshake took, up to 700 ms.
+  ASSERT_EQ(host.losses, 0);
   coordinator.transport.reset(1);
   EXPECT_TRUE(run_until([&] { return host.losses == 1; }));
 }
