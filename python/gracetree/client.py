@@ -151,13 +151,13 @@ class Client:
         return [value_of(Table, table) for table in listed]
 
     def create_table(self, name: str) -> Receipt:
-        receipt = self._change_tables("CreateTable", name)
+        receipt = self._change_tables("create_table", name)
         if receipt and name == self._link.scope["table"] and not self._link.has_used_table:
             self._link.scope.pop("table_id", None)  # It had only seen the earlier table in a list.
         return receipt
 
     def delete_table(self, name: str) -> Receipt:
-        return self._change_tables("DeleteTable", name)
+        return self._change_tables("delete_table", name)
 
     def _ask(self, method: str, kind: str = "", **fields: Any) -> Any:
         request = message(kind, scope=self._link.scope, **fields) if kind else message("Scope", **self._link.scope)
@@ -190,8 +190,8 @@ class Client:
         receipts = iter(self._link.send(attempt, sum(fits)) if batches else [])
         return [next(receipts) if is_sent else TOO_LARGE for is_sent in fits]
 
-    def _switch(self, steps: Callable[[dict[str, Any]], list[dict[str, Any]]]) -> Receipt:
-        """Begins a load or a rollback, and then shows the server that this caller still waits for it."""
+    def _switch(self, steps: Callable[[dict[str, Any]], list[dict[str, Any]]], own_table: bool = True) -> Receipt:
+        """Begins a change, and then shows the server that this caller still waits for it."""
         def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
             opening = [message("SwitchRequest", **step) for step in steps(scope)]
             answers: queue.SimpleQueue[Any] = queue.SimpleQueue()
@@ -204,9 +204,7 @@ class Client:
                         take(reply.loaded.receipt)
                     else:
                         answers.put(message("SwitchRequest", answer=reply.question))
-        return self._link.send(attempt)[0]
+        return self._link.send(attempt, own_table=own_table)[0]
 
-    def _change_tables(self, method: str, name: str) -> Receipt:
-        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
-            take(self._link.call(method, message("Scope", **{**scope, "table": name, "table_id": None})))
-        return self._link.send(attempt, own_table=False)[0]
+    def _change_tables(self, step: str, name: str) -> Receipt:
+        return self._switch(lambda scope: [{step: {**scope, "table": name, "table_id": None}}], own_table=False)

@@ -28,7 +28,7 @@ OPTIONS: dict[str, Any] = {
     "http2.bdp_probe": 0, "http2.lookahead_bytes": 8 << 20,  # Such a probe is a ping, and could wait behind an upload.
     "http2.max_pings_without_data": 0, "min_reconnect_backoff_ms": 3000,
     "initial_reconnect_backoff_ms": 100, "max_reconnect_backoff_ms": 500, "use_local_subchannel_pool": 1}
-CREDENTIAL_FILES = ("ca.crt", "client.key", "client.crt", "server-name")
+CREDENTIAL_FILES = ("ca.crt", "client.key", "client.crt")
 SHORT_UPLOAD_BYTES = 4096
 
 
@@ -68,6 +68,7 @@ class Link:
         self._folder = credentials.absolute()
         self._files = self._read_credentials()
         self._files_read_at = time.monotonic()
+        self._server_name = (self._folder / "server-name").read_text().strip()  # It names the cluster, so it stays.
         self.targets = [f"dns:///{server}" for server in servers]
         self._channels = [self._dial(target) for target in self.targets]
         self._timeout = timeout
@@ -81,9 +82,8 @@ class Link:
         return [(self._folder / name).read_bytes() for name in CREDENTIAL_FILES]
 
     def _dial(self, target: str) -> Any:
-        *pems, server_name = self._files
-        options = {**OPTIONS, "ssl_target_name_override": server_name.decode().strip()}
-        return grpc.secure_channel(target, grpc.ssl_channel_credentials(*pems),
+        options = {**OPTIONS, "ssl_target_name_override": self._server_name}
+        return grpc.secure_channel(target, grpc.ssl_channel_credentials(*self._files),
                                    [(f"grpc.{name}", value) for name, value in options.items()])
 
     def _follow_credentials(self, fresh: float = 1) -> bool:

@@ -75,11 +75,12 @@ void apply(ServedHost& host, Call& call, grpc::ServerReaderWriter<v1::Receipts, 
   v1::Changes in;
   if (!stream.Read(&in)) return;
   const ServedHost::Service service = host.open(call, in.scope(), Need::kWrite);
+  const std::uint64_t session = in.scope().session();
   in.clear_scope();
   stream.SendInitialMetadata();
   service::ReceiptQueue queue;
   // This thread takes every receipt, also once the client has gone, so no callback outlasts the queue.
-  const std::jthread answerer([&](const std::stop_token& stop) {
+  std::jthread answerer([&](const std::stop_token& stop) {
     const std::stop_callback closing(stop, [&] { queue.close(); });
     v1::Receipts out;
     for (std::vector<ChangeReceipt> ready; !(ready = queue.take()).empty(); out.Clear()) {
@@ -102,6 +103,8 @@ void apply(ServedHost& host, Call& call, grpc::ServerReaderWriter<v1::Receipts, 
     call.hold_memory(0);
   } while (stream.Read(&in));
   call.require_wanted();
+  answerer = {};
+  host.sessions().note_answer(session, *service);
 }
 
 }  // namespace gracetree::remote

@@ -80,6 +80,11 @@ void Call::require_wanted() {
   if (stop_.stop_requested()) lose_client();
 }
 
+void Call::begin_change() {
+  require_wanted();
+  has_begun_change_ = true;
+}
+
 void Call::lose_client() {
   stop_.request_stop();
   throw Failure(grpc::StatusCode::CANCELLED, "the client has gone");

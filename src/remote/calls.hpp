@@ -75,8 +75,8 @@ class Call {
   // for its memory.
   bool await_client(const std::function<bool()>& transfer);
 
-  // From now on, the call's failure does not show that it has changed nothing.
-  void note_change_begun() { has_begun_change_ = true; }
+  // As require_wanted(). From then on, the call's failure does not show that it has changed nothing.
+  void begin_change();
   bool has_begun_change() const { return has_begun_change_; }
 
  private:

@@ -26,22 +26,23 @@ class GrpcClient final : public Client {
 
   ChangeReceipt load(Lines lines, const LoadOptions& options, LoadPreview* preview) override {
     v1::Loaded out;
-    ChangeReceipt receipt = switch_table(out, [&](const v1::Scope& scope, SwitchStream& stream) {
-      v1::SwitchRequest request;
-      v1::LoadPiece& piece = *request.mutable_piece();
-      v1::LoadPiece::Options& asked = *piece.mutable_options();
-      *asked.mutable_scope() = scope;
-      if (options.if_revision) asked.set_if_revision(*options.if_revision);
-      asked.set_rule_bytes(options.rule_bytes);
-      asked.set_dry_run(preview != nullptr);
-      asked.set_allow_empty(options.allow_empty);
-      for (auto next = lines.begin();; piece.Clear()) {
-        while (next != lines.end() && piece.text().size() < kPieceBytes)
-          append_rule_line(*piece.mutable_text(), *next++);
-        piece.set_last(next == lines.end());
-        if (!stream.Write(request) || piece.last()) break;
-      }
-    });
+    ChangeReceipt receipt =
+        switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
+          v1::SwitchRequest request;
+          v1::LoadPiece& piece = *request.mutable_piece();
+          v1::LoadPiece::Options& asked = *piece.mutable_options();
+          *asked.mutable_scope() = scope;
+          if (options.if_revision) asked.set_if_revision(*options.if_revision);
+          asked.set_rule_bytes(options.rule_bytes);
+          asked.set_dry_run(preview != nullptr);
+          asked.set_allow_empty(options.allow_empty);
+          for (auto next = lines.begin();; piece.Clear()) {
+            while (next != lines.end() && piece.text().size() < kPieceBytes)
+              append_rule_line(*piece.mutable_text(), *next++);
+            piece.set_last(next == lines.end());
+            if (!stream.Write(request) || piece.last()) break;
+          }
+        });
     if (preview != nullptr)
       *preview = {out.receipt().revision(), out.inserted(), out.deleted(), out.changed(),
                   out.renumbered(),         out.amended()};
@@ -50,7 +51,7 @@ class GrpcClient final : public Client {
 
   ChangeReceipt roll_back(const LoadOptions& options) override {
     v1::Loaded out;
-    return switch_table(out, [&](const v1::Scope& scope, SwitchStream& stream) {
+    return switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
       v1::SwitchRequest request;
       *request.mutable_roll_back()->mutable_scope() = scope;
       if (options.if_revision) request.mutable_roll_back()->set_if_revision(*options.if_revision);
@@ -153,10 +154,10 @@ class GrpcClient final : public Client {
   }
 
   ChangeReceipt create_table(std::string_view name) override {
-    return change_tables(&Stub::CreateTable, name);
+    return change_tables(&v1::SwitchRequest::mutable_create_table, name);
   }
   ChangeReceipt delete_table(std::string_view name) override {
-    return change_tables(&Stub::DeleteTable, name);
+    return change_tables(&v1::SwitchRequest::mutable_delete_table, name);
   }
 
   Texts settings() override {
@@ -174,10 +175,7 @@ class GrpcClient final : public Client {
     const auto attempt = [&](Connection& connection, ClientContext& context) {
       v1::Settings out;
       if (!may_be_logged) {
-        ClientContext reading;
-        if (grpc::Status status = connection.stub().GetSettings(&reading, request.scope(), &out);
-            !status.ok())
-          return status;
+        if (grpc::Status status = read_settings(connection, out); !status.ok()) return status;
         request.set_version(out.version());
       }
       const grpc::Status status = connection.stub().SetSetting(&context, request, &out);
@@ -204,7 +202,17 @@ class GrpcClient final : public Client {
       added.set_port(host.port);
       added.set_site(host.site);
     }
-    const v1::Files out = ask(&Stub::AddHosts, request);
+    v1::Files out;
+    // A request that may have been logged is not sent again, since it could undo a later removal. So a read
+    // finds a server that answers first.
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      v1::Settings unused;
+      if (grpc::Status status = read_settings(connection, unused); !status.ok()) return status;
+      grpc::Status status = connection.stub().AddHosts(&context, request, &out);
+      if (status.ok() || rejection_of(status, context)) return status;
+      throw cluster::Error("the hosts may have been added; run the command again for their files: " +
+                           status.error_message());
+    });
     return {out.contents().begin(), out.contents().end()};
   }
 
@@ -229,10 +237,14 @@ class GrpcClient final : public Client {
     return out;
   }
 
-  // Has `send` begin a load or a rollback, and then shows the server that this process lives.
-  ChangeReceipt switch_table(v1::Loaded& out,
+  grpc::Status read_settings(Connection& connection, v1::Settings& out) const {
+    ClientContext context;
+    return connection.stub().GetSettings(&context, link_.scope(), &out);
+  }
+
+  // Has `send` begin a change, and then shows the server that this process lives.
+  ChangeReceipt switch_table(const Link::Route& route, v1::Loaded& out,
                              const std::function<void(const v1::Scope&, SwitchStream&)>& send) {
-    const Link::Route route = link_.route();
     route.connection->follow_heartbeat();
     ClientContext context;
     const auto stream = route.connection->stub().Switch(&context);
@@ -250,15 +262,17 @@ class GrpcClient final : public Client {
     return out.has_receipt() ? link_.receive(out.receipt()) : link_.lose(status, context);
   }
 
-  ChangeReceipt change_tables(Method<v1::Scope, v1::Receipt> method, std::string_view name) {
+  ChangeReceipt change_tables(v1::Scope* (v1::SwitchRequest::*step)(), std::string_view name) {
     if (!is_printable(name)) throw InputError("a table's name has only letters, digits, '.', '_' and '-'");
     Link::Route route = link_.route_for("");
     route.scope.set_table(std::string(name));
     route.scope.clear_table_id();
-    ClientContext context;
-    v1::Receipt out;
-    const grpc::Status status = (route.connection->stub().*method)(&context, route.scope, &out);
-    return status.ok() ? link_.receive(out) : link_.lose(status, context);
+    v1::Loaded out;
+    return switch_table(route, out, [&](const v1::Scope& scope, SwitchStream& stream) {
+      v1::SwitchRequest request;
+      *(request.*step)() = scope;
+      stream.Write(request);
+    });
   }
 
   // A host that gets no changes answers only if no other server's host does better. `scope` is that of `in`.

@@ -72,9 +72,8 @@ void Link::follow_credentials(Clock::duration fresh) try {
   if (Clock::now() - files_read_at_ < fresh) return;
   files_read_at_ = Clock::now();
   auto files = cluster::ClientCredentials::read(target_.credentials);
-  if (files.authority != files_.authority || files.certificate != files_.certificate ||
-      files.server_name != files_.server_name)
-    dial(std::move(files));
+  files.server_name = files_.server_name;  // It names the cluster, whose table and session this client has.
+  if (files.authority != files_.authority || files.certificate != files_.certificate) dial(std::move(files));
 } catch (const cluster::Error&) {  // NOLINT(bugprone-empty-catch): the folder is being written
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/table/directory.hpp"
 #include "remote/convert.hpp"
 
 namespace gracetree::remote {
@@ -10,6 +12,8 @@ namespace {
 
 using namespace classifier;
 
+using Clock = std::chrono::steady_clock;
+using Switch = std::function<ChangeReceipt(const LoadOptions&)>;
 // Gives a load's next piece, or false at the stream's end.
 using ReadPiece = std::function<bool(v1::LoadPiece&)>;
 
@@ -62,7 +66,7 @@ std::vector<RuleLine> receive_rules(const cluster::Config& config, Call& call, v
 
 // Runs a load or a rollback for as long as the call is wanted.
 ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confirm,
-                           const std::function<ChangeReceipt(const LoadOptions&)>& change) try {
+                           const Switch& change) try {
   options.progress = [&](const cluster::LoadProgress&) {
     call.require_wanted();
     call.note_progress();
@@ -71,10 +75,76 @@ ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confi
     if (confirm) confirm();
     call.require_wanted();
   };
-  call.note_change_begun();
+  call.begin_change();
   return change(options);
 } catch (const Stranger& error) {
   return {.effect = Effect::kUnknown, .reason = error.what()};  // The switch may have been on its way.
+}
+
+// The table's latest revision, if the session's caller has outlived every writer's change. Or else a refusal.
+ChangeReceipt outlived_revision(ServedHost& host, service::HostService& service, std::uint64_t session) {
+  ChangeReceipt latest = service.client().catch_up();
+  if (!latest) {
+    latest.effect = Effect::kRefused;
+    return latest;
+  }
+  if (host.sessions().has_outlived(session, service, latest.revision)) return latest;
+  return {
+      .effect = Effect::kRefused,
+      .reason =
+          "another writer may have changed the table since this was sent, and this client cannot show that "
+          "it still wants it; send it again under a new session, or upgrade the client"};
+}
+
+// As while_wanted(). A caller that cannot confirm gets a condition on the revision instead.
+ChangeReceipt switch_for(ServedHost& host, Call& call, service::HostService& service, const v1::Scope& scope,
+                         LoadOptions options, const Confirm& confirm, const Switch& change) {
+  const bool needs_condition = !confirm && !options.if_revision && scope.session() != 0;
+  const auto deadline = Clock::now() + timeout_of(scope);
+  for (;;) {
+    if (needs_condition) {
+      ChangeReceipt outlived = outlived_revision(host, service, scope.session());
+      if (!outlived) return outlived;
+      options.if_revision = outlived.revision;
+    }
+    ChangeReceipt receipt = while_wanted(call, options, confirm, change);
+    if (!needs_condition || receipt.rejection != Rejection::kOtherRevision) {
+      host.sessions().note_answer(scope.session(), service);
+      return receipt;
+    }
+    if (Clock::now() > deadline)
+      return {.effect = Effect::kRefused, .reason = "the table keeps changing; upgrade the client"};
+  }
+}
+
+// Confirms until the answer is newer than the last change to the table of that name. Nothing holds the
+// writers meanwhile, so for a table that is never still, a prompt answer is enough.
+void confirm_after_changes(service::HostService& service, std::string_view name, const Confirm& confirm) {
+  const auto latest = [&]() -> std::optional<TableVersion> {
+    for (const TableInfo& table : service.tables()) {
+      if (table.name == name) return TableVersion{table.id, table.revision};
+    }
+    return std::nullopt;
+  };
+  std::optional<TableVersion> before = latest();
+  for (std::chrono::milliseconds prompt{1};; prompt *= 4) {
+    const auto asked_at = Clock::now();
+    confirm();
+    const std::optional<TableVersion> after = latest();
+    if (after == before || Clock::now() - asked_at < prompt) return;
+    before = after;
+  }
+}
+
+v1::Receipt change_tables(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm,
+                          ChangeReceipt (service::Service::*change)(std::string_view)) {
+  const ServedHost::Service service = host.open_main(call, scope, Need::kAdminister);
+  if (confirm) confirm_after_changes(*service, scope.table(), confirm);
+  call.begin_change();
+  v1::Receipt out;
+  fill(out, std::invoke(change, *service, scope.table()));
+  host.sessions().note_answer(scope.session(), *service);
+  return out;
 }
 
 v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first, const ReadPiece& read,
@@ -95,9 +165,9 @@ v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first,
                             .rule_bytes = asked.rule_bytes() != 0 ? asked.rule_bytes() : kMinRuleBytes,
                             .allow_empty = asked.allow_empty()};
   if (!asked.dry_run()) {
-    fill(*out.mutable_receipt(), while_wanted(call, options, confirm, [&](const LoadOptions& guarded) {
-      return service->load(lines, guarded, nullptr);
-    }));
+    fill(*out.mutable_receipt(),
+         switch_for(host, call, *service, asked.scope(), options, confirm,
+                    [&](const LoadOptions& guarded) { return service->load(lines, guarded, nullptr); }));
     return out;
   }
   call.hold_memory(call.memory() + memory_of_listing(service->table()), timeout_of(asked.scope()));
@@ -130,8 +200,28 @@ v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& r
                       const Confirm& confirm) {
   const ServedHost::Service service = host.open(call, request.scope(), Need::kWrite);
   v1::Receipt out;
-  fill(out, while_wanted(call, {if_revision_of(request)}, confirm,
-                         [&](const LoadOptions& guarded) { return service->roll_back(guarded); }));
+  fill(out, switch_for(host, call, *service, request.scope(), {if_revision_of(request)}, confirm,
+                       [&](const LoadOptions& guarded) { return service->roll_back(guarded); }));
+  return out;
+}
+
+v1::Receipt create_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
+  return change_tables(host, call, scope, confirm, &service::Service::create_table);
+}
+
+v1::Receipt delete_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
+  ChangeReceipt outlived{.effect = Effect::kApplied};
+  if (!confirm && scope.session() != 0 && scope.table() != kMainTableName &&
+      TableName::is_valid(scope.table())) {
+    try {
+      outlived = outlived_revision(host, *host.open(call, scope, Need::kAdminister), scope.session());
+    } catch (const NoTable& error) {
+      outlived = {.effect = Effect::kRefused, .rejection = Rejection::kNoTable, .reason = error.what()};
+    }
+  }
+  if (outlived) return change_tables(host, call, scope, confirm, &service::Service::delete_table);
+  v1::Receipt out;
+  fill(out, outlived);
   return out;
 }
 
@@ -152,13 +242,18 @@ void switch_table(ServedHost& host, Call& call,
       throw Failure(grpc::StatusCode::ABORTED, "that is not the answer to the last question");
   };
   v1::SwitchRequest first;
-  if (!stream.Read(&first) || !(first.has_piece() || first.has_roll_back()))
-    throw InputError("the stream must begin with a piece or a rollback");
+  stream.Read(&first);
   v1::Loaded loaded;
   if (first.has_piece()) {
     loaded = load_pieces(host, call, first.piece(), read, confirm);
-  } else {
+  } else if (first.has_roll_back()) {
     *loaded.mutable_receipt() = roll_back(host, call, first.roll_back(), confirm);
+  } else if (first.has_create_table()) {
+    *loaded.mutable_receipt() = create_table(host, call, first.create_table(), confirm);
+  } else if (first.has_delete_table()) {
+    *loaded.mutable_receipt() = delete_table(host, call, first.delete_table(), confirm);
+  } else {
+    throw InputError("the stream must begin with a piece, a rollback or a table");
   }
   *reply.mutable_loaded() = std::move(loaded);
   stream.Write(reply);

@@ -5,7 +5,7 @@
 #include <gracetree.pb.h>
 
 #include "remote/calls.hpp"
-#include "service/service.hpp"
+#include "remote/sessions.hpp"
 
 namespace gracetree::remote {
 
@@ -30,6 +30,7 @@ class ServedHost {
       : config_(config), host_(host), callers_(callers) {}
 
   const cluster::Config& config() const { return config_; }
+  Sessions& sessions() { return sessions_; }
 
   // These three admit the call. The table is the one of the scope's id, or else the one that has its name
   // once the host has caught up.
@@ -70,6 +71,7 @@ class ServedHost {
   const cluster::MemberIndex host_;
   const std::string& name_ = config_.members[host_].name;
   Callers& callers_;
+  Sessions sessions_;
   cluster::Session agent_{config_, host_, {}};
   cluster::Position applied_{};  // as refresh() last saw it
   std::atomic<Clock::time_point> advanced_at_{};

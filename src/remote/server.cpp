@@ -83,6 +83,7 @@ class Server final : public v1::Rules::Service {
       if (receipt.rejection == Rejection::kMalformed) throw InputError("there is no such session");
       if (!receipt) throw cluster::Error(receipt.reason);
       out->set_id(static_cast<std::uint64_t>(receipt.position));
+      host_.sessions().note_answer(out->id(), *service);
       if (scope.table().empty() || scope.has_table_id()) return;
       // The host has just applied a record, so it has caught up.
       for (const TableInfo& table : service->tables_here()) {
@@ -211,11 +212,11 @@ class Server final : public v1::Rules::Service {
   }
 
   grpc::Status CreateTable(ServerContext* context, const v1::Scope* scope, v1::Receipt* out) override {
-    return change_tables(context, *scope, *out, &service::Service::create_table);
+    return answer(context, [&](Call& call) { *out = create_table(host_, call, *scope); });
   }
 
   grpc::Status DeleteTable(ServerContext* context, const v1::Scope* scope, v1::Receipt* out) override {
-    return change_tables(context, *scope, *out, &service::Service::delete_table);
+    return answer(context, [&](Call& call) { *out = delete_table(host_, call, *scope); });
   }
 
   grpc::Status GetSettings(ServerContext* context, const v1::Scope* scope, v1::Settings* out) override {
@@ -237,7 +238,7 @@ class Server final : public v1::Rules::Service {
       } catch (const cluster::Error& error) {
         throw InputError(error.what());
       }
-      call.note_change_begun();
+      call.begin_change();
       const cluster::SetOutcome outcome =
           cluster::set_at_version(agent, in->key(), in->value(), in->version(), deadline_of(in->scope()));
       if (outcome == cluster::SetOutcome::kUnknown) throw cluster::Error(cluster::kSettingIsUnknown);
@@ -258,9 +259,8 @@ class Server final : public v1::Rules::Service {
                          .site = host.site()});
       }
       const std::lock_guard lock(adding_hosts_);
-      call.require_wanted();
-      call.note_change_begun();
-      const auto files = service::add_hosts_for_another(file_, hosts, timeout_of(in->scope()));
+      const auto files =
+          service::add_hosts_for_another(file_, hosts, timeout_of(in->scope()), [&] { call.begin_change(); });
       out->mutable_contents()->insert(files.begin(), files.end());
     });
   }
@@ -268,15 +268,6 @@ class Server final : public v1::Rules::Service {
  private:
   grpc::Status answer(ServerContext* context, const Work& work) {
     return answer_among(calls_, *context, work);
-  }
-
-  grpc::Status change_tables(ServerContext* context, const v1::Scope& scope, v1::Receipt& out,
-                             ChangeReceipt (service::Service::*change)(std::string_view)) {
-    return answer(context, [&](Call& call) {
-      const auto service = host_.open_main(call, scope, Need::kAdminister);
-      call.note_change_begun();
-      fill(out, std::invoke(change, *service, scope.table()));
-    });
   }
 
   // Only a host that gets the changes can say that a position is not reached.

@@ -25,13 +25,13 @@ std::vector<std::string> files_of(std::span<const cluster::Member> hosts) {
 }  // namespace
 
 void add_hosts(const fs::path& cluster_file, std::span<cluster::Member> hosts, const fs::path& out,
-               std::chrono::milliseconds timeout) {
+               std::chrono::milliseconds timeout, const std::function<void()>& before_asking) {
   const std::vector asked(hosts.begin(), hosts.end());
   const auto config = cluster::Config::load(cluster_file);
   cluster::complete_newcomers(config, hosts);
   cluster::RosterClient root(config, timeout);
   cluster::prepare_folder(config, out);
-  root.add(hosts);
+  root.add(hosts, before_asking);
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (asked[i].port != 0 && asked[i].port != hosts[i].port)
       throw cluster::Error(cluster::describe_rival(hosts[i].name, hosts[i].address, hosts[i].port));
@@ -40,7 +40,8 @@ void add_hosts(const fs::path& cluster_file, std::span<cluster::Member> hosts, c
 }
 
 HostFiles add_hosts_for_another(const fs::path& cluster_file, std::span<cluster::Member> hosts,
-                                std::chrono::milliseconds timeout) {
+                                std::chrono::milliseconds timeout,
+                                const std::function<void()>& before_asking) {
   const fs::path folder = cluster::Config::load(cluster_file).certificate_directory();
   if (!fs::exists(folder / "ca.key"))
     throw cluster::Error("hosts are added through a server whose machine has ca.key");
@@ -50,7 +51,7 @@ HostFiles add_hosts_for_another(const fs::path& cluster_file, std::span<cluster:
     fs::remove_all(out, ignored);
   });
   try {
-    add_hosts(cluster_file, hosts, out, timeout);
+    add_hosts(cluster_file, hosts, out, timeout, before_asking);
   } catch (const cluster::Unconfirmed&) {
     throw;
   } catch (const cluster::Error& error) {

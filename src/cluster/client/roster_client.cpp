@@ -58,7 +58,7 @@ RosterClient::RosterClient(const Config& config, MemberIndex through, std::chron
       highest_id_(std::ranges::max(config.ids())),
       timeout_(timeout) {}
 
-void RosterClient::add(std::span<Member> hosts) {
+void RosterClient::add(std::span<Member> hosts, const std::function<void()>& before_asking) {
   while (!hosts.empty()) {
     const auto group = hosts.first(std::min(hosts.size(), kHostsInRequest));
     hosts = hosts.subspan(group.size());
@@ -73,7 +73,7 @@ void RosterClient::add(std::span<Member> hosts) {
                       {"site", host.site},
                       {"after", removed.at(list.size())}});
     }
-    const json listed = ask_root({{"add", list}, {"highest_id", highest_id_}});
+    const json listed = ask_root({{"add", list}, {"highest_id", highest_id_}}, before_asking);
     for (std::size_t i = 0; i < group.size(); ++i) {
       listed.at(i).at("id").get_to(group[i].id);
       listed.at(i).at("port").get_to(group[i].port);
@@ -91,10 +91,11 @@ RosterClient::Removed RosterClient::remove(const std::string& name) {
           std::chrono::sys_seconds(std::chrono::seconds(result.at("time").get<std::int64_t>()))};
 }
 
-json RosterClient::ask_root(const json& request) {
+json RosterClient::ask_root(const json& request, const std::function<void()>& before_asking) {
   std::string failure;
   for (const auto deadline = Clock::now() + timeout_; Clock::now() < deadline;
        std::this_thread::sleep_for(kRetryPause)) {
+    if (before_asking) before_asking();
     json answer;
     try {
       answer = ask_(root_, request);

@@ -34,12 +34,14 @@ class RosterClient {
   RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout);
 
   /// Sets each host's id. A host that an earlier call admitted keeps the port that it was given then.
-  void add(std::span<Member> hosts);
+  /// `before_asking` is called each time before the change is sent, and may throw to stop it.
+  void add(std::span<Member> hosts, const std::function<void()>& before_asking = {});
   /// Also revokes the host's certificates. Returns once a new one would not be covered.
   Removed remove(const std::string& name);
 
  private:
-  [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request);
+  [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request,
+                                        const std::function<void()>& before_asking = {});
 
   /// Null unless that coordinator answers as the root.
   std::function<nlohmann::json(MemberId coordinator, const nlohmann::json& request)> ask_;

@@ -41,6 +41,23 @@ def rules(host="host0"):
     return rule_lines(gt("rules", "list", "--table", "ddos", "--host", host, "--timeout", 60, show=False).stdout)
 
 
+def python_caller(address, call, prefix=os.environ["PREFIX"], before="", client="boss"):
+    """Starts a program with a session, which makes the call once it is given a line, and prints the result."""
+    program = f"""
+import gracetree
+from gracetree.link import message
+client = gracetree.Client({address!r}, {client!r}, "ddos", timeout=60)
+{before}
+print(client.change().effect, flush=True)
+input()
+print({call}, flush=True)
+"""
+    caller = spawn("python", sys.executable, "-c", program, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                   env={**os.environ, "PYTHONPATH": prefix + "/share/gracetree/python"})
+    need(line(caller, 60) == "applied", "Python has no session")
+    return caller
+
+
 def failure_of(call, *arguments):
     """The text of the client's error, or "" if the call works."""
     try:
