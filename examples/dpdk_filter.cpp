@@ -107,8 +107,8 @@ class Filter {
     std::size_t undecided = 0;
     for (std::size_t i = 0; i < frames.size(); ++i) {
       const std::optional<WidePacket>& packet = parsed_[i];
-      passes[i] = !packet || !packet->cut_short;
-      if (!packet || packet->cut_short) continue;
+      passes[i] = !packet || !(packet->cut_short || packet->rewrites_flags);
+      if (!packet || !passes[i]) continue;
       packets_[undecided] = *packet;
       packets_[undecided].interface = port;
       lengths[undecided] = static_cast<std::uint32_t>(packet->length);

@@ -77,6 +77,9 @@ struct WidePacket {
   // cannot tell what it will be once it is put together, so a filter drops it (RFC 1858 and RFC 7112). If it
   // lacks its ports or its type, `basic.later_fragment` is set too.
   bool cut_short = false;
+  // An IPv4 fragment of TCP at offset 8. Its flags may take the place of those that the rules saw in the
+  // first fragment, so a filter drops it too (RFC 1858).
+  bool rewrites_flags = false;
 
   constexpr bool is_ipv6() const { return family == Family::kIpv6; }
   // Whether the protocol is the ICMP of the packet's family.

@@ -94,16 +94,24 @@ IpStart after_pppoe(Frame& frame, std::size_t start) {
   return {start, protocol == kPppIpv4 ? 4U : protocol == kPppIpv6 ? 6U : 0U};
 }
 
+// The headers of RFC 1042 and IEEE 802.1H, which end in an Ethernet type.
+bool is_snap_of_ethernet(Frame& frame, std::size_t start) {
+  if (frame.read(start, 3) != 0xAAAA03) return false;
+  const std::uint32_t organisation = frame.read(start + 3, 3);
+  return organisation == 0 || organisation == 0xF8;
+}
+
 IpStart after_ether_type(Frame& frame, std::size_t type_offset, std::size_t payload) {
   std::uint32_t type = frame.read(type_offset, 2);
-  while (std::ranges::find(kVlanEtherTypes, type) != kVlanEtherTypes.end()) {
-    type = frame.read(payload + 2, 2);
-    payload += 4;
-  }
-  const bool snap = type <= kLargest8023Length && frame.read(payload, 3) == 0xAAAA03;
-  if (snap && frame.read(payload + 3, 3) == 0) {
-    type = frame.read(payload + 6, 2);
-    payload += 8;
+  for (;;) {
+    if (std::ranges::find(kVlanEtherTypes, type) != kVlanEtherTypes.end()) {
+      payload += 4;
+    } else if (type <= kLargest8023Length && is_snap_of_ethernet(frame, payload)) {
+      payload += 8;
+    } else {
+      break;
+    }
+    type = frame.read(payload - 2, 2);
   }
   if (type == kEtherTypeIpv4) return {payload, 4};
   if (type == kEtherTypeIpv6) return {payload, 6};
@@ -179,6 +187,7 @@ std::size_t set_length(const Frame& frame, std::size_t start, std::optional<std:
 // These two return false if the header is not one of their version.
 bool read_ipv4(Frame& frame, std::size_t start, WidePacket& packet) {
   constexpr std::uint32_t kMoreFragments = 0x2000;
+  constexpr std::size_t kFragmentUnit = 8;
   const std::uint32_t first_byte = frame.read(start, 1);
   const std::size_t header_bytes = (first_byte & 15) * 4;
   if (first_byte >> 4 != 4 || header_bytes < kLeastIpv4HeaderBytes) return false;
@@ -194,7 +203,11 @@ bool read_ipv4(Frame& frame, std::size_t start, WidePacket& packet) {
   const std::size_t length = frame.read(start + 2, 2);
   const std::size_t end =
       set_length(frame, start, length >= header_bytes ? std::optional(length) : std::nullopt, packet);
-  read_transport(frame, start + header_bytes, end, packet);
+  const std::size_t payload = start + header_bytes;
+  // A receiver takes only whole units from any fragment but the last, and the rest from the next.
+  const std::size_t ragged = packet.first_fragment ? (end - payload) % kFragmentUnit : 0;
+  read_transport(frame, payload, end - ragged, packet);
+  packet.rewrites_flags = fragment % kMoreFragments == 1 && packet.basic.protocol == IPPROTO_TCP;
   return true;
 }
 

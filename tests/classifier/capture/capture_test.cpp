@@ -126,6 +126,31 @@ TEST_F(Captures, AnIpv4FrameStatesItsLengthDscpAndFragment) {
       parse_wide_packet("10.0.0.1 10.0.0.2 12345 80 6 tcp-flags syn,ack length 36 dscp 46 fragment first"));
 }
 
+TEST_F(Captures, AFirstFragmentCountsOnlyTheBytesThatItsReceiverKeeps) {
+  for (const auto& [protocol, needed] : {std::pair<char, int>{6, 16}, {17, 8}, {1, 8}}) {
+    for (int bytes = 0; bytes <= 16; ++bytes) {
+      const std::string frame = ip(protocol).replace(3, 4, static_cast<char>(20 + bytes) + "\0\0\x20"s);
+      EXPECT_EQ(parse(frame).value().cut_short, bytes < needed) << int{protocol} << " with " << bytes;
+    }
+  }
+}
+
+TEST_F(Captures, AFragmentThatLiesOverTheTcpFlagsIsMarked) {
+  const auto at = [&](char protocol, char unit) {
+    return parse(ip(protocol).replace(6, 2, "\0"s + unit)).value();
+  };
+  EXPECT_TRUE(at(6, 1).rewrites_flags);
+  EXPECT_EQ(at(6, 1).fragment(), Fragment::kLater);
+  for (const WidePacket& other : {at(6, 0), at(6, 2), at(17, 1)}) EXPECT_FALSE(other.rewrites_flags);
+}
+
+TEST_F(Captures, TagsAndSnapHeadersAreReadInAnyOrder) {
+  const std::string snap = "\0\x40\xAA\xAA\3\0\0\0"s, bridged = "\0\x40\xAA\xAA\3\0\0\xF8"s,
+                    tag = "\x81\0\0\2"s;
+  for (const std::string& before : {snap + tag, tag + snap + tag, bridged})
+    EXPECT_EQ(parse(ethernet(before + "\x08\0"s + ip(6)), Link::kEthernet), parse(ip(6)));
+}
+
 TEST_F(Captures, Ipv6IsReadPastItsExtensionHeaders) {
   const std::string tcp = ip(6).substr(20);
   const auto fragment = [](char next, const std::string& place) { return next + "\0"s + place + "idid"; };
