@@ -34,7 +34,7 @@ TCP, UDP, ICMP = 6, 17, {"ipv4": 1, "ipv6": 58}
 # The bits that a packet of each kind may have: 1 "don't fragment", 2 "is a fragment", 4 "first" and 8 "last".
 FRAGMENT_BITS = {"no": (0, 1), "first": (4, 5), "later": (2, 3, 10, 11)}
 COMMUNITIES, ACTION_TYPES, TRAFFIC_RATE, TRAFFIC_ACTION = {16, 25}, {0x80, 0x81, 0x82}, 6, 7
-RENEWALS_IN_CHANGE = 20_000
+EDITS_IN_CHANGE = 20_000
 
 
 def compares(op: int, given: int, value: int) -> bool:
@@ -217,7 +217,7 @@ class Mirror:
         self.table = connect()
         self.life = life
         self.known: dict[str, Route] = {}
-        self.loaded: list[str] = []
+        self.loaded: dict[int, str] = {}  # By number.
         self.revision: int | None = None  # The table's, while it is known to hold `loaded`.
         self.renewed_at = time.monotonic()
 
@@ -230,34 +230,46 @@ class Mirror:
             raise gracetree.Unavailable(receipt.reason)
         return receipt.revision
 
-    def renew(self) -> bool:
-        """False if anyone else has changed the table."""
-        self.renewed_at = time.monotonic()
+    def edit(self, edits: list[str]) -> bool:
+        """False if they are refused, as when anyone else has changed the table."""
         if self.revision is None:
             return False
-        edits = [f"replace {place + 1} expires-in {self.life}s" for place in range(len(self.loaded))]
-        for start in range(0, max(len(edits), 1), RENEWALS_IN_CHANGE):
-            receipt = self.table.change(*edits[start:start + RENEWALS_IN_CHANGE], if_revision=self.revision)
+        for start in range(0, max(len(edits), 1), EDITS_IN_CHANGE):
+            receipt = self.table.change(*edits[start:start + EDITS_IN_CHANGE], if_revision=self.revision)
             if not receipt:
                 return False
             self.revision = receipt.revision
         return True
 
+    def renew(self) -> bool:
+        self.renewed_at = time.monotonic()
+        return self.edit([f"replace {number} expires-in {self.life}s" for number in self.loaded])
+
+    def keep_only(self, rules: set[str]) -> None:
+        withdrawn = [number for number, rule in self.loaded.items() if rule not in rules]
+        self.edit([f"delete {number}" for number in withdrawn])
+        for number in withdrawn:  # If that failed, they expire.
+            del self.loaded[number]
+
     def store(self, rules: list[str]) -> None:
         """The table's rules are renewed first, so that they outlast a load that is slow or refused."""
-        if self.renew() and rules == self.loaded:
+        if self.renew() and rules == list(self.loaded.values()):
             return
         for note in ("counter", "no-counter"):  # The tables share a limited number of counters.
             receipt = self.table.load([f"{rule} {note} expires-in {self.life}s" for rule in rules], allow_empty=True)
             if receipt.effect != "refused":
                 break
-        self.loaded, self.revision = rules, self.require(receipt)
+        else:
+            self.keep_only(set(rules))
+        self.loaded, self.revision = dict(enumerate(rules, 1)), self.require(receipt)
 
     def mend_refused(self, routes: list[Route]) -> None:
         """Tries the routes together, and halves them only if some are refused. The table's rules stay alive."""
         if time.monotonic() > self.renewed_at + self.life / 4:
             self.renew()
         tried = self.table.load([match for route in routes for match in route.matches], dry_run=True, allow_empty=True)
+        if tried.rejection == "no_room":  # They can be read, and the real load will say the same.
+            return
         if tried.rejection != "malformed":
             self.require(tried)
         elif len(routes) == 1:

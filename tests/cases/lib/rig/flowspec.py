@@ -17,8 +17,8 @@ def announce(route, family="ipv4"):
     gobgp(f"global rib -a {family}-flowspec add match {route}").check_returncode()
 
 
-def start_system():
-    gt("up", "--heap", "1GiB", show=False)
+def start_system(heap="1GiB"):
+    gt("up", "--heap", heap, show=False)
     gt("certificates", "client", "bgp", "--write", "flowspec", "--out", "bgp")
     subprocess.Popen(["gracetree", "serve", "--listen", "127.0.0.1:7500"], stdout=subprocess.DEVNULL)
     subprocess.Popen(["gobgpd", "--api-hosts", API, "--pprof-disable"], stdout=subprocess.DEVNULL)
