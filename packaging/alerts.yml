@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: "{{ $labels.coordinator }} does not answer, so the cluster cannot lose another"
 
+      - alert: GracetreeMemberTroubled
+        expr: gracetree_cluster_member_troubled == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "This member has a lasting fault, such as a dead etcd or a damaged log; gracetree status names it"
+
       - alert: GracetreeSegmentRemoved
         expr: gracetree_cluster_segment_removed == 1
         labels: {severity: critical}

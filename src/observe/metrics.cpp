@@ -182,6 +182,9 @@ void add_member(Families& out, const cluster::NodeStatus& member) {
               member.failed_handshakes);
   out.gauge("cluster_segment_removed", "1 if this member's segment has been removed under it.", {},
             member.segment_removed);
+  out.gauge("cluster_member_troubled",
+            "1 if this member's status names a fault, or something that it waits for.", {},
+            !member.detail.empty());
 }
 
 void add_cluster(Families& out, const cluster::Status& status) {

@@ -4,11 +4,13 @@
 Usage: alerts.py BUILD_DIR [SUITE]
 """
 
+import contextlib
 import json
 import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -151,6 +153,27 @@ class ClusterAlerts(Alerts):
         while self.status()["cluster"]["epoch"] <= epoch:
             time.sleep(0.2)
         self.expect(self.before, "Breach")
+
+    def test_a_standbys_etcd_cannot_start(self):
+        root = self.status()["cluster"]["root"]["name"]
+        index = next(index for index in range(3) if f"coordinator{index}" != root)
+        self.target[-1] = f"coordinator{index}"
+        deadline = time.monotonic() + 60
+        while (before := self.scrape())["gracetree_cluster_member_troubled"] != "0":
+            self.assertLess(time.monotonic(), deadline, "a healthy standby stays troubled")
+            time.sleep(0.2)
+        agent = self.agent(self.target[-1])
+        etcd = int("".join(each.read_text() for each in Path(f"/proc/{agent}/task").glob("*/children")))
+        port = int(re.findall(r"etcd_peer_port = (\d+)", self.file.read_text())[index])
+        os.kill(agent, signal.SIGSTOP)
+        os.kill(etcd, signal.SIGKILL)
+        squatter = None
+        while not squatter and time.monotonic() < deadline + 60:
+            with contextlib.suppress(OSError):
+                squatter = self.enterContext(socket.create_server(("127.0.0.1", port)))
+            time.sleep(0.05)
+        os.kill(agent, signal.SIGCONT)
+        self.expect(before, "MemberTroubled")
 
     def test_segment_removed(self):
         Path("/dev/shm").joinpath(*[path.name for path in Path("/dev/shm").glob(
