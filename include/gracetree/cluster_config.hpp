@@ -25,7 +25,7 @@ enum class Role : std::uint8_t { kCoordinator, kHost };
 /// Whose readers a host waits for before it reuses its own copy of an old version.
 enum class Reclaim : std::uint8_t {
   kCluster,  ///< Every host's. While one is away, writers are refused at the cap.
-  kHost,     ///< Its own, so writers go on. It needs Replica::has_private_blocks().
+  kHost,     ///< Its own, and those of hosts that are not behind. It needs Replica::has_private_blocks().
 };
 
 /// A member's place in Config::members.
@@ -92,8 +92,8 @@ struct Config {
   std::uint32_t max_processors = 0;
   /// The cores of each agent's housekeeping threads. Empty means any that the agent may use.
   std::vector<unsigned> housekeeping_cores;
-  /// Writers are refused while this many bytes wait to be freed on each host. load() lowers it to a quarter
-  /// of heap_bytes, since what waits is in the heap.
+  /// The cap on the bytes that wait to be freed on each host. All but emergency changes are refused at
+  /// fifteen sixteenths of it. load() lowers it to a quarter of heap_bytes, since what waits is in the heap.
   std::uint64_t retired_limit_bytes = 1'000'000'000;
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
@@ -102,7 +102,7 @@ struct Config {
   std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
 
   /// kHost keeps a fleet taking changes while hosts are away. It is not the default, since it narrows promise
-  /// 1 to each host's memory. See journal/hosts-that-are-away.md.
+  /// 1 to each host's memory. See docs/away.md.
   Reclaim reclaim = Reclaim::kCluster;
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
@@ -135,7 +135,7 @@ struct Config {
 
   /// One or three. They come first in `members`.
   [[nodiscard]] std::size_t coordinator_count() const;
-  /// `fanout`, or if that is zero the default for so many hosts with no sites, from 3 to 8.
+  /// `fanout`, or if that is zero the default for so many hosts with no sites, from 4 to 6.
   [[nodiscard]] std::uint32_t tree_fanout() const;
   /// Throws Error if no member has that name.
   [[nodiscard]] MemberIndex index_of(std::string_view name) const;

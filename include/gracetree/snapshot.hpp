@@ -43,7 +43,7 @@ struct ProcessorInfo {
   Mode mode = Mode::idle;
   bool in_section = false;          // it is busy, under a guard or in an interrupt
   bool holds_grace_period = false;  // it has not passed the oldest open grace period
-  // How long it has been in one section. Housekeepers notice within half a second; 0 until then.
+  // How long it has been in one section. Housekeepers notice within about a second; 0 until then.
   std::chrono::nanoseconds held_for{};
   ThreadState state = ThreadState::unknown;  // looked up only if held_for is not 0
   unsigned interrupt_depth = 0;              // manual entries without an exit
@@ -55,7 +55,7 @@ struct ProcessorInfo {
 struct ProcessInfo {
   int process = 0;
   std::chrono::nanoseconds housekeeper_cpu{};
-  // Closures, deleters and callbacks of call_rcu() that have yet to finish, as of at most 250 ms ago.
+  // Closures, deleters and callbacks of call_rcu() that have yet to finish, counted about twice a second.
   std::uint64_t pending_callbacks = 0;
 };
 
