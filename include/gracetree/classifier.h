@@ -95,8 +95,12 @@ size_t gracetree_format_rule(const gracetree_rule* rule_in_table, char* text, si
 typedef struct gracetree_table gracetree_table;
 
 /* Opens a table of the program's own, creating it if need be. NULL in the domain of a cluster's member. */
-gracetree_table* gracetree_table_create(gracetree_domain* domain);
+gracetree_table* gracetree_table_create_own(gracetree_domain* domain);
 /* The same, but gives NULL if the domain has no table. */
+gracetree_table* gracetree_table_open_own(gracetree_domain* domain);
+/* As gracetree_table_create_own(), where no cluster's table can be meant; see Table::create(). */
+gracetree_table* gracetree_table_create(gracetree_domain* domain);
+/* Opens the cluster's table; see Table::open(). NULL if the domain has none. */
 gracetree_table* gracetree_table_open(gracetree_domain* domain);
 /* The same for any table of a cluster's host. Once that is deleted, the handle has no rules. */
 gracetree_table* gracetree_table_open_named(gracetree_domain* domain, const char* name);

@@ -1,6 +1,6 @@
 // An IPv4 packet classifier in a domain's heap, edited while readers classify. See docs/classifier.md.
 //
-//   const Table table = Table::create(domain);
+//   const Table table = Table::create_own(domain);
 //   Writer(table, self).apply({.operation = Operation::kInsert, .key = {.number = 10}, .action = 2});
 //   const Guard section(self);
 //   const Rule* winner = table.lookup(packet);   // good until the section ends

@@ -22,10 +22,6 @@ first start (`own-table-made-where-no-file-tells`).
 `Table::create` used to give the cluster's table once the agent ran, so a forwarder that called it worked until it once started first. It now refuses every member's
 domain, and such a program fails at its first trial (`own-table-call-gives-the-clusters-table`).
 
-**Still open** for a domain that was named by hand, if the program is led to no file (`own-table-made-in-a-domain-named-by-hand`). No fix covers that. Take a one-host program
-with a table of its own in the domain `rules`, on a machine that has no cluster file. It must be admitted. The same machine may be given a file that names
-this domain a moment later, and until then the two histories are the same. A list of members' domains in the user's home would cover reboots, but not
-first starts, and would refuse a container that shares that home and not `/dev/shm`. Refusing `Table::create` in every named domain, in favour of a new call, would break each
-program that shares its own table between processes, and the new call would have the same two histories.
+A domain that was named by hand needed [a further fix](own-table-made-in-a-domain-named-by-hand.md).
 
 **Cost** Making a table in a named domain reads up to two cluster files. A program cannot give such a name to a domain for a table of its own.

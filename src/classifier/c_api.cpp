@@ -99,6 +99,18 @@ size_t gracetree_format_rule(const gracetree_rule* rule_in_table, char* text, si
   });
 }
 
+gracetree_table* gracetree_table_create_own(gracetree_domain* domain) {
+  return or_zero([&] { return new gracetree_table{Table::create_own(c_api::domain_of(domain))}; });
+}
+
+gracetree_table* gracetree_table_open_own(gracetree_domain* domain) {
+  return or_zero([&] {
+    const std::optional<Table> table = Table::open_own(c_api::domain_of(domain));
+    if (!table) throw Error("the domain has no rule table");
+    return new gracetree_table{*table};
+  });
+}
+
 gracetree_table* gracetree_table_create(gracetree_domain* domain) {
   return or_zero([&] { return new gracetree_table{Table::create(c_api::domain_of(domain))}; });
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "classifier/table/layout.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cli/readiness.hpp"
@@ -48,7 +49,7 @@ Domain open_own_domain(const cluster::Config& config, cluster::MemberIndex self)
                          !domain.find_region("classifier.table").empty() ||
                          !domain.find_region("classifier.header").empty();
   const bool is_new = cluster::ResumeState::find(domain) == nullptr;
-  const auto table = is_new ? classifier::Table::open(domain) : std::nullopt;
+  const auto table = is_new ? classifier::TableAccess::open(domain) : std::nullopt;
   cluster::check_domain(domain, config, self, "classifier", table && table->totals() != classifier::Totals{});
   // A domain of release 0.3.0 does not name its application.
   if (!is_new && !has_table) {

@@ -46,13 +46,19 @@ class Table {
   static constexpr std::size_t kMaxBurst = 256;
 
   // Opens a table of the program's own, first creating it if the domain has none. A table grows by itself;
-  // `expected_rules` only spares it growing that far. Both calls upgrade the table of an earlier release, and
-  // throw Error if that fails or the table is of a later one. This call never gives a cluster's table: it
+  // `expected_rules` only spares it growing that far. These calls upgrade the table of an earlier release,
+  // and throw Error if that fails or the table is of a later one. This call never gives a cluster's table: it
   // throws in a member's domain, and in one that its name, cluster::default_cluster_file() or
   // /etc/gracetree/cluster.toml shows to be meant for a member.
+  static Table create_own(const Domain& domain, std::uint32_t expected_rules = 0);
+  // As create_own(), but gives nothing if there is no table.
+  static std::optional<Table> open_own(const Domain& domain);
+  // As create_own(), where no cluster's table can be meant. Throws Error for a named domain in /dev/shm, or
+  // at the root of another mount.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
-  // Nothing if there is no table. On a host that has yet to join, also while this process has a reader from
-  // before the agent's start.
+  // Opens the cluster's table. Where create() is allowed it also opens a program's own, and elsewhere throws
+  // Error for that. Nothing if there is no table. On a host that has yet to join, also while this process has
+  // a reader from before the agent's start.
   static std::optional<Table> open(const Domain& domain);
   // The same for any table of a cluster's host. The call above opens `main`.
   static std::optional<Table> open(const Domain& domain, std::string_view name);

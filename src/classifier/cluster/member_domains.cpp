@@ -1,6 +1,8 @@
 #include "classifier/cluster/member_domains.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "gracetree/cluster_config.hpp"
 
@@ -26,13 +28,26 @@ bool has_generated_name(std::string_view domain) {
          id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+bool is_in_default_directory(const Domain& domain) {
+  std::error_code no_such_folder;
+  return std::filesystem::equivalent(domain.directory(), kDefaultDirectory, no_such_folder);
+}
+
+bool is_mount_root(const std::filesystem::path& directory) {
+  struct statx status {};
+  return ::statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 }  // namespace
+
+bool may_be_members(const Domain& domain) {
+  return !domain.name().empty() && (is_in_default_directory(domain) || is_mount_root(domain.directory()));
+}
 
 void refuse_members_domain(const Domain& domain) {
   const std::string& name = domain.name();
-  std::error_code no_such_folder;
-  if (name.empty() || !std::filesystem::equivalent(domain.directory(), kDefaultDirectory, no_such_folder))
-    return;
+  if (name.empty() || !is_in_default_directory(domain)) return;
   for (const auto& file :
        {cluster::default_cluster_file(), std::filesystem::path("/etc/gracetree/cluster.toml")}) {
     for (const cluster::Member& member : members_in(file)) {

@@ -6,6 +6,10 @@
 
 namespace gracetree::classifier {
 
+// Whether a cluster file could give the domain to a member. Members' domains lie in /dev/shm, which a
+// container may have mounted anywhere.
+bool may_be_members(const Domain& domain);
+
 // Throws Error if the file that commands use by default, or that of the systemd unit, gives the domain to a
 // member, or if it has a name such as `gracetree up` and `init` give.
 void refuse_members_domain(const Domain& domain);

@@ -309,7 +309,8 @@ struct TableSlot;
 struct TableAccess {
   using BuilderWork = std::function<void(Processor& processor, Draft& root)>;
 
-  // As Table::create(), also in a member's domain.
+  // As Table::open_own() and create_own(), also in a member's domain.
+  static std::optional<Table> open(const Domain& domain);
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   // A handle to the table with this id, which has or had the slot; and the same for the agent, which makes it
   // so.

@@ -147,18 +147,38 @@ bool reads_too_early(const Domain& domain) {
          std::ranges::count(domain.readers(), ::getpid(), &ProcessorInfo::process) > 0;
 }
 
+// Made before a program's own table, in a domain that a cluster's reader might open.
+constexpr std::string_view kOwnRegion = "classifier.own";
+
+void require_standalone(const Domain& domain) {
+  if (domain.membership().state == Membership::State::standalone) return;
+  throw Error(
+      fmt::format("domain {} is that of a cluster's member, and this call is for a table of the program's "
+                  "own; use Table::open",
+                  domain.name()));
+}
+
 }  // namespace
 
 Table Table::create(const Domain& domain, std::uint32_t expected_rules) {
-  if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
-  const host::CancellationHeld held;
-  if (domain.membership().state != Membership::State::standalone) {
+  require_standalone(domain);
+  if (may_be_members(domain)) {
     throw Error(
-        fmt::format("domain {} is that of a cluster's member, and Table::create is for a table of the "
-                    "program's own; use Table::open",
+        fmt::format("domain {} could be that of a cluster's member; use Table::open for the cluster's table, "
+                    "or Table::create_own for one of the program's own",
                     domain.name()));
   }
-  if (domain.find_region(kHeaderRegion).empty() && !has_earlier_table(domain)) refuse_members_domain(domain);
+  return create_own(domain, expected_rules);
+}
+
+Table Table::create_own(const Domain& domain, std::uint32_t expected_rules) {
+  if (expected_rules > kMaxCapacity) throw Error(fmt::format("a table holds at most {} rules", kMaxCapacity));
+  const host::CancellationHeld held;
+  require_standalone(domain);
+  if (domain.find_region(kHeaderRegion).empty() && !has_earlier_table(domain) && may_be_members(domain)) {
+    refuse_members_domain(domain);
+    domain.region(kOwnRegion, 1);
+  }
   return TableAccess::create(domain, expected_rules);
 }
 
@@ -171,7 +191,24 @@ Table TableAccess::create(const Domain& domain, std::uint32_t expected_rules) {
   return {domain, header};
 }
 
+std::optional<Table> Table::open_own(const Domain& domain) {
+  std::optional<Table> table = TableAccess::open(domain);
+  require_standalone(domain);  // afterwards, since an agent closes the domain before it makes its table
+  return table;
+}
+
 std::optional<Table> Table::open(const Domain& domain) {
+  std::optional<Table> table = TableAccess::open(domain);
+  if (table && domain.membership().state == Membership::State::standalone &&
+      !domain.find_region(kOwnRegion).empty()) {
+    throw Error(fmt::format(
+        "domain {} holds a program's own table, and not a cluster's; use Table::open_own if that is meant",
+        domain.name()));
+  }
+  return table;
+}
+
+std::optional<Table> TableAccess::open(const Domain& domain) {
   auto* header = reinterpret_cast<TableHeader*>(domain.find_region(kHeaderRegion).data());
   if (header != nullptr && header->identity.load() != 0)
     return reads_too_early(domain) ? std::nullopt : std::optional(Table(domain, *header));

@@ -264,7 +264,7 @@ class CountedRules {
 TEST(Crash, CountersStayExactThroughKillsWhileTheyMove) {
   constexpr std::uint32_t kRules = 64, kKills = 30;
   const CountedRules rules(kRules);
-  const Table table = Table::create(rules.domain());
+  const Table table = Table::create_own(rules.domain());
   Processor self(rules.domain(), "forwarder");
   std::uint64_t sent = 0;
   for (std::uint32_t kills = 0; kills < kKills; ++kills) {

@@ -64,7 +64,7 @@ class Rivals : public testing::Test {
     const std::uint64_t seed = ++children_;
     return std::make_unique<Child>([&] {
       const Domain domain = open(true);
-      const Table table = Table::create(domain);
+      const Table table = Table::create_own(domain);
       Processor processor(domain, "writer");
       Writer writer = alone ? TableAccess::sole_writer(table, processor) : Writer(table, processor);
       for (Crowd crowd(seed);; processor.collect()) progress_ += step(table, writer, crowd) ? 1 : 0;
@@ -156,7 +156,7 @@ INSTANTIATE_TEST_SUITE_P(, StoppedInAPolicy,
 TEST_P(StoppedInAPolicy, WritersLeaveTheAnswersOfAScan) {
   constexpr std::uint32_t kNumbers = 1000;
   Policy policy(GetParam(), 1);
-  const Table table = Table::create(domain_);
+  const Table table = Table::create_own(domain_);
   {
     Processor processor(domain_, "first");
     while (table.totals().rules < 400) Writer(table, processor).apply(policy.insertion(kNumbers));
@@ -164,7 +164,7 @@ TEST_P(StoppedInAPolicy, WritersLeaveTheAnswersOfAScan) {
   }
   const auto start_writer = [&] {
     return std::make_unique<Child>([&, seed = ++children_] {
-      const Table own = Table::create(open(true));
+      const Table own = Table::create_own(open(true));
       Processor processor(own.domain(), "writer");
       Writer writer(own, processor);
       for (Policy drawn(GetParam(), 1 + seed);; processor.collect(), ++progress_) {
@@ -256,7 +256,7 @@ class Pairs : public Rivals {
     }
   }
 
-  const Table table_ = Table::create(domain_);
+  const Table table_ = Table::create_own(domain_);
   std::array<std::uint32_t, 2 * kPairs> versions_{};
 };
 
@@ -364,7 +364,7 @@ TEST_F(Pairs, TheTotalsOfAnOnlyWriterAreExactWhereverItIsKilled) {
 
 TEST_F(Rivals, ABuilderThatIsKilledLeavesNothing) {
   const Generator generator({1, 30'000, kSmallRules});
-  const Table table = Table::create(domain_);
+  const Table table = Table::create_own(domain_);
   for (int round = 0; round < 10; ++round) {
     const auto killed = writer_that([&](const Table& own, Writer& writer, Crowd&) {
       TableBuilder builder(own, generator.size(), {.threads = 2, .bytes = 64 << 20});

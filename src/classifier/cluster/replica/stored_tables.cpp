@@ -37,7 +37,7 @@ std::shared_ptr<Processor> replica_processor(const Domain& domain) {
 }
 
 StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options) {
-  if (!is_compact(domain) && (!options.compact || Table::open(domain)))
+  if (!is_compact(domain) && (!options.compact || TableAccess::open(domain)))
     return with_lookups(kMainTable, TableAccess::create(domain), options);
   return {kMainTable, std::make_unique<compact::Store>(domain, compact::Header::of(domain), options),
           SharedState::of(domain), std::nullopt};
@@ -70,7 +70,7 @@ compact::Header* find_compact_table(const Domain& domain, std::string_view name)
 
 std::vector<TableInfo> list_tables(const Domain& domain) {
   const compact::Header* const compact = compact::Header::find(domain);
-  const std::optional<Table> main = compact == nullptr ? Table::open(domain) : std::nullopt;
+  const std::optional<Table> main = compact == nullptr ? TableAccess::open(domain) : std::nullopt;
   std::vector<TableInfo> tables;
   if (compact == nullptr && !main) return tables;
   const Totals totals = main ? main->totals() : compact->totals(domain);

@@ -24,7 +24,7 @@ void edit(const Table& table, unsigned first) {
 bool fails(const char* name, const std::function<void(const Table&)>& body) {
   const pid_t child = spawn([&] {
     alarm(30);
-    const Table table = Table::create(Domain::anonymous());
+    const Table table = Table::create_own(Domain::anonymous());
     bool returned = false;
     std::thread([&] { body(table), returned = true, pthread_testcancel(); }).join();
     _exit(returned ? 0 : 3);
@@ -59,7 +59,7 @@ int main() {
   });
   bug |= fails("Table::create", [](const Table&) {
     const Domain domain = Domain::open("t");
-    cancel(), Table::create(domain);
+    cancel(), Table::create_own(domain);
   });
   finish(bug);
 }

@@ -15,7 +15,7 @@ bool child_hangs(Use use) {
   {
     const Domain domain = Domain::open("t");
     Processor self(domain, "parent");
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     writer.apply({Operation::kInsert, kKey, 1});
     std::optional<Compiler> compiler;
@@ -30,7 +30,7 @@ bool child_hangs(Use use) {
       const Domain own = Domain::open("t");
       Processor worker(own, "worker");
       const Guard guard(worker);
-      if (Table::open(own)->lookup(kKey.match.first_packet()) == nullptr) _exit(2);
+      if (Table::open_own(own)->lookup(kKey.match.first_packet()) == nullptr) _exit(2);
       if (compile(table, self) != Status::invalid) _exit(1);
       if (use == Use::switching && builder)
         _exit(writer.switch_to(*builder).status == Status::invalid ? 0 : 1);

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 int main(int argc, char** argv) {
   const Domain domain = Domain::open("paused", {.log_reports = false});
-  const Table table = Table::create(domain, 10'000);
+  const Table table = Table::create_own(domain, 10'000);
   Processor self(domain, argc > 1 ? argv[1] : "main");
   Writer writer(table, self);
   const auto rules = [](Operation operation) {

@@ -16,7 +16,7 @@ pid_t start(const char* name, Work work) {
   return spawn([&] {
     const Domain domain = Domain::open("t");
     Processor self(domain, name);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     work(table, self, writer);
   });

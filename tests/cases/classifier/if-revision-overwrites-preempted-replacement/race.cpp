@@ -42,7 +42,7 @@ int main() {
   const pid_t rival = fork();
   const Domain domain = Domain::open("race");
   take_core(rival == 0 ? 0 : 1);
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Processor self(domain, rival == 0 ? "replacer" : "careful");
   Writer writer(table, self);
   const RuleKey key{1, {}};

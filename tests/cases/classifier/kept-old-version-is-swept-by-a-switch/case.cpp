@@ -12,7 +12,7 @@ void load() {
   const pid_t loader = spawn([] {
     const Domain domain = Domain::open("t");
     Processor self(domain, "loader");
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     std::vector<NewRule> rules;
     for (unsigned n = 1; n <= kRules; ++n) rules.push_back({{key_of(n), n, 1}});
     TableBuilder builder(table, kRules);
@@ -26,7 +26,7 @@ int main() {
   load();
   const Domain domain = Domain::open("t");
   Processor self(domain, "writer");
-  const Table table = *Table::open(domain);
+  const Table table = *Table::open_own(domain);
   Writer writer(table, self);
   std::vector<Ref> kept;
   for (unsigned n = 1; n <= kRules; ++n) {

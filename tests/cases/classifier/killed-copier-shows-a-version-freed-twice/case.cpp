@@ -23,14 +23,14 @@ int main() {
     return spawn([&] {
       options.housekeeping = false;
       const Domain domain = Domain::open("rules", options);
-      const Table table = *Table::open(domain);
+      const Table table = *Table::open_own(domain);
       Processor self(domain, "writer");
       Writer writer(table, self);
       body(writer);
     });
   };
   const Domain domain = Domain::open("rules", options);
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Processor self(domain, "main");
   Writer writer(table, self);
   if (!writer.apply({Operation::kInsert, key, 1})) set_up_failed("insert");

@@ -18,7 +18,7 @@ pid_t start(const char* name, int core, Work work) {
     const Domain domain = Domain::open("t");
     if (core >= 0) run_on({core});
     Processor self(domain, name);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     work(table, self, writer);
   });

@@ -54,7 +54,7 @@ pid_t start(Actor& actor, const char* name, Work work) {
     me = &actor;
     const Domain domain = Domain::open("t", {.log_reports = false});
     Processor self(domain, name);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     for (;; ++me->done) {
       while (me->orders == me->done) usleep(200);
@@ -77,7 +77,7 @@ int main() {
   });
   const Domain domain = Domain::open("t", {.log_reports = false});
   Processor self(domain, "third");
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Writer writer(table, self);
   if (!writer.apply({Operation::kInsert, key_of(1), 1})) set_up_failed("first rule");
   const auto block_now = [&] {

@@ -17,7 +17,7 @@ pid_t start(const char* name, int core, Work work) {
     const Domain domain = Domain::open("t");
     run_on({core});
     Processor self(domain, name);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     work(table, self, writer);
   });

@@ -15,7 +15,7 @@ std::set<int> threads() {
 int main() {
   if (own_cores().size() < 2) set_up_failed("needs two cores");
   const Domain domain = Domain::open("moved");
-  const auto table = classifier::Table::create(domain);
+  const auto table = classifier::Table::create_own(domain);
   if (system(("taskset -a -cp " + std::to_string(own_cores()[0]) + " " + std::to_string(getpid()) +
               " >/dev/null")
                  .c_str()))

@@ -19,7 +19,7 @@ int main() {
       const Domain domain = Domain::open("t");
       run_on({cores[who]});
       Processor self(domain, "writer");
-      const Table table = Table::create(domain);
+      const Table table = Table::create_own(domain);
       Writer writer(table, self);
       for (self.busy();; self.quiescent()) {
         for (const Operation operation : {Operation::kInsert, Operation::kErase})

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 int main(int argc, char** argv) {
   const Domain domain = Domain::open("paused", {.log_reports = false});
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Processor self(domain, argc > 1 ? argv[1] : "main");
   Writer writer(table, self);
   const bool keep_old = std::getenv("CONTROL") == nullptr;

@@ -11,7 +11,7 @@ bool as_writer(const char* name, Body body) {
   const pid_t child = spawn([&] {
     const Domain domain = Domain::open(name, {.retired_limit = 512 << 10});
     Processor self(domain, "writer");
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Writer writer(table, self);
     const bool done = body(table, writer);
     std::fflush(stdout), _exit(done ? 0 : 1);

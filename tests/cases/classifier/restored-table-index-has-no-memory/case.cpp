@@ -11,7 +11,7 @@ int main(int, char** words) {
   const Domain domain =
       Domain::open("t", {.heap_bytes = 256 << 20, .retired_limit = 16 << 20, .max_processors = 64});
   Processor self(domain, "program");
-  const Table table = Table::create(domain, 1'000'000);
+  const Table table = Table::create_own(domain, 1'000'000);
   if (words[1] == std::string("make")) {
     Writer writer(table, self);
     for (unsigned n = 1; n <= 1000; ++n) {

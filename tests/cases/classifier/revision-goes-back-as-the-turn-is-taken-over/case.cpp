@@ -22,7 +22,7 @@ int main() {
   const auto with_table = [&](auto body) {
     return spawn([&] {
       const Domain domain = Domain::open("rules", options);
-      const Table table = Table::create(domain);
+      const Table table = Table::create_own(domain);
       Processor self(domain, "process");
       Writer writer(table, self);
       body(table, self, writer);

@@ -14,7 +14,7 @@ int main() {
   auto& ready = shared<std::atomic<unsigned>>();
   const pid_t writer = spawn([&] {
     const Domain domain = Domain::open("rules", options);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Processor self(domain, "writer");
     Writer writer(table, self);
     if (!writer.apply({Operation::kInsert, key, 1})) set_up_failed("insert");
@@ -29,7 +29,7 @@ int main() {
   });
   while (ready < kThreads - 2) usleep(1000);
   const Domain domain = Domain::open("rules", options);
-  const Table table = *Table::open(domain);
+  const Table table = *Table::open_own(domain);
   Processor self(domain, "reader");
   int stale = 0;
   std::vector<long> times;

@@ -15,7 +15,7 @@ int main() {
   Shared& state = shared<Shared>();
   const pid_t reader = spawn([&] {
     const Domain domain = Domain::open("rules", options);
-    const Table table = Table::create(domain);
+    const Table table = Table::create_own(domain);
     Processor self(domain, "reader");
     if (!Writer(table, self).apply({Operation::kInsert, key, 1})) set_up_failed("insert");
     state.ready = 1;
@@ -31,7 +31,7 @@ int main() {
     state.writes = 0;
     const pid_t writer = spawn([&] {
       const Domain domain = Domain::open("rules", options);
-      const Table table = *Table::open(domain);
+      const Table table = *Table::open_own(domain);
       try {
         Processor self(domain, "writer");
         Writer writer(table, self);

@@ -18,7 +18,7 @@ Shared& s = shared<Shared>();
 void edit(unsigned me) {
   const Domain domain = Domain::open("t", {.housekeeping = false});
   Processor self(domain, "writer");
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Writer writer(table, self);
   std::vector<Edit> edits;
   for (unsigned n = me * kRules + 1; edits.size() < kRules; ++n)
@@ -52,7 +52,7 @@ pid_t container(unsigned me) {
 }
 
 int main() {
-  const Table table = Table::create(Domain::open("t", {.log_reports = false}));
+  const Table table = Table::create_own(Domain::open("t", {.log_reports = false}));
   const std::vector steady{container(0), container(1)};
   std::mt19937 random(1);
   long kills = 0;

@@ -10,7 +10,7 @@ std::atomic<long>& changes = shared<std::atomic<long>>();
 void edit(unsigned first, bool measured) {
   const Domain domain = Domain::open("t");
   Processor self(domain, measured ? "stormy-writer" : "rival");
-  const Table table = Table::create(domain);
+  const Table table = Table::create_own(domain);
   Writer writer(table, self);
   if (measured) {
     signal(SIGUSR1, [](int) {});

@@ -18,7 +18,7 @@ int main() {
     return spawn([&] {
       const Domain domain = Domain::open("t", {.log_reports = false});
       Processor self(domain, "writer");
-      const Table table = Table::create(domain);
+      const Table table = Table::create_own(domain);
       Writer writer(table, self);
       std::vector<Edit> edits;
       for (unsigned n = 1; n <= kMaxEditsInChange; ++n)
