@@ -12,7 +12,7 @@ another inode keeps the domain only if it is in that very place, or on another d
 
 **Test.** `tests/cases/members/copy-at-same-path-takes-originals-domain`.
 
-**What is left.** A copy on another device, mounted at the same path under the same root directory, looks like a move to a new disk, and is accepted. A
+**What is left.** A copy on another device, mounted at the same path under the same root directory, looks like a move to a new disk, and was accepted [until later](copy-on-another-device-takes-originals-domain.md). A
 domain is guarded only once an agent of this release has used it.
 
 **Cost.** A folder that is copied to another volume, and started in a new container, is refused until its old domain is removed.

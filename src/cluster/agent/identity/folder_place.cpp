@@ -52,19 +52,25 @@ std::uint64_t hash_path_in_mount(const fs::path& folder, std::uint64_t mount) {
 }  // namespace
 
 FolderPlace FolderPlace::of(const fs::path& folder) {
-  const auto status = examine(folder);
+  fs::path reached;
+  for (const fs::path& part : folder) {
+    std::error_code hidden;
+    if (!fs::is_directory(fs::symlink_status(reached / part, hidden))) break;
+    reached /= part;
+  }
+  const auto status = examine(reached);
   const std::string root = inode_of("/");
   const bool has_mount = (status.stx_mask & STATX_MNT_ID) != 0;
   return {makedev(status.stx_dev_major, status.stx_dev_minor),
-          has_mount ? hash_path_in_mount(fs::canonical(folder), status.stx_mnt_id) : 0,
+          has_mount ? hash_path_in_mount(folder, status.stx_mnt_id) : 0,
           XXH3_64bits(root.data(), root.size())};
 }
 
-// Another device under the same root is a new disk. The mount namespace shows nothing: a service gets a new
-// one at each start, and the kernel reuses their numbers.
-bool FolderPlace::can_replace(const FolderPlace& earlier) const {
-  if (device != earlier.device || path_hash == 0 || earlier.path_hash == 0) return root == earlier.root;
-  return path_hash == earlier.path_hash;
+// The mount namespace shows nothing: a service gets a new one at each start, and the kernel reuses their
+// numbers.
+bool FolderPlace::is_same(const FolderPlace& earlier) const {
+  if (device != earlier.device) return false;
+  return path_hash == 0 || earlier.path_hash == 0 ? root == earlier.root : path_hash == earlier.path_hash;
 }
 
 }  // namespace gracetree::cluster

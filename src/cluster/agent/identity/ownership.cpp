@@ -45,7 +45,10 @@ struct FolderBinding {
   }
 };
 
-/// Tells a folder that has replaced the bound one from a copy that a container shows at the same path.
+/// The operator's word that the original of this folder is gone. It counts for one start.
+constexpr const char* kMovedFile = "moved";
+
+/// Tells whether the bound folder's place is in sight. If mounts hide it, a copy looks just like a move.
 struct PlaceBinding {
   static constexpr const char* kRegion = "gracetree.agent.place";
 
@@ -53,20 +56,21 @@ struct PlaceBinding {
   FolderPlace place;
 
   static void write(const Domain& domain, const Folder& folder) {
-    const auto place = FolderPlace::of(folder.path());
+    const auto place = FolderPlace::of(fs::canonical(folder.path()));
     auto& binding = *reinterpret_cast<PlaceBinding*>(domain.region(kRegion, sizeof(PlaceBinding)).data());
     binding.token = 0;
     binding.place = place;
     binding.token = folder.identity().token;
+    if (fs::exists(folder.path() / kMovedFile)) fs::remove(folder.path() / kMovedFile);
   }
 
-  static bool is_copy(const Domain& domain, const fs::path& folder) {
+  static bool may_be_copy(const Domain& domain, const fs::path& folder) {
     const auto* binding = reinterpret_cast<const PlaceBinding*>(domain.find_region(kRegion).data());
     const auto* bound = FolderBinding::find(domain);
     const auto identity = FolderIdentity::read(folder);
     return binding != nullptr && bound != nullptr && identity && identity->token == binding->token &&
-           fs::canonical(folder) == bound->path.data() && inode_of(folder) != bound->inode.data() &&
-           !FolderPlace::of(folder).can_replace(binding->place);
+           inode_of(folder) != bound->inode.data() && !fs::exists(folder / kMovedFile) &&
+           !FolderPlace::of(bound->path.data()).is_same(binding->place);
   }
 };
 
@@ -100,9 +104,11 @@ std::optional<std::string> other_member(const Domain& domain, const Config& conf
     return fmt::format("goes with the folder {:?}, not with {:?}", std::string_view(binding->path.data()),
                        config.directory_of(member).string());
   }
-  if (PlaceBinding::is_copy(domain, config.directory_of(member)))
-    return fmt::format("goes with a folder that other mounts show at {:?}, of which this one is a copy",
-                       config.directory_of(member).string());
+  if (PlaceBinding::may_be_copy(domain, config.directory_of(member)))
+    return fmt::format(
+        "goes with a folder that other mounts show, of which {:?} may be a copy (if you moved it and the "
+        "original is gone, create the file {:?})",
+        config.directory_of(member).string(), (config.directory_of(member) / kMovedFile).string());
   return std::nullopt;
 }
 
