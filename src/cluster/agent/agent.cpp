@@ -5,6 +5,7 @@
 
 #include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/agent/coordinator_role.hpp"
+#include "cluster/agent/fork_guarded_replica.hpp"
 #include "cluster/agent/host_role.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "cluster/agent/identity/revoking.hpp"
@@ -76,10 +77,11 @@ protocol::Config Context::protocol_config() const {
 class Agent::Impl {
  public:
   Impl(const Config& config, MemberIndex member, Domain& domain, Replica& replica, AgentOptions options)
-      : config_(checked(config, member, replica)),
+      : replica_(replica),
+        config_(checked(config, member, replica_)),
         options_(std::move(options)),
         log_(config_.members[member].name, std::make_shared<LogSink>()),
-        folder_(config_, member, replica.application()),
+        folder_(config_, member, replica_.application()),
         transport_(io_, config_, member, log_,
                    {.receive = std::bind_front(&Impl::receive, this),
                     .unreachable = std::bind_front(&Impl::unreachable, this),
@@ -91,7 +93,7 @@ class Agent::Impl {
                                      : std::nullopt;
                         },
                     .arriving = std::bind_front(&Impl::arriving, this)}),
-        claim_(claim_domain(domain, config_, member, replica, folder_)),
+        claim_(claim_domain(domain, config_, member, replica_, folder_)),
         verdicts_(domain, claim_.resume.point().position),
         context_{loop_,
                  io_,
@@ -103,11 +105,11 @@ class Agent::Impl {
                  requests_,
                  [this] { poll_soon(); },
                  verdicts_,
-                 std::string(replica.application()),
-                 replica.has_private_blocks()},
+                 std::string(replica_.application()),
+                 replica_.has_private_blocks()},
         gateway_(context_, folder_.path()),
-        host_(context_, domain, replica, claim_.resume, folder_, gateway_),
-        surveyor_(context_, domain, replica) {
+        host_(context_, domain, replica_, claim_.resume, folder_, gateway_),
+        surveyor_(context_, domain, replica_) {
     // A domain that an earlier release made has no room for that beside its heap.
     if (context_.is_coordinator() &&
         domain.counters().heap_bytes >= config_.heap_bytes + kBarredHandlersBytes)
@@ -120,7 +122,7 @@ class Agent::Impl {
     serve_verbs();
     serve_revocations(context_);
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
-    if (coordinator_) proposer_.emplace(context_, replica, host_.applier(), coordinator_->machine());
+    if (coordinator_) proposer_.emplace(context_, replica_, host_.applier(), coordinator_->machine());
     if (coordinator_) serve_roster(context_, coordinator_->machine());
     tick();
   }
@@ -271,6 +273,7 @@ class Agent::Impl {
     }
   }
 
+  ForkGuardedReplica replica_;
   const Config config_;
   const AgentOptions options_;
   spdlog::logger log_;

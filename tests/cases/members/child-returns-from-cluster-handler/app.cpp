@@ -8,14 +8,7 @@
 
 using namespace gracetree;
 
-struct Empty final : cluster::Replica {
-  cluster::Verdict decide(const cluster::Record&) override { return {}; }
-  void release(cluster::Position) override {}
-  void snapshot(std::ostream&) override {}
-  void restore(std::istream&) override {}
-};
-
-static std::latch places(4);
+static std::latch places(8);
 
 static void fork_and_return(const char* place) {
   const pid_t child = fork();
@@ -31,6 +24,31 @@ static void fork_and_return(const char* place) {
   }).detach();
 }
 
+// On a host, the first call of each of four hooks forks.
+class Forking final : public cluster::Replica {
+ public:
+  explicit Forking(bool is_host) : left_{is_host, is_host, is_host, is_host} {}
+
+  bool has_data() const override { return fork_once(0, "has_data"), false; }
+  void begin_batch(std::span<const cluster::Record>) override { fork_once(1, "begin_batch"); }
+  cluster::Verdict decide(const cluster::Record&) override {
+    const pid_t parent = getpid();
+    fork_once(2, "decide");
+    if (getpid() != parent) throw std::runtime_error("the child's exec failed");
+    return {};
+  }
+  void release(cluster::Position) override { fork_once(3, "release"); }
+  void snapshot(std::ostream&) override {}
+  void restore(std::istream&) override {}
+
+ private:
+  void fork_once(std::size_t hook, const char* place) const {
+    if (left_[hook].exchange(false)) fork_and_return(place);
+  }
+
+  mutable std::array<std::atomic<bool>, 4> left_;
+};
+
 int main(int, char** words) {
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
@@ -38,7 +56,7 @@ int main(int, char** words) {
   const auto config = cluster::Config::load(std::getenv("GRACETREE_CLUSTER"));
   const auto member = config.index_of(words[1]);
   auto domain = config.open_domain(member);
-  Empty replica;
+  Forking replica(member != 0);
   cluster::AgentOptions options;
   options.handlers[cluster::HandlerKind{1}] = [](cluster::HandlerTicket, std::string_view) {
     fork_and_return("handler");
