@@ -40,6 +40,6 @@ its process must end with its last thread.
 | An extended attribute | It needs Linux 6.6 on tmpfs, and `cp -a` puts it back |
 | The set-user-id bit, which `write` clears | Not for root |
 
-**What is left.** Skipped zeros are missed in a backup that is written over an earlier one which nobody has opened, since that looks like one sparse copy.
-They are also missed for a backup of another id where there is no tripwire, or if the shapes differ. The other threads of a killed process may outlive its
-sentinel by the time that a signal takes to arrive. A restore under running processes is not defended against. In formats 1 to 3, a handle with no place left no sign.
+**What is left.** Skipped zeros [over a backup that nobody has opened](bugs/sparse-restore-over-an-unopened-backup.md), and a restore
+[under running processes](bugs/restore-under-a-running-process.md), have signs of their own, with limits. The other threads of a killed process may outlive its
+sentinel by the time that a signal takes to arrive. In formats 1 to 3, a handle with no place left no sign.

@@ -126,6 +126,7 @@ bool StallDetector::has_listener() {
 }
 
 void StallDetector::patrol() {
+  tracker_.segment.end_if_overwritten();
   const Instant time = now();
   find_stalls(time);
   find_events();

@@ -14,6 +14,11 @@
 // Such a restore is whole only if it wrote the backup's zeros too. A hole shows that it did not, and each
 // opener sees to it that there is one to fill, past the end of the mapping. Nothing shows that it did, since
 // an earlier restore or a large block may have filled that hole. So it needs the operator's word.
+// A restore over an earlier one that nobody has opened has none of these signs, but leaves that one's flecks.
+//
+// Was a copy written under a running process? That erases its places, so nothing protects its readers. An
+// opener sees a lock of an opening that the bytes do not know. The process itself finds its sentinel's word
+// changed.
 #include <sys/random.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -50,6 +55,9 @@ void refuse_copy(const std::filesystem::path& path, Doubt doubt) {
                   " has had a copy written over it without being emptied, so it may be torn; " +
                   "remove it and restore the copy again, or if the copy's zeros were written too, run " +
                   vouch + "copy`");
+    case Doubt::overwritten_in_use:
+      throw Error(path.string() + " has had a copy written over it while its domain was in use; " +
+                  "stop every process that has it open, remove it, and restore the copy again");
     case Doubt::unrecorded_end:
       break;
   }
@@ -68,8 +76,23 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
   raise(*openings_at_end_, openings);
   holdings.header->open_tripwire_tests.store(0);
-  file_.lengthen(bytes_, length_after(openings));
+  lock_opening(file_, {holdings.header->id, openings});
+  // Of several openers at once, the last to finish leaves the latest opening's flecks alone.
+  for (Opening shown; shown != latest_opening();) {
+    shown = latest_opening();
+    file_.lengthen(bytes_, length_after(shown.number));
+    if (shown == latest_opening()) flecks().scatter(shown);
+  }
   lay_tripwires(path);
+}
+
+// An opener raises the count before it takes its lock.
+bool Segment::is_overwritten_in_use() const {
+  for (;;) {
+    const Opening latest = latest_opening();
+    if (!has_unknown_handle(file_, latest)) return false;
+    if (latest == latest_opening()) return true;
+  }
 }
 
 // Gives a copy an identity of its own, or refuses it. Returns as upgrade() does. The usual opener takes no
@@ -89,6 +112,8 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
   if (openings_at_end_->load() == 0) throw Error(path.string() + " is a copy that was not finished");
 
+  if (Sentinel::any_was_overwritten(sentinels_)) refuse_copy(path, Doubt::overwritten_in_use);
+
   const bool is_copy = is_known_copy() || is_too_long(path) || overtaken();
   if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
   if (!vouched && (overtaken() || has_held_sentinel()))
@@ -97,6 +122,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
     if (file_.has_hole(path, length_after(0))) refuse_copy(path, Doubt::partly_overwritten);
     if (!vouched) refuse_copy(path, Doubt::overwritten);
   }
+  if (is_copy && !vouched && flecks().are_mixed(path)) refuse_copy(path, Doubt::overwritten);
   if (is_copy || vouched == Origin::copy) make_own(path);
   for (Futex& word : sentinels_) word.store(0, kRelaxed);
   return true;

@@ -101,6 +101,7 @@ std::optional<FileId> Segment::rely_on_home() const noexcept {
 }
 
 void Segment::admit_processor() const {
+  end_if_overwritten();
   if (locks_home_ || holdings.header->home.make_void()) return;
   throw Error(
       "a processor of this domain must lock the directory in which the domain was made, and " +
@@ -125,6 +126,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
   }
   const Shape shape = read_shape(path);
   map(shape);
+  if (is_overwritten_in_use()) refuse_copy(path, Doubt::overwritten_in_use);
   // An observer that came between two runs of an old program would lock that program out for good.
   const bool may_upgrade =
       options.create || options.housekeeping || vouched ||

@@ -14,6 +14,7 @@
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
+#include "host/segment/openings.hpp"
 #include "host/segment/sentinel.hpp"
 #include "host/segment/side_table.hpp"
 #include "host/tree/tracking.hpp"
@@ -26,7 +27,13 @@ constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (v
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
 // Why a file is not trusted; see copies.cpp.
-enum class Doubt : std::uint8_t { copied_in_use, partly_overwritten, overwritten, unrecorded_end };
+enum class Doubt : std::uint8_t {
+  copied_in_use,
+  partly_overwritten,
+  overwritten,
+  overwritten_in_use,
+  unrecorded_end
+};
 [[noreturn]] void refuse_copy(const std::filesystem::path& path, Doubt doubt);
 
 // What earlier versions had, and only an upgrade reads; see upgrade.hpp.
@@ -69,6 +76,10 @@ class Segment {
   void end_forked_child() const noexcept {
     if (!usable()) [[unlikely]]
       die_as_forked_child();
+  }
+  // Ends the process if a copy has been written over the file since this handle opened it.
+  void end_if_overwritten() const noexcept {
+    if (sentinel_ && usable()) sentinel_->end_if_overwritten();
   }
   const bool* usable_flag() const noexcept { return static_cast<const bool*>(usable_.get()); }
   // True for two mappings of one file.
@@ -166,6 +177,11 @@ class Segment {
   void begin_use(const std::filesystem::path& path, Purpose purpose);
   bool adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched);
   void make_own(const std::filesystem::path& path);
+  Opening latest_opening() const noexcept {
+    return is_upgraded() ? Opening{holdings.header->id, front_->openings.load()} : Opening{};
+  }
+  Flecks flecks() const noexcept { return {file_, bytes_, kHoleBytes}; }
+  bool is_overwritten_in_use() const;
   bool is_known_copy() const;
   bool is_suspect(const std::filesystem::path& path) const;
   bool has_held_sentinel() const noexcept;

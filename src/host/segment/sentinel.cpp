@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
 
 #include "gracetree/types.hpp"
@@ -17,6 +18,7 @@ namespace {
 // Neither held nor free. The kernel may know of a word only while it is this thread's, since a thread in
 // another pid namespace can have the same id. A kill in those few instructions wastes the word.
 constexpr std::uint32_t kReserved = FUTEX_WAITERS;
+constexpr std::uint32_t kOverwritten = FUTEX_TID_MASK;  // held for good, since no thread has this id
 
 robust_list_head* map_empty_list() {
   void* const page =
@@ -33,20 +35,35 @@ Sentinel::Sentinel(std::span<Futex> words, const ServiceCores& cores) : list_(ma
   const auto holding = std::make_shared<std::promise<bool>>();
   std::future<bool> result = holding->get_future();
   thread_ = start_service("gracetree-hold", cores, [this, words, holding] {
-    Futex* const word = hold_one(words);
+    word_ = hold_one(words);
     has_own_table_ = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
-    holding->set_value(word != nullptr);
-    if (word == nullptr) return;
+    holding->set_value(word_ != nullptr);
+    if (word_ == nullptr) return;
     serve();
     if (has_own_table_) close_range(0, ~0U, 0);  // join() may return before the kernel would close them
-    release(*word);
+    release(*word_);
   });
   if (result.get()) return;
   thread_.join();
   throw Error("the domain already has " + std::to_string(words.size()) + " handles open");
 }
 
+bool Sentinel::any_was_overwritten(std::span<const Futex> words) noexcept {
+  return std::ranges::any_of(words, [](const Futex& word) { return word.load(kRelaxed) == kOverwritten; });
+}
+
+// A kill or an exec can end the sentinel a moment before the caller, and so change the word too. The caller
+// then never returns from waiting for the sentinel.
+void Sentinel::end_if_overwritten() noexcept {
+  if (word_->load(kRelaxed) == holder_) [[likely]]
+    return;
+  run([this] { word_->store(kOverwritten); });
+  die("a copy was written over the segment of an open domain; remove the segment, and restore the copy "
+      "again");
+}
+
 Sentinel::~Sentinel() {
+  end_if_overwritten();
   job_ = nullptr;
   futex_signal(posted_, kEveryone);
   thread_.join();
@@ -95,12 +112,12 @@ bool Sentinel::control(KeptFile file, int command, struct flock& lock) noexcept 
 // The list stays empty, and the word is its pending operation, which needs no link beside the word.
 Futex* Sentinel::hold_one(std::span<Futex> words) noexcept {
   syscall(SYS_set_robust_list, list_.get(), sizeof(robust_list_head));  // as glibc does for every thread
-  const auto thread = static_cast<std::uint32_t>(gettid());
+  holder_ = static_cast<std::uint32_t>(gettid());
   for (Futex& word : words) {
     std::uint32_t found = word.load();
     if (is_held(found) || found == kReserved || !word.compare_exchange_strong(found, kReserved)) continue;
     std::atomic_ref(list_->list_op_pending).store(reinterpret_cast<robust_list*>(&word));
-    word.store(thread);
+    word.store(holder_);
     return &word;
   }
   return nullptr;

@@ -28,12 +28,19 @@ namespace gracetree::host {
 class Sentinel {
  public:
   static bool is_held(std::uint32_t word) noexcept { return (word & FUTEX_TID_MASK) != 0; }
+  // Whether end_if_overwritten() has ended a process.
+  static bool any_was_overwritten(std::span<const Futex> words) noexcept;
 
   // Returns once one of the words is held. Throws Error or std::system_error.
   Sentinel(std::span<Futex> words, const ServiceCores& cores);
   ~Sentinel();
   Sentinel(const Sentinel&) = delete;
   Sentinel& operator=(const Sentinel&) = delete;
+
+  // Ends the process if its word has changed, as a restore of the file changes it. The process may have
+  // written to the restored bytes, so the word is left with a mark for later openers. The destructor does
+  // this too.
+  void end_if_overwritten() noexcept;
 
   // A descriptor in the thread's table. It stays open as long as the sentinel lives.
   enum class KeptFile : int {};
@@ -56,6 +63,8 @@ class Sentinel {
   void serve() noexcept;
 
   std::unique_ptr<robust_list_head, Unmap> list_;
+  Futex* word_ = nullptr;  // these three are set before the constructor returns
+  std::uint32_t holder_ = 0;
   bool has_own_table_ = false;
   std::mutex caller_;          // held for the length of a job
   std::function<void()> job_;  // written before `posted_` rises. An empty one ends the thread

@@ -1,5 +1,6 @@
-// case (make | id | add | check): `make` fills half the slots, `add` all, and `check` looks for blocks that
-// are handed out twice.
+// case (make | id | add | erase | hold | check): `make` fills half the slots, `add` all, and `check` looks
+// for blocks that are handed out twice. `erase` undoes `add`. `hold` keeps a section open until its input
+// ends.
 #include "case.hpp"
 using namespace gracetree;
 constexpr std::size_t kRules = 100000;
@@ -11,6 +12,14 @@ int main(int, char** words) try {
   Processor self(domain, mode);
   for (std::size_t key = 0; key < (mode == "add" ? kRules : mode == "make" ? kRules / 2 : 0); ++key)
     if (self.replace(slots[key], self.make<std::size_t>(key)) != Status::ok) return 2;
+  for (std::size_t key = kRules / 2; mode == "erase" && key < kRules; ++key)
+    if (self.erase(slots[key], slots[key].load()) != Status::ok) return 2;
+  if (mode == "hold") {
+    const Guard section(self);
+    std::puts("holding");
+    std::fflush(stdout);
+    std::getchar();
+  }
   if (mode != "check") return 0;
   std::size_t filled = 0, wrong = 0;
   for (std::size_t i = 0; i < 2 * kRules; ++i) self.keep(self.make<std::size_t>(~std::size_t{0}));
