@@ -20,8 +20,12 @@ constinit std::atomic<std::uint32_t> threads{0};
 
 dpdk::Reader& reader_of(rte_rcu_qsbr* v, unsigned id) { return reinterpret_cast<dpdk::Reader*>(v + 1)[id]; }
 
-// A Processor begins with its watch.
-Processor& processor_of(const dpdk::Reader& reader) { return *reinterpret_cast<Processor*>(reader.watch); }
+Processor& processor_of(const dpdk::Reader& reader) {
+  return dpdk::ProcessorSlot::of(reader.watch).processor();
+}
+
+// Only for a reader that was placed in the caller's view.
+bool has_lost_place(const dpdk::Reader& reader) { return dpdk::ProcessorSlot::of(reader.watch).is_empty(); }
 
 template <class Call>
 int or_fail(const char* name, Call call) noexcept try {
@@ -92,7 +96,7 @@ int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
 void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
   const std::uint64_t view = gracetree_dpdk_view(v);
-  if (reader.placed_in != view || reader.last_thread != this_thread) [[unlikely]]
+  if (reader.placed_in != view || reader.last_thread != this_thread || has_lost_place(reader)) [[unlikely]]
     return take_over(v, thread_id);
   processor_of(reader).busy();
   if (std::exchange(reader.online_in, view) == view) processor_of(reader).quiescent();
@@ -102,7 +106,7 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
 void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
   const std::uint64_t online_in = std::atomic_ref(reader.online_in).load(host::kAcquire);
-  if (online_in == gracetree_dpdk_view(v)) [[likely]] {
+  if (online_in == gracetree_dpdk_view(v) && !has_lost_place(reader)) [[likely]] {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
   } else if (online_in != 0) {
@@ -113,7 +117,8 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
 // As in DPDK, a quiescent state brings an id that is offline back.
 void gracetree_dpdk_pass_safe_point(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
-  if (reader.online_in != gracetree_dpdk_view(v) || reader.last_thread != this_thread) [[unlikely]]
+  if (reader.online_in != gracetree_dpdk_view(v) || reader.last_thread != this_thread ||
+      has_lost_place(reader)) [[unlikely]]
     return rte_rcu_qsbr_thread_online(v, thread_id);
   processor_of(reader).quiescent();
   dpdk::note_passed(reader);

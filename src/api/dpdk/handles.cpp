@@ -26,10 +26,11 @@ constexpr std::size_t kEagerVariables = 4;
 // A process that exits removes the domain's name a moment before it lets go of the domain.
 constexpr std::chrono::seconds kExitPatience{5};
 
-// DPDK has no call that ends a variable, so a handle lasts until its address is initialised again.
+// DPDK has no call that ends a variable, so a handle lasts until another lies at its address.
 struct Handles {
   std::mutex mutex;  // also for each Variable's processors. Taken before a SharedLock
-  std::map<const rte_rcu_qsbr*, std::vector<std::unique_ptr<Variable>>> by_address;
+  std::map<const rte_rcu_qsbr*, Handle> by_address;
+  std::forward_list<ProcessorSlot> slots;
   Lender* lender = nullptr;
 };
 constinit Handles* handles = nullptr;
@@ -55,8 +56,8 @@ void begin_process() {
 [[gnu::destructor]] void remove_names() {
   std::unique_lock lock(handles->mutex, std::defer_lock);
   if (!host::try_lock_briefly(lock)) return;
-  for (const auto& [address, variables] : handles->by_address) {
-    for (const auto& variable : variables) variable->remove_if_last();
+  for (const auto& [address, handle] : handles->by_address) {
+    if (handle.variable) handle.variable->remove_if_last();
   }
 }
 
@@ -95,7 +96,9 @@ Options options_for(const rte_rcu_qsbr& shared) {
   return options;
 }
 
-bool is_private_memory(const void* address) {
+enum class Memory : std::uint8_t { unknown, unshared, shared };
+
+Memory memory_at(const void* address) {
   const auto sought = reinterpret_cast<std::uintptr_t>(address);
   std::ifstream maps("/proc/thread-self/maps");
   maps.imbue(std::locale::classic());
@@ -103,10 +106,16 @@ bool is_private_memory(const void* address) {
   std::uintptr_t end = 0;
   char dash = 0;
   for (std::string rights; maps >> std::hex >> begin >> dash >> end >> rights;) {
-    if (begin <= sought && sought < end) return rights.ends_with('p');
+    if (begin <= sought && sought < end) return rights.ends_with('p') ? Memory::unshared : Memory::shared;
     maps.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
   }
-  throw Error("cannot find the variable in /proc/thread-self/maps");
+  return Memory::unknown;
+}
+
+bool is_private_memory(const void* address) {
+  const Memory memory = memory_at(address);
+  if (memory == Memory::unknown) throw Error("cannot find the variable in /proc/thread-self/maps");
+  return memory == Memory::unshared;
 }
 
 // No earlier domain has given out a token past this, since each start takes more than a nanosecond.
@@ -164,10 +173,16 @@ Domain open_domain(rte_rcu_qsbr& shared) {
   return make_domain(shared);
 }
 
-// Another thread may have held the original's mutex as it was copied.
+// An original in this process has probably been moved, and its ids will never report again. Its handle must
+// still work, since a copy looks the same.
 void part_from_original(rte_rcu_qsbr& copy) {
-  host::make_robust(mutex_of(copy));
-  copy.home_lock = 0;
+  for (const auto& [address, handle] : handles->by_address) {
+    if (handle.home_lock != copy.home_lock) continue;
+    handle.variable->rest();
+    if (memory_at(address) != Memory::shared) handle.variable->remove_if_last();
+  }
+  host::make_robust(mutex_of(copy));  // which another thread may have held as it was copied
+  std::atomic_ref(copy.home_lock).store(0);
 }
 
 void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
@@ -178,9 +193,10 @@ void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
   }
 }
 
-void end_handle(std::unique_ptr<Variable>& variable) {
-  variable->remove_if_last();
-  handles->lender->run([&] { variable.reset(); });
+void end_handle(Handle& handle) {
+  if (handle.home_lock.exchange(Handle::kNone) == Handle::kNone) return;
+  handle.variable->remove_if_last();
+  handles->lender->run([&] { handle.variable.reset(); });
 }
 
 }  // namespace
@@ -195,7 +211,7 @@ void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
   std::unique_lock lock(handles->mutex);
   const auto earlier = handles->by_address.find(&shared);
   if (earlier != handles->by_address.end()) {
-    for (auto& variable : std::exchange(earlier->second, {})) end_handle(variable);
+    end_handle(earlier->second);
   } else if (handles->by_address.size() >= kEagerVariables) {
     return;
   }
@@ -213,12 +229,11 @@ Variable& find_handle(rte_rcu_qsbr& shared) {
         "the variable was not made by gracetree's rte_rcu_qsbr_init; link gracetree-dpdk before DPDK's "
         "shared libraries");
   const std::scoped_lock lock(handles->mutex);
-  auto& known = handles->by_address[&shared];
-  for (const auto& variable : known) {
-    if (host::identity_lock_offset(variable->domain().id()) == shared.home_lock) return *variable;
-  }
+  Handle& handle = handles->by_address[&shared];
+  if (handle.home_lock == shared.home_lock) return *handle.variable;
 
   const host::CancellationHeld held;
+  end_handle(handle);
   const std::uint64_t view = gracetree_dpdk_view(&shared);
   const bool is_copy = shared.maker != view && is_private_memory(&shared);
   if (is_copy) part_from_original(shared);
@@ -226,16 +241,17 @@ Variable& find_handle(rte_rcu_qsbr& shared) {
     remove_what_killed_processes_left();
     handles->lender = new Lender(host::service_cores(options_for(shared).housekeeping_cores));
   }
-  auto made =
-      std::make_unique<Variable>(open_domain(shared), shared.max_threads, *handles->lender, handles->mutex);
+  auto made = std::make_unique<Variable>(open_domain(shared), shared.max_threads, *handles->lender,
+                                         handles->slots, handles->mutex);
   is_copy ? made->inherit_online_ids(shared) : watch_moved_ids(*made, shared);
-  Variable& variable = *known.emplace_back(std::move(made));
+  handle.variable = std::move(made);
+  handle.home_lock = host::identity_lock_offset(handle.variable->domain().id());
   if (is_copy || shared.maker == view) {
     shared.maker = view;
-    shared.handle = &variable;
+    shared.handle = &handle;
     std::atomic_ref(shared.handle_in).store(view, host::kRelease);
   }
-  return variable;
+  return *handle.variable;
 }
 
 }  // namespace gracetree::dpdk

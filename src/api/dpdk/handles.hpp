@@ -8,16 +8,28 @@
 
 namespace gracetree::dpdk {
 
-// Makes the variable anew, and ends the handles of what lay at its address.
+// What this process has for one address. It is never freed, since a variable's bytes point to it.
+struct Handle {
+  std::unique_ptr<Variable> variable;
+  // As in the rte_rcu_qsbr that `variable` serves, or kNone.
+  static constexpr std::int64_t kNone = -1;
+  std::atomic<std::int64_t> home_lock{kNone};
+};
+
+// Makes the variable anew, and ends the handle of what lay at its address.
 void initialise(rte_rcu_qsbr& shared, std::uint32_t ids);
 
 // These two throw Error.
 Variable& find_handle(rte_rcu_qsbr& shared);
 inline Variable& handle_of(rte_rcu_qsbr& shared) {
-  // Acquire: pairs with the store in find_handle(), which comes after a copy's ids are online.
+  // Acquire: each pairs with a store in find_handle(), which comes after a copy's ids are online.
   if (std::atomic_ref(shared.handle_in).load(host::kAcquire) != gracetree_dpdk_view(&shared)) [[unlikely]]
     return find_handle(shared);
-  return *static_cast<Variable*>(shared.handle);
+  const auto& handle = *static_cast<const Handle*>(shared.handle);
+  if (handle.home_lock.load(host::kAcquire) != std::atomic_ref(shared.home_lock).load(host::kRelaxed))
+      [[unlikely]]
+    return find_handle(shared);
+  return *handle.variable;
 }
 
 }  // namespace gracetree::dpdk

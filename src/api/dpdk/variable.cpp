@@ -23,8 +23,10 @@ void evict_offline_ids(const host::Tree& tree, Ticket ticket) noexcept {
 
 }  // namespace
 
-Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mutex)
+Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::forward_list<ProcessorSlot>& slots,
+                   std::mutex& mutex)
     : lender_(lender),
+      slots_(slots),
       mutex_(mutex),
       domain_(std::move(domain)),
       tracker_(host::Attachment::of(domain_).tracker),
@@ -33,6 +35,12 @@ Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mute
     if (const std::unique_lock lock(mutex, std::try_to_lock); lock) give_up_places();
     return std::nullopt;
   });
+}
+
+Variable::~Variable() {
+  for (ProcessorSlot* const slot : processors_) {
+    if (slot != nullptr) slot->clear();
+  }
 }
 
 void Variable::inherit_online_ids(rte_rcu_qsbr& copy) noexcept {
@@ -74,9 +82,9 @@ void Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
 }
 
 bool Variable::try_placing(unsigned id) try {
-  if (!processors_[id])
-    lender_.run(
-        [&] { processors_[id] = std::make_unique<Processor>(domain_, "lcore-" + std::to_string(id)); });
+  if (processors_[id] == nullptr) processors_[id] = &slots_.emplace_front();
+  if (processors_[id]->is_empty())
+    lender_.run([&] { processors_[id]->fill(domain_, "lcore-" + std::to_string(id)); });
   return true;
 } catch (const host::DomainFull&) {
   give_up_places();
@@ -86,7 +94,7 @@ bool Variable::try_placing(unsigned id) try {
 // The processor may have been evicted, so it begins from offline. A stall report is to give the calling
 // thread.
 void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
-  Processor& processor = *processors_[id];
+  Processor& processor = processors_[id]->processor();
   host::Racy<host::Identity>& shown = tracker_.roster.actor(place_of(processor)).identity;
   host::Identity identity = shown.load();
   identity.thread = gettid();
@@ -95,7 +103,7 @@ void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
   processor.busy();
   Reader& reader = readers_of(shared)[id];
   reader.place = tracker_.roster.life(place_of(processor)).token(place_of(processor));
-  reader.watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
+  reader.watch = processors_[id]->watch();
   reader.last_thread = 0;
   reader.placed_in = gracetree_dpdk_view(&shared);
   // Pairs with the load in rte_rcu_qsbr_thread_offline(), by a thread whose id a copy has inherited.
@@ -116,9 +124,10 @@ host::ActorId Variable::place_of(Processor& processor) const noexcept {
 }
 
 void Variable::give_up_places() {
-  for (std::unique_ptr<Processor>& processor : processors_) {
-    if (processor && tracker_.roster.actor(place_of(*processor)).mode.load() == Mode::offline)
-      lender_.run([&] { processor.reset(); });
+  for (ProcessorSlot* const slot : processors_) {
+    if (slot == nullptr || slot->is_empty()) continue;
+    if (tracker_.roster.actor(place_of(slot->processor())).mode.load() == Mode::offline)
+      lender_.run([&] { slot->clear(); });
   }
 }
 
@@ -161,6 +170,8 @@ bool Variable::await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
 }
 
 void Variable::keep_house() const noexcept { host::Attachment::of(domain_).try_keeping_house(); }
+
+void Variable::rest() const noexcept { host::Attachment::of(domain_).stop_idle_threads(); }
 
 void Variable::remove_if_last() const noexcept try {
   const std::filesystem::path path =

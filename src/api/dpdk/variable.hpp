@@ -6,10 +6,11 @@
 // descent evicts.
 #pragma once
 
-#include <memory>
+#include <forward_list>
 #include <vector>
 
 #include "api/dpdk/lender.hpp"
+#include "api/dpdk/processor_slot.hpp"
 #include "api/dpdk/shared.hpp"
 #include "gracetree/processor.hpp"
 #include "host/segment/tracker.hpp"
@@ -24,9 +25,13 @@ class Variable {
     return std::min<unsigned>(kPlacesForAnId * ids + kSparePlaces, kMaxProcessors);
   }
 
-  // `mutex` guards the lender and the processors. It is held to make this, to destroy it, and for the next
-  // call.
-  Variable(Domain domain, unsigned ids, Lender& lender, std::mutex& mutex);
+  // `mutex` guards the lender, the slots and the processors. It is held to make this, to destroy it, and for
+  // the next call.
+  Variable(Domain domain, unsigned ids, Lender& lender, std::forward_list<ProcessorSlot>& slots,
+           std::mutex& mutex);
+  ~Variable();
+  Variable(const Variable&) = delete;
+  Variable& operator=(const Variable&) = delete;
   // For a copy of a variable. Ends the program if it cannot.
   void inherit_online_ids(rte_rcu_qsbr& copy) noexcept;
   // For an id that was online as shared memory was moved. Its place may end with the handle of the old
@@ -44,6 +49,8 @@ class Variable {
   // False only for a ticket that was never given out.
   bool await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;
   const Domain& domain() const noexcept { return domain_; }
+  // Stops watching for stalls until the next use.
+  void rest() const noexcept;
   // Removes the domain's name, unless another process has the domain open.
   void remove_if_last() const noexcept;
 
@@ -60,12 +67,13 @@ class Variable {
   void keep_house() const noexcept;
 
   Lender& lender_;
+  std::forward_list<ProcessorSlot>& slots_;
   std::mutex& mutex_;
   Domain domain_;
   host::Tracker& tracker_;
   std::optional<Ticket> copied_at_;  // tokens up to this one are the original's, and unknown to the tree
   std::vector<std::pair<unsigned, std::uint64_t>> moved_ids_;
-  std::vector<std::unique_ptr<Processor>> processors_;  // by id. The Lender makes and destroys them
+  std::vector<ProcessorSlot*> processors_;  // by id, or null. The Lender fills and clears them
 };
 
 }  // namespace gracetree::dpdk

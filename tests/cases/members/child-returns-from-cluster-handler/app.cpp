@@ -1,6 +1,8 @@
 // app MEMBER: an agent. On a host it also submits a record, and prints each place whose child was not ended.
+#include <fcntl.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <gracetree/cluster.hpp>
 #include <latch>
 
@@ -11,14 +13,20 @@ using namespace gracetree;
 static std::latch places(8);
 
 static void fork_and_return(const char* place) {
+  const std::string last_words = std::string(place) + ".err";
+  const int file = creat(last_words.c_str(), 0600);
   const pid_t child = fork();
   if (child < 0) set_up_failed("fork");
   if (child == 0 && control()) std::abort();
+  if (child == 0) dup2(file, STDERR_FILENO);
   if (child == 0) return;
   std::thread([=] {
     int status = 0;
     for (int left = 1000; left > 0 && waitpid(child, &status, WNOHANG) == 0; --left) usleep(10'000);
-    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGABRT) return places.count_down();
+    std::string said;
+    std::getline(std::ifstream(last_words), said);
+    const bool told_why = control() || said.find("a child that is forked") != std::string::npos;
+    if (told_why && WIFSIGNALED(status) && WTERMSIG(status) == SIGABRT) return places.count_down();
     std::puts(place);
     finish(false);
   }).detach();
