@@ -14,6 +14,8 @@ int main(int, char** words) try {
     if (self.replace(slots[key], self.make<std::size_t>(key)) != Status::ok) return 2;
   for (std::size_t key = kRules / 2; mode == "erase" && key < kRules; ++key)
     if (self.erase(slots[key], slots[key].load()) != Status::ok) return 2;
+  if (mode == "erase")
+    std::ranges::fill(std::as_writable_bytes(std::span(slots + kRules / 2, kRules / 2)), std::byte{});
   if (mode == "hold") {
     const Guard section(self);
     std::puts("holding");

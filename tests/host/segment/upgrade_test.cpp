@@ -69,11 +69,15 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
   }
   // Leaves the file as an upgrade does that is killed just before it writes the version, with no opening
   // counted.
-  void put_old_header_back(const Domain& upgraded) const {
+  void put_old_header_back(Domain upgraded) const {
     const host::Segment& segment = host::Attachment::of(upgraded).tracker.segment;
-    std::memcpy(segment.base(), segment.header, sizeof(host::Header));
+    const std::string header(reinterpret_cast<const char*>(segment.header), sizeof(host::Header));
     const std::size_t past_cores = segment.offset_of(std::to_address(segment.holdings.cores.end()));
-    std::memset(segment.base() + host::round_up(past_cores, 256), 0, sizeof(host::Word));
+    { const Domain closing = std::move(upgraded); }
+    std::fstream file(path);
+    file << header;
+    file.seekp(static_cast<std::streamoff>(host::round_up(past_cores, 256)));
+    file << std::string(sizeof(host::Word), '\0') << std::flush;
     fs::resize_file(path, fs::file_size(path) / host::kPageBytes * host::kPageBytes);
   }
   void expect_refused_and_untouched(const OldProgram& old) const {
@@ -170,7 +174,7 @@ TEST_P(ReleasedSegment, OpensAfterAnUpgradeThatWasKilledOnceItHadWrittenTheVersi
 
 TEST_P(ReleasedSegment, AdmitsNoReaderIfItWasAMembers) {
   {
-    const Domain domain = open_quietly();
+    Domain domain = open_quietly();
     EXPECT_TRUE(domain.membership().admits_readers());
     if (GetParam().second < 3) {
       domain.region("gracetree.agent", 1);
@@ -178,7 +182,7 @@ TEST_P(ReleasedSegment, AdmitsNoReaderIfItWasAMembers) {
       constexpr std::uint64_t kJoiningAndClosed = 3;
       host::Attachment::of(domain).tracker.segment.old.tracking[0] = kJoiningAndClosed;
     }
-    put_old_header_back(domain);
+    put_old_header_back(std::move(domain));
   }
   EXPECT_EQ(open_quietly().membership().state, Membership::State::joining);
 }
