@@ -102,9 +102,9 @@ Status Domain::synchronize(std::chrono::nanoseconds limit) const noexcept {
 Status Domain::synchronize_expedited(std::chrono::nanoseconds limit) const noexcept {
   if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
   host::Grace& grace = attachment_->tracker.grace;
-  return grace.can_expedite()
-             ? grace.wait(grace.ticket(), Urgency::expedited, limit, host::Sections::catch_up_all)
-             : Status::over_limit;
+  return grace.can_expedite() ? grace.wait(grace.ticket(), Urgency::expedited, limit,
+                                           [this] { host::Sections::tend_in_wait(attachment_->tracker); })
+                              : Status::over_limit;
 }
 
 Status Domain::barrier(std::chrono::nanoseconds limit) const noexcept {
@@ -115,7 +115,8 @@ Status Domain::barrier(std::chrono::nanoseconds limit) const noexcept {
 
 Status Domain::wait(Ticket ticket, std::chrono::nanoseconds limit) const noexcept {
   if (const Status status = attachment_->may_wait(); status != Status::ok) return status;
-  return attachment_->tracker.grace.wait(ticket, Urgency::normal, limit, host::Sections::catch_up_all);
+  return attachment_->tracker.grace.wait(ticket, Urgency::normal, limit,
+                                         [this] { host::Sections::tend_in_wait(attachment_->tracker); });
 }
 
 Ticket Domain::start_grace_period() const noexcept {

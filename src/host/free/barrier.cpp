@@ -1,6 +1,7 @@
 #include "host/free/barrier.hpp"
 
 #include "host/free/sweep.hpp"
+#include "host/read/sections.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -18,6 +19,7 @@ class Barrier {
       const Instant time = now();
       const Duration waited = time - begin_;
       if (waited >= limit_) return false;
+      Sections::tend_in_wait(tracker_);
       if (first) tracker_.header.reaping.summon_now(time);
       tracker_.header.reaping.summon(time);
       back_off(waited, limit_ - waited);

@@ -95,8 +95,10 @@ class Sections {
     if (watch_.started->load(kRelaxed) != watch_.seen && state_.load(kRelaxed) == SectionState::kReady)
       report_between_guards();
   }
-  // The same for each of the calling thread's processors in that tree.
-  static void catch_up_all(const Tree& tree) noexcept;
+  // For each turn of a wait that may_wait() allowed, and so lies below every handler. Catches up the calling
+  // thread's processors of that domain, and repairs exits that were lost meanwhile, or it would wait for
+  // itself.
+  static void tend_in_wait(const Tracker& tracker) noexcept;
 
   bool in_section() const noexcept { return may_be_reading(state_.load(kRelaxed)); }
   // Under a guard or an Interrupt.

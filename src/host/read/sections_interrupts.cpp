@@ -75,7 +75,8 @@ void Sections::forget_lost_exits(unsigned depth) noexcept {
   compiler_fence();
 }
 
-// At a safe point outside every scope. Leaves a processor that is not busy outside every section.
+// At a safe point outside every scope. Leaves a processor that is not busy, or is in a wait, outside every
+// section.
 void Sections::repair() noexcept {
   if ((watch_.detour.load(kRelaxed) & kInterrupted) == 0) return;
   set_detour(kInterrupted, false);
@@ -83,7 +84,7 @@ void Sections::repair() noexcept {
   for (SectionState found = state_.load(); found > SectionState::kIn;)
     state_.compare_exchange_strong(found, SectionState::kIn);
   forget_lost_exits(0);
-  if (mode_ != Mode::busy && in_section()) leave_tree();
+  if ((watch_.guards & SafePointWatch::kBusy) == 0 && in_section()) leave_tree();
 }
 
 }  // namespace gracetree::host

@@ -48,9 +48,11 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
          !another_copy_says(&LibraryCopy::bars_wait, tracker.segment);
 }
 
-void Sections::catch_up_all(const Tree& tree) noexcept {
+void Sections::tend_in_wait(const Tracker& tracker) noexcept {
   for (Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
-    if (&own->tracker_.tree == &tree) own->catch_up();
+    if (!own->usable() || own->tracker_.segment.file_id() != tracker.segment.file_id()) continue;
+    if (!own->in_scope()) own->repair();
+    own->catch_up();
   }
 }
 

@@ -138,10 +138,10 @@ bool Grace::poll(Ticket ticket) noexcept {
 }
 
 Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit,
-                   void (*once_started)(const Tree&) noexcept) noexcept {
+                   const std::function<void()>& before_look) noexcept {
   if (tree_.started().next() < ticket) return Status::invalid;
   const bool started = tree_.start(ticket);
-  if (once_started != nullptr) once_started(tree_);
+  if (before_look) before_look();
   if (tree_.completed() >= ticket) return Status::ok;
   const Instant begin = now();
   Waiter waiter;
@@ -157,6 +157,7 @@ Status Grace::wait(Ticket ticket, Urgency urgency, Duration limit,
     } else if (time < waiter.mending_.due) {
       back_off(waited, limit - waited);
     }
+    if (before_look) before_look();
   }
   return Status::ok;
 }

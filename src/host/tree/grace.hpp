@@ -5,6 +5,8 @@
 // it, so a paused thread can hold up only its own section.
 #pragma once
 
+#include <functional>
+
 #include "host/read/cores.hpp"
 #include "host/recovery/roster.hpp"
 #include "host/tree/descent.hpp"
@@ -73,9 +75,9 @@ class Grace {
   void hurry(const LateReader& late, Instant time) noexcept;
 
   bool poll(Ticket ticket) noexcept;
-  // `once_started` has the caller's own processors report, which spares sampling them.
+  // `before_look` has the caller's own processors report, which spares sampling them.
   Status wait(Ticket ticket, Urgency urgency, Duration limit,
-              void (*once_started)(const Tree&) noexcept = nullptr) noexcept;
+              const std::function<void()>& before_look = {}) noexcept;
 
  private:
   bool leaves_the_rest(const Waiter& waiter, Instant time) const noexcept;

@@ -43,7 +43,7 @@ Duration Writer::finish_frees(Duration limit) noexcept {
   end_series();
   if (!collector_.oldest() || !Sections::may_wait(tracker_)) return limit;
   const Instant begin = now();
-  tracker_.grace.wait(newest_, Urgency::normal, limit);
+  tracker_.grace.wait(newest_, Urgency::normal, limit, [this] { Sections::tend_in_wait(tracker_); });
   collector_.drain(tracker_.tree.completed(), collector_.waiting());
   return limit - std::min(now() - begin, limit);
 }
@@ -83,6 +83,7 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
     return false;
   }
   if (!freed) back_off(waited, limit - waited);
+  Sections::tend_in_wait(tracker_);
   return true;
 }
 
