@@ -11,7 +11,12 @@ constexpr Duration kObserverPatience = 1s;
 
 class Barrier {
  public:
-  Barrier(Tracker& tracker, Duration limit) : tracker_(tracker), limit_(limit) {}
+  Barrier(Tracker& tracker, Duration limit) : tracker_(tracker), limit_(limit) {
+    ++tracker_.segment.barriers();
+  }
+  ~Barrier() { --tracker_.segment.barriers(); }
+  Barrier(const Barrier&) = delete;
+  Barrier& operator=(const Barrier&) = delete;
 
   template <class Done>
   bool wait_until(Done done) {

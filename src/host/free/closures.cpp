@@ -56,7 +56,7 @@ bool exit_excuses_cap() noexcept {
 void explain_slow_exit() noexcept {
   static constinit std::atomic<bool> explained{false};
   constexpr std::string_view kText =
-      "gracetree: closures are pending at exit; a destructor that waits for them must call barrier() or "
+      "gracetree: closures are pending at exit; a destructor that polls for them must call barrier() or "
       "rcu_barrier()\n";
   if (exit_is_slow() && !explained.exchange(true))
     std::ignore = write(STDERR_FILENO, kText.data(), kText.size());
@@ -267,7 +267,7 @@ Duration Closures::run_some(int thread) noexcept {
   }
   Running running{.round = rounds_ - 1, .thread = thread};
   const ExitPass pass;
-  if (!pass.valid() && (tally_.barriers.load() == 0 || running.round >= tally_.awaited.load())) {
+  if (!pass.admits([&] { return tally_.barriers.load() != 0 && running.round < tally_.awaited.load(); })) {
     lock.unlock();
     if (tracker_.options.log_reports) explain_slow_exit();
     return kExitingNap;

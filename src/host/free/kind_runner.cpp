@@ -1,5 +1,6 @@
 #include "host/free/kind_runner.hpp"
 
+#include "host/os/exit_gate.hpp"
 #include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 
@@ -13,6 +14,7 @@ Kind KindRunner::add(std::string_view name, KindHandler handler) {
   if (handlers_[index].load() != nullptr)
     throw Error("kind '" + std::string(name) + "' is already registered in this process");
   if (!pool_) {
+    watch_exit();
     pool_.emplace("gracetree-kind", tracker_.segment.service_cores(), tracker_.header.handler_call,
                   [this](const auto& work) { thread_body(work); });
   }
@@ -50,8 +52,11 @@ bool KindRunner::run_front(Queue& queue, Freer& freer) noexcept {
   const std::optional<Entry> entry = Queues::peek(queue, position);
   if (!entry || !freer.due(*entry, tracker_.tree.completed())) return false;
   const KindHandler* handler = handlers_[static_cast<std::size_t>(entry->free_kind())].load();
-  if (handler != nullptr) freer.run(queue, position, *entry, *handler);
-  return handler != nullptr;
+  if (handler == nullptr) return false;
+  const ExitPass pass;
+  if (!pass.admits([&] { return tracker_.segment.has_barrier(); })) return false;
+  freer.run(queue, position, *entry, *handler);
+  return true;
 }
 
 void KindRunner::advertise(Actor& actor) const noexcept {

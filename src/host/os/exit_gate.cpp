@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "host/os/clock.hpp"
+#include "host/os/deadlock.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kSlowAfter = 2s;
 // Each side changes its own word and then reads the other's, so at least one sees the other.
 constinit std::atomic<bool> closed{false};
 constinit std::atomic<Instant> slow_from{Instant::max()};
+constinit std::atomic<pid_t> exiting_thread{0};
 constinit std::atomic<int> passes{0};
 constinit thread_local int own_passes = 0;
 
@@ -24,6 +26,7 @@ void close_gate() noexcept {
   if (closed.exchange(true)) return;
   for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
     back_off(now() - begin, kPatience);
+  exiting_thread = gettid();
   slow_from = now() + kSlowAfter;
 }
 
@@ -73,6 +76,11 @@ ExitPass::ExitPass() noexcept {
   ++own_passes;
   ++passes;
   valid_ = !closed;
+}
+
+// One at a time, since the first may end the deadlock.
+bool ExitPass::ends_deadlock() const noexcept {
+  return exit_is_slow() && passes == own_passes && program_is_deadlocked(exiting_thread);
 }
 
 ExitPass::~ExitPass() {

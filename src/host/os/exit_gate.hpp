@@ -3,8 +3,9 @@
 // The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
 // than the first calls exit(), the gate closes later: after the destructors of what was made since
 // watch_exit().
-// However long the exit lasts, the gate stays closed: a slow destructor looks just like one that waits for
-// that code.
+// However long the exit lasts, the gate stays closed, since a slow destructor looks just like one that polls
+// for that code's effect. The code still runs for a barrier, or if none of the program's threads could go on
+// without it.
 #pragma once
 
 namespace gracetree::host {
@@ -26,10 +27,12 @@ class ExitPass {
   ExitPass(const ExitPass&) = delete;
   ExitPass& operator=(const ExitPass&) = delete;
 
-  // False if the gate had closed.
-  bool valid() const noexcept { return valid_; }
+  // `is_awaited` tells whether a barrier waits for the code, and is called only if the gate had closed.
+  bool admits(const auto& is_awaited) const noexcept { return valid_ || is_awaited() || ends_deadlock(); }
 
  private:
+  bool ends_deadlock() const noexcept;
+
   bool valid_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "host/free/adopter.hpp"
 #include "host/free/freer.hpp"
+#include "host/os/exit_gate.hpp"
 #include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 #include "host/recovery/service.hpp"
@@ -84,7 +85,7 @@ class Housekeeper::Shift {
       next_metering_ = time;
       Duration rest = patrol(time);
       JobLease::Token lease = 0;
-      if (tracker_.options.runs_frees && job_.take(lease, time) && take_place()) {
+      if (tracker_.options.runs_frees && may_free(ExitPass{}) && job_.take(lease, time) && take_place()) {
         serve(lease);
         continue;
       }
@@ -119,6 +120,11 @@ class Housekeeper::Shift {
 
     bool ran_many_frees() const { return 8 * freed > appended; }
   };
+
+  // During exit(), frees that Options::on_free would see are left to other processes.
+  bool may_free(const ExitPass& pass) const noexcept {
+    return !tracker_.options.on_free || pass.admits([&] { return tracker_.segment.has_barrier(); });
+  }
 
   void leave_place() {
     if (!worker_) return;
@@ -191,7 +197,12 @@ class Housekeeper::Shift {
       const std::uint32_t seen = job_.pause();
       const Instant time = now();
       patrol(time);
-      const Work work = tick(time);
+      Work work;
+      if (const ExitPass pass; may_free(pass)) {
+        work = tick(time);
+      } else {
+        break;
+      }
       if (work.appended == 0 && work.freed == 0 && !work.waiting && pause >= kBackstopTick &&
           time >= tracker_.segment.tracking.header->polled_until.load(kRelaxed))
         break;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "host/os/exit_gate.hpp"
 #include "host/os/thread_states.hpp"
 #include "host/recovery/service.hpp"
 
@@ -105,6 +106,7 @@ void StallDetector::start() {
 
 std::uint64_t StallDetector::subscribe(Callback callback) {
   const std::lock_guard lock(mutex_);
+  watch_exit();
   start();
   callbacks_.emplace(++subscriptions_, std::move(callback));
   return subscriptions_;
@@ -277,10 +279,14 @@ void StallDetector::describe_threads() {
 
 void StallDetector::deliver() {
   describe_threads();
-  if (tracker_.options.log_reports) {
+  // During exit(), the log takes the place of the program's callbacks.
+  const ExitPass pass;
+  const bool withheld = !findings_.empty() && has_listener() && !pass.admits([] { return false; });
+  if (tracker_.options.log_reports || withheld) {
     for (const Finding& finding : findings_) log_.add(to_string(finding.report), finding.logged, finding.key);
     log_.flush();
   }
+  if (withheld) findings_.clear();
   const std::lock_guard lock(mutex_);
   for (const Finding& finding : std::exchange(findings_, {})) {
     if (tracker_.options.on_report) tracker_.options.on_report(finding.report);

@@ -1,6 +1,7 @@
 #include "host/segment/attachment.hpp"
 
 #include "host/os/cancellation.hpp"
+#include "host/os/exit_gate.hpp"
 #include "host/read/sections.hpp"
 
 namespace gracetree::host {
@@ -41,6 +42,7 @@ Domain Attachment::open_named(std::string_view name, const Options& options, Pur
 
 Attachment::Attachment(const std::filesystem::path& path, Options options, Purpose purpose)
     : tracker(path, std::move(options), purpose) {
+  if (tracker.options.on_free || tracker.options.on_report) watch_exit();
   if (tracker.options.housekeeping) start_housekeeper();
   if (tracker.options.housekeeping && tracker.options.runs_frees) sweeper_.emplace(tracker);
   stall_detector.watch([this](Instant time) { return closures.find_stuck(time); });

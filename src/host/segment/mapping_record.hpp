@@ -28,6 +28,7 @@ struct ClosureTally {
   // While barriers wait, those with a lower number than they have asked for run even during exit().
   mutable Word barriers;
   mutable Word awaited;
+  Word own_barriers;  // called through this handle. While there are any, handlers run even during exit()
 };
 
 // Lists one mapping while it lives. No lock is taken, so a fork() may come at any time.

@@ -100,6 +100,13 @@ std::optional<FileId> Segment::rely_on_home() const noexcept {
   return home.directory();
 }
 
+bool Segment::has_barrier() const noexcept {
+  std::uint64_t count = barriers().load();
+  if (record_)
+    record_->for_each_other([&](const ClosureTally& other) { count += other.own_barriers.load(); });
+  return count != 0;
+}
+
 void Segment::admit_processor() const {
   end_if_overwritten();
   if (locks_home_ || holdings.header->home.make_void()) return;

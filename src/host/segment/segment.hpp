@@ -96,6 +96,10 @@ class Segment {
   bool anonymous() const noexcept { return file_.get() < 0; }
   // Null in an anonymous segment.
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
+  // Counts the barriers that are waiting through this handle.
+  Word& barriers() const noexcept { return record_ ? record_->tally().own_barriers : anonymous_barriers_; }
+  // Whether one waits through any of this process's handles of the domain.
+  bool has_barrier() const noexcept;
   // Options::housekeeping_cores, or their default.
   const ServiceCores& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
@@ -206,6 +210,7 @@ class Segment {
   mutable std::optional<Sentinel> sentinel_;  // these two end before the mapping does
   std::optional<MappingRecord> record_;
   std::optional<Sentinel::KeptFile> kept_file_;  // stands in for `file_` once the program has closed that
+  mutable Word anonymous_barriers_{0};
   bool locks_home_ = false;
   Mapping usable_;
   std::byte* base_ = nullptr;
