@@ -80,6 +80,8 @@ typedef struct gracetree_options {
 
 /* Opens the named domain, creating it if need be; a NULL name makes a private one. `options` may be NULL. */
 gracetree_domain* gracetree_open(const char* name, const gracetree_options* options);
+/* The same, but NULL if there is no such domain. For a cluster's host, whose agent makes the domain. */
+gracetree_domain* gracetree_open_existing(const char* name, const gracetree_options* options);
 /* The domain stays mapped until its processors are unregistered too. */
 void gracetree_close(gracetree_domain* domain);
 /* False if there was no such domain. `directory` may be NULL. */

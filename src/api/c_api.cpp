@@ -130,6 +130,14 @@ gracetree_domain* gracetree_open(const char* name, const gracetree_options* opti
   });
 }
 
+gracetree_domain* gracetree_open_existing(const char* name, const gracetree_options* options) {
+  return or_zero([&] {
+    Options converted = options == nullptr ? Options{} : from_c(*options);
+    converted.create = false;
+    return new gracetree_domain{Domain::open(text(name), converted)};
+  });
+}
+
 void gracetree_close(gracetree_domain* domain) { delete domain; }
 
 bool gracetree_remove(const char* name, const char* directory) {

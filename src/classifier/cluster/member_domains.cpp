@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "gracetree/cluster_config.hpp"
+#include "host/segment/segment.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -16,16 +17,6 @@ std::vector<cluster::Member> members_in(const std::filesystem::path& file) {
   } catch (const std::exception&) {
     return {};
   }
-}
-
-// A role, a number, a dash, and eight digits of the cluster's id.
-bool has_generated_name(std::string_view domain) {
-  const std::size_t number = domain.find_first_of("0123456789");
-  const std::size_t dash = domain.find_first_not_of("0123456789", number);
-  if (dash == std::string_view::npos || domain[dash] != '-') return false;
-  const std::string_view role = domain.substr(0, number), id = domain.substr(dash + 1);
-  return (role == "host" || role == "coordinator") && id.size() == 8 &&
-         id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 bool is_in_default_directory(const Domain& domain) {
@@ -57,7 +48,7 @@ void refuse_members_domain(const Domain& domain) {
           name, member.name, file.string()));
     }
   }
-  if (has_generated_name(name)) {
+  if (host::Segment::is_named_as_member(name)) {
     throw Error(
         fmt::format("domain {} is named as a cluster's member is, so its agent makes its table; start the "
                     "agent, and use Table::open",

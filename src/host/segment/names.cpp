@@ -78,6 +78,16 @@ std::string Segment::name_of(const fs::path& path) {
   return path.filename().string().substr(kFilePrefix.size());
 }
 
+// A role, a number, a dash, and eight digits of the cluster's id.
+bool Segment::is_named_as_member(std::string_view domain) {
+  const std::size_t number = domain.find_first_of("0123456789");
+  const std::size_t dash = domain.find_first_not_of("0123456789", number);
+  if (dash == std::string_view::npos || domain[dash] != '-') return false;
+  const std::string_view role = domain.substr(0, number), id = domain.substr(dash + 1);
+  return (role == "host" || role == "coordinator") && id.size() == 8 &&
+         id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::vector<SegmentInfo> Segment::list(const fs::path& directory) {
   const CancellationHeld held;
   std::vector<SegmentInfo> found;

@@ -48,6 +48,8 @@ class Segment {
  public:
   static std::filesystem::path path_of(std::string_view name, const std::filesystem::path& directory);
   static std::string name_of(const std::filesystem::path& path);
+  // Whether `gracetree up` and `init` give such names.
+  static bool is_named_as_member(std::string_view domain);
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
   static bool remove(const std::filesystem::path& path);
   static bool remove_if_abandoned(const std::filesystem::path& path);

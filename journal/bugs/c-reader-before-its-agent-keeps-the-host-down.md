@@ -1,0 +1,13 @@
+# A C reader that started before its agent kept the host down
+
+**Found by** a tester of the classifier.
+
+**Symptom.** With `heap_bytes` over 4 GiB, the agent refused its domain as too small at every start.
+
+**Cause.** `gracetree_open` always created the domain, with the default sizes, and C had no other call.
+
+**Fix.** A domain with a member's generated name is created only as a member's. `gracetree_open_existing` serves those that are named by hand.
+
+**Test.** `tests/cases/members/c-reader-before-its-agent-keeps-the-host-down`.
+
+**Cost.** No ordinary domain can be made with a name such as `host0-5f3a09c1`.
