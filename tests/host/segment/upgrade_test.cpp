@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <fstream>
 #include <mutex>
 #include <set>
 

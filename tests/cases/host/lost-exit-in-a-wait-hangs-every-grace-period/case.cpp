@@ -1,6 +1,8 @@
 // A handler loses its exit while its thread waits behind another reader. CONTROL=1 loses none.
 #include "case.hpp"
 
+#include <fstream>
+
 using namespace gracetree;
 
 static Processor* own;
