@@ -44,6 +44,7 @@ typedef struct __attribute__((may_alias)) gracetree_wide_packet {
   uint8_t family;
   bool first_fragment;
   bool cut_short; /* no later fragment, yet it ends before its ports, flags or ICMP code: a filter drops it */
+  bool rewrites_flags; /* an IPv4 fragment of TCP at offset 8: a filter drops it too */
 } gracetree_wide_packet;
 
 /* An initializer for an IPv4 packet that states nothing more. */
