@@ -6,7 +6,7 @@
 
 **Cause.** Only handlers, events and callbacks [ended such a child](child-returns-from-cluster-handler.md).
 
-**Fix.** The agent calls the replica, its lookout and its frozen snapshot through a wrapper that aborts a child which returns or throws.
+**Fix.** The agent calls the replica, its lookout and its frozen snapshot through a wrapper that aborts a child which returns or throws. The thread of `Agent::run` has the same guard, since its events had none.
 
 **Test.** `tests/cases/members/child-returns-from-cluster-handler`.
 

@@ -308,7 +308,10 @@ Agent::Agent(const Config& config, MemberIndex member, Domain& domain, Replica& 
 
 Agent::~Agent() = default;
 
-void Agent::run() { impl_->run(); }
+void Agent::run() {
+  const ForkGuard guard;
+  impl_->run();
+}
 
 void Agent::stop() { impl_->stop(); }
 

@@ -3,7 +3,9 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "host/os/errors.hpp"
 
@@ -27,41 +29,42 @@ class SignalsBlocked {
 
 /// How many times this thread has gone on as the child of a fork(), since count_forks().
 inline constinit thread_local unsigned forks = 0;
-inline constinit thread_local bool is_own_thread = false;
 
 inline void count_forks() noexcept {
   [[maybe_unused]] static const int registered = ::pthread_atfork(nullptr, nullptr, [] { ++forks; });
 }
 
-/// Ends a child that is forked within its scope and leaves that scope, on any thread.
+/// Ends a child that is forked within its scope and leaves that scope, or comes to end_forked_child(). It
+/// would go on with its parent's work and sockets.
 class ForkGuard {
  public:
   ForkGuard() noexcept { count_forks(); }
   ~ForkGuard() {
-    if (forks != before_) [[unlikely]]
-      host::die_as_forked_child();
+    check();
+    expected_ = outer_;
   }
   ForkGuard(const ForkGuard&) = delete;
   ForkGuard& operator=(const ForkGuard&) = delete;
 
+  static void check() noexcept {
+    if (expected_.value_or(forks) != forks) [[unlikely]]
+      host::die_as_forked_child();
+  }
+
  private:
-  unsigned before_ = forks;
+  static inline constinit thread_local std::optional<unsigned> expected_;
+  std::optional<unsigned> outer_ = std::exchange(expected_, forks);
 };
 
-/// After the application's code has returned. A child that it forked would go on with its parent's work and
-/// sockets.
-inline void end_forked_child() noexcept {
-  if (is_own_thread && forks != 0) [[unlikely]]
-    host::die_as_forked_child();
-}
+/// After the application's code has returned.
+inline void end_forked_child() noexcept { ForkGuard::check(); }
 
 template <typename Thread = std::thread, typename Body>
 Thread start_thread(const char* name, Body body) {
-  count_forks();
   const SignalsBlocked blocked;
   return Thread([name, body = std::move(body)]() mutable {
     ::pthread_setname_np(::pthread_self(), name);
-    is_own_thread = true;
+    const ForkGuard guard;
     body();
   });
 }
