@@ -58,9 +58,10 @@ struct HandlerCall {
 
 /// What the cluster's log says about the history that a host has cached.
 enum class CacheVerdict : std::uint8_t {
-  kConfirmed,  ///< The log extends it, or the host stands by it.
+  kConfirmed,  ///< The log extends it.
+  kLastCopy,   ///< The log has lost some of it, and the host stands by it.
   kTooOld,     ///< The log now starts after its end.
-  kForeign,    ///< The log differs from it, or ends before it.
+  kForeign,    ///< The log is not known to extend it.
 };
 
 /// What a Host asks of its process. From inside these calls, the driver may use only Host's "completions".
@@ -112,7 +113,8 @@ class HostDriver : public Network {
   /// that.
   virtual void fetch_checkpoint(Position at_least) = 0;
   /// Rebuild the replica from the cache, through HostStart::cached, and call Host::restored. Until
-  /// cache_judged() says kConfirmed, free nothing and report no success. After any other verdict, fail.
+  /// cache_judged() says kConfirmed or kLastCopy, free nothing and report no success. After any other
+  /// verdict, fail.
   virtual void replay_cache() {}
   /// At most once, after replay_cache().
   virtual void cache_judged(CacheVerdict /*verdict*/) {}
@@ -140,6 +142,8 @@ struct HostStart {
   /// A cache that the log does not extend may be the last copy of changes that the log has lost. If set, the
   /// replica is restored from it all the same, and then refuses the log as any other would.
   bool stands_by_cache = false;
+  /// Of the batch at which the host starts to follow the log, or of a later one. None if that is not known.
+  History history{};
 };
 
 struct HostStatus {

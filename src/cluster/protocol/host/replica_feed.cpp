@@ -18,13 +18,14 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       disposable_(taken_.batches == 0) {}
 
 void ReplicaFeed::note_other_history() {
-  if (stands_by_cache_) judge_cache(CacheVerdict::kConfirmed);
+  if (stands_by_cache_) judge_cache(CacheVerdict::kLastCopy);
 }
 
 void ReplicaFeed::judge_cache(CacheVerdict verdict) {
   if (cache_ == Cache::kUntried) replay_cache();
   if (cache_ != Cache::kUnjudged) return;
-  cache_ = verdict == CacheVerdict::kConfirmed ? Cache::kConfirmed : Cache::kNone;
+  const bool is_kept = verdict == CacheVerdict::kConfirmed || verdict == CacheVerdict::kLastCopy;
+  cache_ = is_kept ? Cache::kConfirmed : Cache::kNone;
   driver_.cache_judged(verdict);
 }
 
