@@ -52,9 +52,9 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
   const auto program = find_program(arguments.at(0));
   const File output(log, O_WRONLY | O_CREAT | O_APPEND);
   const File input("/dev/null", O_RDONLY);
-  const bool bound = lifetime == Lifetime::kBound;
-  const auto isolate = [bound] {
-    if (!bound) ::setsid();
+  const bool bound = lifetime != Lifetime::kDetached;
+  const auto isolate = [lifetime] {
+    if (lifetime != Lifetime::kBound) ::setsid();
     ::closefrom(STDERR_FILENO + 1);
   };
   try {
@@ -70,6 +70,7 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
 Child::~Child() {
   if (lifetime_ == Lifetime::kDetached || exit_status()) return;
   ::kill(pid_, SIGKILL);
+  if (lifetime_ == Lifetime::kGroup) ::kill(-pid_, SIGKILL);
   while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }

@@ -20,7 +20,9 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
 class Child {
  public:
   enum class Lifetime {
-    kBound,     ///< Killed when this object, or the thread that made it, ends.
+    kBound,  ///< Killed when this object, or the thread that made it, ends.
+    kGroup,  ///< As kBound, in a process group of its own, all of which this object kills if the child still
+             ///< runs.
     kDetached,  ///< In a session of its own, and left running.
   };
 

@@ -84,7 +84,7 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   context_.log.warn("running the fencing program for {}", member.name);
   try {
     attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",
-                            Child::Lifetime::kBound);
+                            Child::Lifetime::kGroup);
   } catch (const Error& error) {
     context_.log.error("{}", error.what());
   }
