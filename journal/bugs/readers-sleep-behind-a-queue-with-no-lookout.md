@@ -13,5 +13,7 @@ The last of 64 blocking readers ran after 3.0 to 4.2 s in five runs.
 
 **Tests.** `Timetable.ANewcomerDoesNotSleepBehindADeadQueueOnAContendedCore` and `Timetable.TheLastSleeperOfADrainingQueueBecomesALookout`.
 
-**Still open.** The last sleeper's first timer is twice its previous wait. So with 100 or 128 blocking readers the last still ran after 4 to 9 s, against 4.3 s in one run before there were lookouts.
-The survivors of a killed process, and a process that starts within 0.1 s, wait 2.1 to 2.3 s, against 0.9 to 1.1. Shorter sleeps would bring back the polling that lookouts ended.
+**A second fix.** A sleeper's first timer was twice its previous wait, so with no lookout left it slept for up to 10 s. Now every sleeper also wakes 1.5 s after the last turn that it knows of,
+and moves the queue on if there has been none since. `tests/cases/host/readers-sleep-behind-a-queue-with-no-lookout` shows it.
+
+**Cost.** Where a round takes over 1.5 s, each sleeper wakes once in that time.

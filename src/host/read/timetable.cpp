@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace gracetree::host {
@@ -16,6 +17,7 @@ constexpr int kMostStretch = 4;      // of a sleep, after the timer has fired to
 
 // On a contended core.
 constexpr Duration kLookoutSleep = 10ms;
+constexpr Duration kLongestSilence = Timetable::kRound * 5 / 4;  // after which any sleeper moves the queue on
 constexpr Duration kSlowestRound =
     4 * Timetable::kRound;  // a longer wait is taken for a pause of the process
 
@@ -73,11 +75,13 @@ void Timetable::await(const Turn& turn, Contention& contention) noexcept {
   }
   int stretch = 1;
   for (std::uint32_t seen = futex_of(own); !is_woken(own); seen = futex_of(own), time = now()) {
-    if (time < deadline) {
-      futex_wait_until(futex_of(own), seen, deadline, channel(own));
+    const Instant attended = attended_.load(kRelaxed);
+    const Instant deserted_at = std::max(attended, booked) + kLongestSilence;  // by every lookout too
+    if (const Instant due = std::min(deadline, deserted_at); time < due) {
+      futex_wait_until(futex_of(own), seen, due, channel(own));
       continue;
     }
-    const Instant attended = attended_.load(kRelaxed);
+    if (time < deadline) std::tie(suspect, deadline) = std::pair{attended, deserted_at};
     count_wait(deadline);
     if (contention.at(time)) {
       if (std::exchange(suspect, attended) == attended) restart(own, time);

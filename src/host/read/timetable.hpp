@@ -11,7 +11,7 @@
 //
 // On a contended core the times say little, and each sleeper that its timer wakes is one more thread that
 // waits for the core. There only a few sleepers, the lookouts, watch the queue. The rest sleep until woken,
-// or for twice as long as they expect to wait.
+// for twice as long as they expect to wait, or until the queue has been silent for over a round.
 //
 // All of this is advice, which no grace period reads. A reader that is paused, blocked or killed costs the
 // core some idle time, and holds no other reader much past that reader's timer.
