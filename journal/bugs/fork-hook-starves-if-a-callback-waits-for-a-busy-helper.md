@@ -1,15 +1,13 @@
-# The fork hook does not return if callbacks wait for another helper that is always busy (open)
+# The fork hook did not return if callbacks waited for another helper that was always busy
 
-**Found by** a tester of [the fix for the hook](fork-hook-starves-beside-busy-helpers.md). 0.4.0 and liburcu hang here too.
+**Found by** a tester of [the fix for the hook](fork-hook-starves-beside-busy-helpers.md). liburcu hangs here too.
 
-**Symptom.** One helper is kept busy, and each callback of an older one hands it work and waits. `call_rcu_before_fork` has not returned after 6 s.
+**Symptom.** One helper was kept busy, and each callback of an older one handed it work and waited. `call_rcu_before_fork` had not returned after 6 s.
 
-**Cause.** By reading: the hook holds back one helper at a time. While it waits for the busy one, the older begins a callback that then waits for a paused helper.
+**Cause.** The hook always paused the newest helper first. The older then began a callback that waited for a paused helper.
 
-**Fix.** None yet. Holding all helpers back at once passed this, but starved beside callbacks that call `rcu_defer_barrier`.
+**Fix.** After each failed try comes one that begins with the helper which was too slow. The order is the caller's own, so threads that fork together do not disturb each other, and nothing is allocated. An earlier attempt (92257ae4) was undone for those faults.
 
-**Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`, which is expected to fail.
+**Test.** `tests/cases/api/fork-hook-starves-if-a-callback-waits-for-a-busy-helper`.
 
-A second attempt (92257ae4) paused first, in the next try, each helper that it had found busy. That passed the case, and was undone, since a tester showed three
-new hangs in programs that work without it. Threads that forked together kept reordering each other's helpers. The hook's patience doubled for each waiting
-helper. And the hook allocated, which blocks for good in a program that locks its own `malloc` across `fork()`.
+**Cost.** Beside long callbacks the hook can take twice as long. A chain of three or more helpers, each always waiting for a newer one, can still starve it.

@@ -93,15 +93,40 @@ void forget_threads() {
     listed->helper.stop_if_idle();
 }
 
-// A callback may be waiting for another helper. So none stays paused for long while another is awaited.
+// Visits each helper from `first` on, and round the list, until `visit` is false. Returns where that was.
+// Those of defer_rcu() come last, since any callback may wait for them.
+Listed* visit_from(Listed* helpers, Listed* first, const auto& visit) {
+  for (const bool takes_runs : {false, true}) {
+    Listed* listed = first;
+    do {
+      if (listed->helper.takes_runs() == takes_runs && !visit(listed)) return listed;
+      listed = listed->older != nullptr ? listed->older : helpers;
+    } while (listed != first);
+  }
+  return nullptr;
+}
+
+// Null if all are paused. Otherwise none is, and the result is the helper that was too slow, and has since
+// been idle.
+Listed* try_pausing(Listed* helpers, Listed* first, std::chrono::nanoseconds patience) {
+  Listed* const busy =
+      visit_from(helpers, first, [&](Listed* each) { return each->helper.try_pause(patience); });
+  if (busy == nullptr) return nullptr;
+  visit_from(helpers, first, [&](Listed* each) {
+    if (each != busy) each->helper.resume();
+    return each != busy;
+  });
+  busy->helper.pause();
+  busy->helper.resume();
+  return busy;
+}
+
+// A callback may be waiting for another helper. So none stays paused for long while another is awaited, and
+// the helper that was awaited then gets a try in which it is paused first.
 void pause_all(Listed* const helpers) {
-  for (std::chrono::nanoseconds patience = kFirstPatience;; patience *= 2) {
-    Listed* busy = helpers;
-    while (busy != nullptr && busy->helper.try_pause(patience)) busy = busy->older;
-    if (busy == nullptr) return;
-    for (Listed* paused = helpers; paused != busy; paused = paused->older) paused->helper.resume();
-    busy->helper.pause();
-    busy->helper.resume();
+  for (std::chrono::nanoseconds patience = kFirstPatience; helpers != nullptr; patience *= 2) {
+    Listed* const busy = try_pausing(helpers, helpers, patience);
+    if (busy == nullptr || try_pausing(helpers, busy, patience) == nullptr) return;
   }
 }
 
