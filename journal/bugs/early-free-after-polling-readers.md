@@ -11,6 +11,6 @@ still active, until the count stopped and a late eviction could succeed.
 period, which restarts their count. The listing also looks again if the word changed meanwhile: by reading, it could miss a busy
 processor that left a pause, took a guard and went idle.
 
-**Test.** `tests/cases/host/early-free-after-polling-readers`. The second race has no test.
+**Test.** `tests/cases/host/early-free-after-polling-readers`. For the second race, `Overtaken.AListOfReadersHasABusyProcessorThatLeavesAWaitAndIdlesUnderAGuard`.
 
 **Cost.** None expected.

@@ -3,12 +3,11 @@
 **Cause** `Segment::commit` expected `ENOMEM` from `MADV_POPULATE_WRITE`. At a control group's limit the kernel may run the OOM killer
 instead, as madvise(2) says.
 
-**Fix** Opening a domain finds the groups that have a limit, in either version of control groups. Before it takes 2 MiB or more, a
+**Fix** Opening a domain finds the groups that can have a limit, in either version of control groups. Before it takes 2 MiB or more, a
 process reads their usage, less cached files, and refuses to go into a reserve. Queues and other small records may use the reserve, so frees go on.
-A process with no limit reads nothing after opening.
+A limit that is first set after opening was missed at first, so a process that takes memory now looks for one, at most every 10 ms.
 
-**What is left** The look and the taking are two steps, so the program's own `malloc`, or many writers at once, can still pass the reserve. A limit
-that is first set after opening is not seen.
+**What is left** The look and the taking are two steps, so the program's own `malloc`, or many writers at once, can still pass the reserve.
 
 **Test** `tests/cases/host/full-control-group-kills-the-writer`. Its group is a mock of the kernel's files, since CI may not be able to
 make a real one.

@@ -13,4 +13,4 @@ must reach zero. That was meant for a window of a few instructions, but a wait i
 
 **On the way.** An interrupt of the processor would not do, since the handler may stay online after it returns.
 
-**Cost.** Two stores in a wait. A handler that goes online in one of the remaining windows is still not named if it stalls there.
+**Cost.** Two stores in a wait. A handler that goes online in one of the remaining windows was not named if it stalled there, until [a later fix](online-handler-in-another-call-never-named.md).

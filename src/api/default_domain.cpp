@@ -160,6 +160,7 @@ void close_unplaced_region() noexcept {
 }
 
 [[gnu::noinline]] void join() {
+  const int error = errno;
   const host::CancellationHeld held;
   // An online thread's wrapper of malloc() reads with no region.
   const bool online = own.busy;
@@ -176,6 +177,7 @@ void close_unplaced_region() noexcept {
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   update_fast_path();
   if (!own.exiting) domain_chain::start_threads();
+  errno = error;
 }
 
 Processor& own_processor() {

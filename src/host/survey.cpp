@@ -40,6 +40,7 @@ ProcessorInfo describe(const Tracker& tracker, ActorId id) {
   const Actor& actor = tracker.roster.actor(id);
   const PlaceRecord& record = tracker.tree.record_of(id);
   const bool in_section = may_be_reading(record.section.load());
+  step("survey.section_read");
   const Identity who = actor.identity.load();
   return {.name = std::string(text_of(who.name)),
           .process = who.process,

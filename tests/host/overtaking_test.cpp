@@ -1,5 +1,6 @@
 // A thread is held at one step while others finish its work and reuse what it was looking at.
 #include <cstring>
+#include <latch>
 #include <thread>
 
 #include "host/free/adopter.hpp"
@@ -120,6 +121,37 @@ TEST_F(Overtaken, APlaceIsNotTakenUntilItsLeaverIsOutOfTheUnlock) {
   at("turnstile.opening", [&] { EXPECT_FALSE(another_thread_joins()); });
   tracker_.roster.leave(place);
   EXPECT_TRUE(another_thread_joins());
+}
+
+TEST_F(Overtaken, AListOfReadersHasABusyProcessorThatLeavesAWaitAndIdlesUnderAGuard) {
+  const Domain domain =
+      Domain::anonymous({.heap_bytes = 4 << 20, .max_processors = 8, .housekeeping = false});
+  Processor holder(domain, "holder", Admission::exempt);
+  holder.lock();
+  std::latch busy(1), guarded(1), listed(1);
+  const std::jthread reader([&] {
+    Processor self(domain, "reader");
+    self.busy();
+    busy.count_down();
+    EXPECT_EQ(self.synchronize(), Status::ok);
+    const Guard guard(self);
+    self.idle();
+    guarded.count_down();
+    listed.wait();
+  });
+  busy.wait();
+  EXPECT_TRUE(domain.change_membership({}, {Membership::State::leaving}));
+  while (domain.readers().at(0).in_section) std::this_thread::yield();
+  static thread_local std::function<void()> meanwhile;
+  meanwhile = [&] {
+    holder.unlock();
+    guarded.wait();
+  };
+  step_hook = [](const char* reached) {
+    if (std::strcmp(reached, "survey.section_read") == 0 && meanwhile) std::exchange(meanwhile, {})();
+  };
+  EXPECT_EQ(domain.readers().size(), 1U);
+  listed.count_down();
 }
 
 }  // namespace

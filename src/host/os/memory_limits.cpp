@@ -32,6 +32,7 @@ constexpr std::array<MemoryLimits::FileNames, 2> kVersions{{
      {"\ntotal_inactive_file ", "\ntotal_active_file "}},
 }};
 constexpr std::uint64_t kNoLimitFrom = std::uint64_t{1} << 62;
+constexpr Duration kLookForLimitEvery = 10ms;
 // The reserve is for the process's own memory, for small records, and for others who look at the same moment.
 constexpr std::uint64_t kReserveShare = 32;
 constexpr std::uint64_t kLeastReserve = 8 << 20;
@@ -64,7 +65,7 @@ MemoryLimits::MemoryLimits() {
     // In a container the mount may begin anywhere on the path, so the folders on the way need not exist.
     for (std::string_view path = after(own, names.own_line);; path = path.substr(0, path.rfind('/'))) {
       std::string folder = std::string(names.mount).append(path);
-      if (path != "/" && number_in(folder + names.limit, UINT64_MAX) < kNoLimitFrom)
+      if (path != "/" && read_small_file(folder + names.limit))
         groups_.push_back({std::move(folder), &names});
       if (!path.starts_with('/')) break;
     }
@@ -73,8 +74,10 @@ MemoryLimits::MemoryLimits() {
 
 std::uint64_t MemoryLimits::room() const noexcept try {
   std::uint64_t least = UINT64_MAX;
+  if (now() < unlimited_until_.load()) return least;
   for (const auto& [folder, names] : groups_) {
     const std::uint64_t limit = number_in(folder + names->limit, UINT64_MAX);
+    if (limit >= kNoLimitFrom) continue;
     std::uint64_t used = number_in(folder + names->usage, 0);
     const std::string statistics = lines_of(folder + "/memory.stat");
     for (const char* key : names->reclaimable) {
@@ -83,6 +86,7 @@ std::uint64_t MemoryLimits::room() const noexcept try {
     used += std::clamp(limit / kReserveShare, kLeastReserve, kMostReserve);
     least = std::min(least, limit - std::min(limit, used));
   }
+  if (least == UINT64_MAX) unlimited_until_ = now() + kLookForLimitEvery;
   return least;
 } catch (const std::bad_alloc&) {
   return 0;

@@ -51,7 +51,7 @@ bool Sections::may_wait(const Tracker& tracker) noexcept {
 void Sections::tend_in_wait(const Tracker& tracker) noexcept {
   for (Sections* own = first_in_thread; own != nullptr; own = own->next_in_thread_) {
     if (!own->usable() || own->tracker_.segment.file_id() != tracker.segment.file_id()) continue;
-    if (!own->in_scope()) own->repair();
+    if (own->manual_depth() != 0 && !own->in_scope()) own->repair();
     own->catch_up();
   }
 }

@@ -187,7 +187,9 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   // A domain with no heap is made inside a program's first section. Its pages are anonymous, and so need no
   // committing.
   const bool lean = path.empty() && options.heap_bytes == 0;
-  const std::vector<unsigned> cores = lean ? cores_in_cheap_order() : cores_in_topology_order();
+  // A named default domain is made there too, perhaps on a stack that is too small for hwloc.
+  const bool is_placed = !lean && purpose != Purpose::default_domain;
+  const std::vector<unsigned> cores = is_placed ? cores_in_topology_order() : cores_in_cheap_order();
   Shape shape = shape_for(options, path.empty(), cores.size());
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
@@ -198,7 +200,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
     file_.resize(lay_out(shape) + kHoleBytes);
   }
   map(shape);
-  if (!lean) place_on_nodes(shape);
+  if (is_placed) place_on_nodes(shape);
   if (!lean && !commit_records()) throw_errno(what, errno);
   initialise(shape, options, cores);
   holdings.header->purpose = purpose;

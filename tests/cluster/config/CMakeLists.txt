@@ -1,1 +1,1 @@
-gracetree_add_test(cluster_config_test SOURCES config_test.cpp newcomers_test.cpp LIBRARIES cluster_rig)
+gracetree_add_test(cluster_config_test SOURCES config_test.cpp holders_test.cpp newcomers_test.cpp LIBRARIES cluster_rig)

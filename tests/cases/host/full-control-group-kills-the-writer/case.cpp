@@ -1,5 +1,5 @@
 // case WAY USAGE_FILE: asks for 512 MiB in that way. It must be refused, and must then still replace and
-// free.
+// free. Two more words are a file and the limit to write there after opening.
 #include "case.hpp"
 
 #include <fstream>
@@ -39,12 +39,14 @@ bool is_refused(Processor& self, std::string_view way) try {
   return true;
 }
 
-int main(int, char** words) {
+int main(int count, char** words) {
   const std::string_view way = words[1];
   usage_file = words[2];
   publish_usage();
   const Options options{.max_processors = 8};
   const Domain domain = way == "anonymous" ? Domain::anonymous(options) : Domain::open("full", options);
+  if (count > 4) std::ofstream(words[3]) << words[4] << '\n';
+  std::this_thread::sleep_for(20ms);  // a new limit is seen within 10 ms
   Processor self(domain, "writer");
   const auto replace = [&] { return self.replace(domain.root("root"), self.make<int>(1)) == Status::ok; };
   finish(!(replace() && is_refused(self, way) && replace() && self.barrier() == Status::ok));
