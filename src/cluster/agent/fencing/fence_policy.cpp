@@ -47,6 +47,7 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
   const bool unbroken = now - observed_at_ <= kLongestBreak && status.epoch == epoch_;
   observed_at_ = now;
   epoch_ = status.epoch;
+  shared_names_.clear();
   auto watched_before = std::exchange(watched_since_, {});
   if (!status.is_root || status.confirmed_ago > kLongestBreak || most_are_silent_) return {};
   if (!status.lost_copies.empty()) return {};
@@ -59,7 +60,12 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
     const auto since = watched_before.try_emplace(host.incarnation, now).first->second;
     watched_since_[host.incarnation] = since;
     // The store must have confirmed this root after the silence had lasted long enough.
-    if (now - status.confirmed_ago - since >= fence_after_ && may_be_chosen(&member)) due.push_back(&host);
+    if (now - status.confirmed_ago - since < fence_after_) continue;
+    if (may_be_chosen(&member)) {
+      due.push_back(&host);
+    } else {
+      shared_names_.insert(host.name);
+    }
   }
   return due;
 }

@@ -32,6 +32,8 @@ class FencePolicy {
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);
   /// Whether the last call found most of the fleet silent.
   [[nodiscard]] bool most_are_silent() const { return most_are_silent_; }
+  /// The names that the last call passed over only because they may be several machines'.
+  [[nodiscard]] const std::set<std::string>& shared_names() const { return shared_names_; }
 
  private:
   protocol::Duration fence_after_;
@@ -39,6 +41,7 @@ class FencePolicy {
   protocol::Time observed_at_;
   protocol::Epoch epoch_;
   std::map<protocol::Incarnation, protocol::Time> watched_since_;
+  std::set<std::string> shared_names_;
   bool most_are_silent_ = false;
 };
 

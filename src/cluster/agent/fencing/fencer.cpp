@@ -34,7 +34,15 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
   policy_.set_fence_after(context_.logged.fence_after.load());
   const bool was_holding_back = policy_.most_are_silent();
+  const std::set<std::string> explained = policy_.shared_names();
   const auto due = policy_.observe(status, now());
+  for (const std::string& name : policy_.shared_names()) {
+    if (explained.contains(name)) continue;
+    context_.log.warn(
+        "the fencing program is not run for {:?}: its incarnations may be on several machines. Run "
+        "`gracetree host fence` for each whose power is off",
+        name);
+  }
   for (auto& [incarnation, attempt] : attempts_)
     follow(incarnation, attempt, std::ranges::count(due, incarnation, &protocol::Identity::incarnation) > 0);
   std::erase_if(attempts_, [&](const auto& each) {
