@@ -3,7 +3,8 @@ from collections.abc import Callable, Iterable
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-Rejection = IntEnum("Rejection", "NONE MALFORMED EXISTS ABSENT AMBIGUOUS NO_ROOM OTHER_REVISION OVERTAKEN", start=0)
+Rejection = IntEnum("Rejection", """NONE MALFORMED EXISTS ABSENT AMBIGUOUS NO_ROOM OTHER_REVISION OVERTAKEN OUTGROWN NO_TABLE
+    TABLE_EXISTS TOO_MANY_TABLES TOO_MANY_COUNTERS SESSION_ENDED""", start=0)
 
 
 class Rule(NamedTuple):
@@ -46,6 +47,8 @@ def applied(rules_of: Callable[[int], Iterable[Rule]], edits: Iterable[Edit]) ->
             if match in same_number:
                 return Rejection.EXISTS, place
             old = Rule(match)
+        elif edit.verb == "delete" and match is not None and match not in same_number:
+            return Rejection.ABSENT, place
         elif match in same_number or len(same_number) == 1:
             old = same_number.pop(match if match in same_number else next(iter(same_number)))
         else:

@@ -1,51 +1,151 @@
-"""The actor's changes and loads, on the audit's model.
-A table is each rule's action and version by number and variant, and the count and sum of its fillers."""
-from collections import defaultdict
+"""The rules of a run as text, and its tables on the audit's model.
+
+The rules up to KEYS are edited one by one and looked up. Those from MANY on come and go in large changes and loads."""
+import re
+import time
+import zlib
+from dataclasses import dataclass, field, replace
+from datetime import datetime
+from functools import cached_property, lru_cache
 
 from auditor import model
-from auditor.model import Edit, Rule
+from auditor.model import Edit
 
-KEYS, MARKER = 32, 999  # The marker's action names the load that a table came from.
-VERBS = {"i": "insert", "r": "replace", "d": "delete"}
-EMPTY = {}, 0, 0
-
-
-def table_of(dump):
-    rules = defaultdict(dict)
-    for key, variant, action, version in dump[0]:
-        rules[key][variant] = action, version
-    return dict(rules), dump[1], dump[2]
+KEYS, MANY = 32, 1000
+ANY = "0 : 65535 0 : 65535 0x00/0x00"
+LINE = re.compile(
+    r"(?:(insert|replace|delete) )?(\d+)(?: (?P<match>(?:@|dst ).*?))??(?: action (?P<action>\d+))?"
+    r'(?: until (?P<until>\S+)| expires-in (?P<expires_in>\d+)ms)?(?: (?P<counter>(?:no-)?counter))?(?: comment "(?P<comment>.*)")?'
+)
 
 
-def rules_at(table, key):
-    return [Rule((key, variant), *fields) for variant, fields in table[0].get(key, {}).items()]
+def match_text(key, variant=0):
+    """Even variants match a key's IPv4 packet, and odd ones its IPv6 packet. Of two that match, the higher wins."""
+    if key >= MANY:
+        return f"@0.0.0.0/0 11.0.{key >> 8}.{key & 255}/32 {ANY}" if key % 3 else f"@::/0 2001:db9:{key:x}::/48 {ANY}"
+    return (
+        f"@0.0.0.0/0 10.0.{key}.0/24 {ANY}",
+        f"@::/0 2001:db8:{key}::/48 {ANY}",
+        f"@0.0.0.0/0 10.0.{key}.0/25 {ANY}",
+        f"dst 2001:db8:{key}::/48 proto udp sport 53,123",
+    )[variant]
 
 
-def by_variant(rules):
-    return {rule.match[1]: (rule.action, rule.version) for rule in rules}
+MATCHES = [(2 * key - 2 + variant % 2, key, match_text(key, variant)) for key in range(1, KEYS + 1) for variant in range(4)]
 
 
-def edit_of(verb, key, variant, action):
-    stated = {"match": None if variant < 0 else (key, variant), "action": action}
-    return Edit(verb, key, {name: value for name, value in stated.items() if value is not None})
+def key_of(packet):
+    return packet // 2 + 1
 
 
-def judge(table, edits):
-    """The table after the edits and the rules that they leave, or else the rejection and its edit."""
-    change = model.applied(lambda key: rules_at(table, key), [edit_of(VERBS[kind], *rest) for kind, *rest in edits])
-    if not isinstance(change, model.Change):
-        return None, change
-    rules = table[0] | {key: by_variant(same.values()) for key, same in change.touched.items()}
-    steps = [[*rule.match, rule.action, rule.version] if rule else [edit[1]] for edit, rule in zip(edits, change.steps)]
-    return ({key: same for key, same in rules.items() if same}, *table[1:]), steps
+def packet_text(packet):
+    return ("::1 2001:db8:%d::1 53 9 17" if packet % 2 else "1.1.1.1 10.0.%d.1 53 9 17") % key_of(packet)
 
 
-def loaded(table, request):
-    before = {rule.match: rule for key in table[0] for rule in rules_at(table, key)}
-    after = model.loaded(before, [edit_of("load", *line) for line in [*request.edits, [MARKER, 0, request.tag]]])
-    return {key: by_variant([rule]) for key, rule in after.items()}, request.fillers, request.fillers * request.tag
+def time_text(ms):
+    return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(ms // 1000)) + (f".{ms % 1000:03}Z" if ms % 1000 else "Z")
 
 
-def winner(table, key):
-    same = table[0].get(key)
-    return [key, max(same), *same[max(same)]] if same else None
+def time_value(text):
+    return None if text == "never" else round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * 1000)
+
+
+@lru_cache(1 << 16)
+def parse(text):
+    found = LINE.fullmatch(text)
+    readers = {"action": int, "until": time_value, "expires_in": int, "counter": "counter".__eq__}
+    stated = {name: word for name, word in found.groupdict().items() if word is not None}
+    return Edit(found[1], int(found[2]), {name.replace("_", "-"): readers.get(name, str)(word) for name, word in stated.items()})
+
+
+def lines_of(lines=(), bulk=None, **_):
+    """A request's lines. The many of a large change or load are recorded as `bulk`."""
+    verb, first, count, rest = bulk or ("", 0, 0, "")
+    head = lambda key: f"{key}" if verb in ("replace", "delete") else f"{key} {match_text(key)}"
+    return [*lines, *(f"{verb} {head(key)}{rest}".strip() for key in range(first, first + count))]
+
+
+def rule_text(number, rule):
+    notes = (rule.until and f" until {time_text(rule.until)}", rule.counter and " counter", rule.comment and f' comment "{rule.comment}"')
+    return f"{number} {rule.match} action {rule.action} version {rule.version}" + "".join(filter(None, notes))
+
+
+def digest_of(lines):
+    return sum(zlib.crc32(line.encode()) for line in lines if not line.startswith("#"))
+
+
+def mix(number, rule):
+    return (rule.action + 1_000_003 * rule.version) * (2 * number + 1) % 1_000_000_007
+
+
+class Part(dict):
+    """Each number's rules, by match. Tables share a part until it changes."""
+
+    def rules(self):
+        return [(number, rule) for number, same in self.items() for rule in same.values()]
+
+    @cached_property
+    def digest(self):
+        return digest_of(rule_text(*each) for each in self.rules())
+
+
+@dataclass(frozen=True, eq=False)
+class Table:
+    """A table at one revision."""
+
+    id: int
+    revision: int = 0
+    few: Part = field(default_factory=Part, repr=False)
+    many: Part = field(default_factory=Part, repr=False)
+    # For each of the few with a counter, by number and match: the revision that it counts from, if that is certain.
+    counting: dict = field(default_factory=dict, repr=False)
+    before_load: "Table | None" = field(default=None, repr=False)
+    last_switch: int = 0
+
+    def rules(self):
+        return self.few.rules() + self.many.rules()
+
+    def rules_of(self, number):
+        return (self.few if number < MANY else self.many).get(number, {}).values()
+
+    @property
+    def digest(self):
+        return self.few.digest + self.many.digest
+
+    @cached_property
+    def answers(self):
+        """The rule of each packet that has one."""
+        return {packet: self.few[key][match] for packet, key, match in MATCHES if match in self.few.get(key, ())}
+
+    @cached_property
+    def sum_of_answers(self):
+        return sum((packet + 1) * mix(key_of(packet), rule) for packet, rule in self.answers.items())
+
+    def judge(self, edits):
+        return model.applied(self.rules_of, edits)
+
+    def edited(self, edits, change):
+        few = {number: same for number, same in change.touched.items() if number < MANY}
+        many = {number: same for number, same in change.touched.items() if number >= MANY}
+        numbers = [edit.number for edit in edits if edit.number < MANY]
+        ends_count = lambda edit: edit.verb == "delete" or "match" in edit.stated or "counter" in edit.stated
+        unsure = {edit.number for edit in edits if ends_count(edit) and numbers.count(edit.number) > 1}
+        return self._next(Part(self.few | few), Part(self.many | many) if many else self.many, unsure)
+
+    def loaded(self, lines, ms):
+        return self._switched(model.loaded(dict(enumerate(rule for _, rule in self.rules())), lines).items(), ms, self)
+
+    def rolled_back(self, ms):
+        return self._switched(self.before_load.rules(), ms, self.before_load)
+
+    def _switched(self, rules, ms, before_load):
+        parts = Part(), Part()
+        for number, rule in rules:
+            if not rule.until or rule.until > ms:
+                parts[number >= MANY].setdefault(number, {})[rule.match] = rule
+        return replace(self._next(*parts), before_load=before_load, last_switch=self.revision + 1)
+
+    def _next(self, few, many, unsure=()):
+        keys = [(number, rule.match) for number, rule in few.rules() if rule.counter]
+        counting = {key: None if key[0] in unsure else self.counting.get(key, self.revision + 1) for key in keys}
+        return replace(self, revision=self.revision + 1, few=few, many=many, counting=counting)

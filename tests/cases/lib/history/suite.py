@@ -1,40 +1,87 @@
-"""Records a run under faults and checks it. SEED repeats its choices, and HISTORY_SECONDS asks for the long form."""
+"""Records a run under faults and checks it. SEED repeats its choices, HISTORY_SECONDS asks for the long form, and FAULTS
+names the faults that it draws from. `python3 -m history.suite` judges the record in the present folder again."""
+import gc
 import os
+import re
+import time
+from functools import partial
 
-from history.check import Check, read
-from history.forgeries import forgeries
+from history import bounds, faults, reads, verdicts
+from history.check import History
+from history.forgeries import NoMaterial, forgeries
 from history.load import Run
+from history.record import SECOND, beginning, read
 from rig.core import CONTROL, LIB, build, finish, need
 
-FAULTS = """kill kill stop kill-often pause cut deaf mute cut-some kill-client pause-client leave copy reboot
-    reboot-under-clients old-disk empty-disk swap-disk blackout root-and-host storm late-relay""".split()
-FAULTS_OF_THREE = """cut-etcd kill-etcd pause-etcd two-coordinators long-link long-cut long-root-from-hosts
-    long-root-from-standbys long-etcd long-agent long-away""".split()
+
+def show_broken(h):
+    """Times are shown in seconds from the run's beginning."""
+    zero = h.events[0]["t"]
+    in_seconds = lambda found: f"{(int(found[0]) - zero) / SECOND:.3f}s" if abs(int(found[0]) - zero) < 3600 * SECOND else found[0]
+    show = lambda *what: print("   ", re.sub(r"\d{11,}", in_seconds, " ".join(str(each)[:1200] for each in what)))
+    for each in h.seen["fault"][-12:]:
+        show(*filter(None, each.values()))
+    for promise in dict(h.broken):
+        cases = [what for each, what in h.broken if each == promise]
+        print(f"BROKEN, {len(cases)} times: {promise}:")
+        for what in cases[:3]:
+            show(*what)
+
+
+def count_caught(record, h, judge_of):
+    """Forges this part of the record for each check that the whole has met."""
+    known, caught, unforged = forgeries(record, History(record)), 0, []
+    for promise in h.counts:
+        need(promise in known, f"the check `{promise}` has no forgery")
+        for forge in known[promise]:
+            try:
+                forged = History(forge())
+            except NoMaterial:
+                unforged.append(promise)
+                continue
+            if promise in judge_of:
+                judge_of[promise](forged)
+            need(promise in dict(forged.broken), f"the check `{promise}` missed a forgery")
+            caught += 1
+    print("not met:", sorted(known.keys() - h.counts.keys()), "not forged:", unforged)
+    return caught
+
+
+def judge(label, with_bounds):
+    gc.disable()  # It would scan the record again and again.
+    h, judge_of = History(record := read()), {}
+    for each in (*verdicts.JUDGES, *reads.JUDGES, *bounds.JUDGES * with_bounds) if h.is_whole else [verdicts.survival]:
+        before = set(h.counts)
+        each(h)
+        judge_of |= dict.fromkeys(h.counts.keys() - before, each)
+    for name, count in sorted(h.counts.items()):
+        print(f"{count:9} {name}")
+    if h.broken:
+        show_broken(h)
+        finish(1, f"BUG: {label}: {len(h.broken)} violations of: {'; '.join(dict(h.broken))}")
+    for name in "takes effect once", "a burst is of one revision", "a list":
+        need(h.counts[name], f"the check `{name}` met no case")
+    caught = count_caught(beginning(record, 10_000 if with_bounds else 1500), h, judge_of)
+    finish(0, f"right: {label}: {h.counts.total()} checks held, and {caught} forgeries were caught")
 
 
 def main(single, short_faults):
-    """The short form deals each of `short_faults` once. The long form draws from them all."""
+    """The short form deals each of `short_faults` once, and judges no bound on time. The long form draws from them all."""
     seed, seconds = int(os.environ.get("SEED", 1)), float(os.environ.get("HISTORY_SECONDS", 0))
-    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, hosts=4 if seconds else 2)
-    if CONTROL:
-        run.go([])
-    elif seconds:
-        run.go(run.draw(FAULTS + ([] if single else FAULTS_OF_THREE), seconds))
-    else:
-        run.go(short_faults)
-    record = read("record")
-    check = Check(record)
-    for name, count in sorted(check.counts.items()):
-        print(f"{count:9} {name}")
-    promises = sorted({promise for promise, _ in check.broken})
-    for promise in promises:
-        cases = [what for each, what in check.broken if each == promise]
-        print(f"BROKEN, {len(cases)} times: {promise}:", *cases[:4], sep="\n    ")
-    if promises:
-        finish(1, f"BUG: seed {seed}: {len(check.broken)} violations of: {'; '.join(promises)}")
-    for name in "takes effect once", "a burst is of one revision", "replicas agree at the end":
-        need(check.counts[name], f"the check `{name}` met no case")
-    caught = 0
-    for caught, (name, promise) in enumerate(forgeries(record, check), 1):
-        need(promise in dict(Check(record).broken), f"the checker missed {name}")
-    finish(0, f"right: seed {seed}: {check.counts.total()} checks held, and {caught} forgeries were caught")
+    has_volumes = any(kind in faults.OF_VOLUMES for kind in short_faults)
+    settings = {} if seconds else {"retired_limit_bytes": 2 * 10**7, "reclaim": "cluster"}
+    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else 2, has_volumes, **settings)
+    kinds = os.environ.get("FAULTS", "").split() or [*faults.COMMON, *faults.OF_THREE * (not single), *faults.OF_VOLUMES * 6 * has_volumes]
+
+    def drawn():
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            yield run.dice.choice(kinds)
+
+    make = faults.Faults(run).make
+    run.go(partial(make, kind) for kind in ([] if CONTROL else drawn() if seconds else short_faults))
+    judge(f"seed {seed}", with_bounds=seconds > 0)
+
+
+if __name__ == "__main__":
+    judge("this record", with_bounds=True)

@@ -126,7 +126,7 @@ class Cluster:
 
     def old_disk(self, name):
         self.empty_disk(name)
-        subprocess.run(["cp", "-a", "--sparse=always", f"{name}.copy", f"state/{name}"])
+        subprocess.run(["cp", "-aT", "--sparse=always", f"{name}.copy", f"state/{name}"])
 
     def cli(self, *words, input=None, limit=60):
         try:

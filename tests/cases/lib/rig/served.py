@@ -99,6 +99,7 @@ class Relay:
         self.held = b""
         self.drops_answer = lambda: False  # It is asked before each piece that goes to the client.
         self._listener = socket.create_server(("127.0.0.1", 0))
+        self._server = socket.socket()
         self._target = target.split(":")
         self.address = "%s:%d" % self._listener.getsockname()
         threading.Thread(target=self._carry_requests, daemon=True).start()
@@ -108,15 +109,16 @@ class Relay:
             self._server.sendall(self.held)
 
     def close(self):
-        with contextlib.suppress(OSError):
-            self._server.shutdown(socket.SHUT_RDWR)
+        for each in self._listener, self._server:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
 
     def _carry_requests(self):
-        client = self._listener.accept()[0]
-        self._listener.close()
-        self._server = socket.create_connection(self._target)
-        threading.Thread(target=self._carry_answers, args=(client,), daemon=True).start()
         with contextlib.suppress(OSError):
+            with self._listener:
+                client = self._listener.accept()[0]
+            self._server = socket.create_connection(self._target)
+            threading.Thread(target=self._carry_answers, args=(client,), daemon=True).start()
             while data := client.recv(1 << 16):
                 self.passes -= len(data)
                 if self.passes < 0:
