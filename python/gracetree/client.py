@@ -1,16 +1,19 @@
 """The calls of the remote API."""
 import contextlib
+import io
 import itertools
 import queue
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import grpc
 
 from .link import Link, message, value_of
 from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Waited
+
+T = TypeVar("T")
 
 PACKETS_IN_CALL = 4096
 PIECE_BYTES = 1 << 20
@@ -19,6 +22,17 @@ MOST_CHANGE_BYTES = 62 << 20  # A message has 64 MiB.
 TOO_LARGE = Receipt("refused", reason="the change's record is too long; make it in parts")
 
 KEYWORD = re.compile(r"\ufeff?\s*(begin|commit)\b", re.IGNORECASE)
+COMMENTED = re.compile(r'(?:[^"#]|"(?:[^"\\]|\\.)*")*#')
+
+
+def whole_lines(source: Iterable[T]) -> list[T]:
+    """A pipe whose writer died may end inside a line, and what is left of that may mean something else."""
+    lines = list(source)
+    last = lines[-1] if lines else ""
+    if isinstance(source, io.IOBase) and not source.seekable() and isinstance(last, str):
+        if last.strip() and not last.endswith("\n") and not COMMENTED.match(last):
+            raise Error("the pipe ended inside its last line, which may be cut short; end the last line too")
+    return lines
 
 
 def in_batches(changes: Iterable[Any]) -> list[Any]:
@@ -66,7 +80,7 @@ class Client:
 
         An edit may be a line of a file. A blank line or a comment by itself is a change that does nothing.
         """
-        listed = list(changes)
+        listed = whole_lines(changes)
         if isinstance(changes, str) or any(isinstance(each, str) and KEYWORD.match(each) for each in listed):
             raise ValueError("give a list of changes, with the edits of one change as a list and not after `begin`")
         return self._apply([{"edits": [each] if isinstance(each, str) else each, "skip_blanks": True} for each in listed])
@@ -74,7 +88,7 @@ class Client:
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
         """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
-        lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in rules)
+        lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in whole_lines(rules))
         text = "\n".join(lines).encode() + b"\n"
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
         return self._switch(lambda scope: [
@@ -114,7 +128,7 @@ class Client:
         def begin() -> Any:
             stream = self._link.call("Watch", request)
             first = next(stream)
-            request.after_revision, request.table_id = first.revision, first.table_id
+            request.after_revision, request.after_time_ms, request.table_id = first.revision, first.time_ms, first.table_id
             self._link.use_table(first.table_id)
             return stream
 
@@ -127,7 +141,7 @@ class Client:
             while True:
                 try:
                     for watched in itertools.chain(taken, stream):
-                        request.after_revision = watched.revision
+                        request.after_revision, request.after_time_ms = watched.revision, watched.time_ms
                         yield from (value_of(Event, event) for event in watched.events)
                 except grpc.RpcError as failure:
                     if failure.code() == grpc.StatusCode.OUT_OF_RANGE:

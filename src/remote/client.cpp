@@ -129,6 +129,7 @@ class GrpcClient final : public Client {
           std::vector<service::PrintedChange> changes;
           for (const auto& event : in.events()) changes.push_back(value_of(event));
           request.set_after_revision(in.revision());
+          request.set_after_time_ms(in.time_ms());
           request.set_table_id(in.table_id());
           link_.bind(in.table_id());
           wanted = watcher(in.revision(), changes);

@@ -167,8 +167,7 @@ class Server final : public v1::Rules::Service {
       v1::Scope scope = in->scope();
       if (in->has_table_id()) scope.set_table_id(in->table_id());
       try {
-        watch(call, scope, in->has_after_revision() ? std::optional(in->after_revision()) : std::nullopt,
-              *writer);
+        watch(call, scope, *in, *writer);
       } catch (const NoTable&) {
         if (scope.has_table_id()) throw WatchEnded("the table has been deleted");
         throw;
@@ -287,11 +286,15 @@ class Server final : public v1::Rules::Service {
   }
 
   // Likewise, only such a host can say that a table is quiet. Any host gives the changes that it has.
-  void watch(Call& call, const v1::Scope& scope, std::optional<std::uint64_t> after,
+  void watch(Call& call, const v1::Scope& scope, const v1::WatchRequest& request,
              grpc::ServerWriter<v1::Watched>& writer) {
     ServedHost::Service service = host_.open(call, scope, Need::kRead);
+    const auto after = request.has_after_revision() ? std::optional(request.after_revision()) : std::nullopt;
     if (!after || *after >= service->table().revision()) host_.require_current();
     const service::OpenWatch changes = service->open_watch(after);
+    const std::int64_t remembered_ms = changes.time.time_since_epoch().count();
+    std::int64_t time_ms = request.after_time_ms() != 0 ? request.after_time_ms() : remembered_ms;
+    if (remembered_ms != 0 && remembered_ms != time_ms) refuse_lost_revision(changes.after);
     const TableId id = service->table().id();
     service.reset();
     bool begun = false;
@@ -303,6 +306,8 @@ class Server final : public v1::Rules::Service {
       out.set_revision(revision);
       out.set_table_id(id);
       for (const service::PrintedChange& change : printed) fill(*out.add_events(), change);
+      if (!printed.empty()) time_ms = printed.back().time.time_since_epoch().count();
+      out.set_time_ms(time_ms);
       return writer.Write(out);
     };
     changes.follow(send, [counted = watches_] { return counted.use_count() * kPauseForEachWatch; });

@@ -116,7 +116,7 @@ class LocalService final : public HostService {
   OpenWatch open_watch(std::optional<std::uint64_t> after) override {
     const std::uint64_t latest = after && after <= client_.table().revision() ? *after : revision();
     if (after > latest) throw InputError(fmt::format("the table is only at revision {}", latest));
-    return {client_.watch(after.value_or(latest)), after.value_or(latest)};
+    return watch_after(after.value_or(latest));
   }
   RuleCounts counters() override { return client_.counters(); }
 
@@ -125,6 +125,15 @@ class LocalService final : public HostService {
 
  private:
   static std::string processor_name() { return fmt::format("rules-command/{}", getpid()); }
+
+  OpenWatch watch_after(std::uint64_t revision) {
+    if (revision != 0) try {
+        std::unique_ptr<RuleWatch> changes = client_.watch(revision - 1);
+        if (const auto last = changes->next(0ms)) return {std::move(changes), revision, last->time};
+      } catch (const WatchEnded&) {  // NOLINT(bugprone-empty-catch): the next change may still be there
+      }
+    return {client_.watch(revision), revision};
+  }
 
   // Unlike RuleClient::catch_up(), an empty record is taken by a full log.
   void catch_up(std::string_view advice) {

@@ -77,6 +77,7 @@ class Service {
 struct OpenWatch {
   std::unique_ptr<classifier::RuleWatch> changes;
   std::uint64_t after = 0;
+  classifier::LogTime time{};  // of that revision's change, if the host remembers it
 
   // As Service::watch() does. `pause` may lengthen the time between two looks at a quiet table.
   void follow(const Service::Watcher& watcher,

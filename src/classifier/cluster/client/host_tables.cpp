@@ -2,11 +2,16 @@
 
 #include "classifier/counters/tallies.hpp"
 #include "classifier/text/fields.hpp"
+#include "gracetree/classifier/watch.hpp"
 
 namespace gracetree::classifier {
 
 void refuse_table(std::string_view name) {
   throw NoTable(fmt::format("there is no table {}; see `gracetree tables list`", quoted(name)));
+}
+
+void refuse_lost_revision(std::uint64_t revision) {
+  throw WatchEnded(fmt::format("the cluster has given up the change that made revision {}", revision));
 }
 
 Table open_hosts_table(const cluster::Member& member, std::string_view name) {

@@ -12,6 +12,8 @@ class NoTable : public InputError {
 
 // Throws NoTable.
 [[noreturn]] void refuse_table(std::string_view name);
+// Ends a watch that has seen a change which the log has lost.
+[[noreturn]] void refuse_lost_revision(std::uint64_t revision);
 // Throws that, or std::invalid_argument if the member has no table for lookups.
 Table open_hosts_table(const cluster::Member& member, std::string_view name);
 

@@ -675,7 +675,7 @@ std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
 }
 
 RuleCounts RuleClient::counters() {
-  const Table current = impl_->current_table();
+  const Table current = open_when_joined(impl_->member, impl_->client, impl_->timeout, impl_->scope.table);
   RuleCounts counts = add_up_counters(impl_->client, current);
   impl_->require_own(current);
   return counts;

@@ -50,6 +50,16 @@ class RuleWatch::Impl {
   struct Source {
     explicit Source(Table opened) : table(std::move(opened)) {}
 
+    // If the log has lost a change, its revision comes again at another time.
+    std::optional<std::int64_t> time_of(std::uint64_t revision) {
+      History::Head head;
+      std::string record;
+      for (std::uint64_t after = 0; history.read(after, head, record);) {
+        if (head.table == table.id() && head.revision == revision) return head.time_ms;
+      }
+      return std::nullopt;
+    }
+
     const Table table;
     const SharedState& shared = SharedState::of(table);
     History history{table.domain()};
@@ -154,7 +164,12 @@ class RuleWatch::Impl {
     const cluster::ResumeState* const agent = cluster::ResumeState::find(table->domain());
     if (agent == nullptr || agent->cluster != config_.id)
       throw cluster::Error(member_.name + " now belongs to another cluster");
-    source_ = std::make_unique<Source>(*std::move(table));
+    auto next = std::make_unique<Source>(*std::move(table));
+    const auto before = source_->time_of(revision_), after = next->time_of(revision_);
+    if (next->table.revision() < std::min(revision_, source_->table.revision()) ||
+        (before && after && before != after))
+      refuse_lost_revision(revision_);
+    source_ = std::move(next);
   }
 
   const cluster::Config config_;

@@ -171,6 +171,9 @@ def forgeries(record, h):
         "a wait for the healthy waits": empty_after(h.healthy["host0"], began=0),
         "staleness is true": empty_after(h.accepted, began=0),
         "a watch begins with a new change": [lambda: f.everywhere("seen", lambda entry: {"author": "nobody@host0"})],
+        "no watch is told of a lost change": [
+            lambda: f.entry_of("send", f.request("watch", lambda r: not r.reason, UNKNOWN), reason="given up")
+        ],
         "a watch gives each change once": [f.skipped_event],
         "counters are of a table that exists": [lambda: f.entry_of("send", f.request("counters"), table="none")],
         "no count is lost": [lambda: f.counts(lambda number, packets, size: [number, -1, size])],

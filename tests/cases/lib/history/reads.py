@@ -83,8 +83,9 @@ def watches(h):
     events = defaultdict(list)
     for each in h.seen["seen"]:
         events[each["client"].name].append(each)
-    for r in h.requests:
-        if r.op != "watch" or not (seen := events[r.client.name]):
+    for r in (r for r in h.requests if r.op == "watch"):
+        h.expect("given up" not in r.reason and "only at revision" not in r.reason, "no watch is told of a lost change", r)
+        if not (seen := events[r.client.name]):
             continue
         later = h.steps[h.accepted.before(r.sent) + 1: h.most(seen[0]["t"]) + 1]
         fits = lambda step: step.after and step.after is step.tables.get(r.table) and step.after.revision == seen[0]["revision"]
