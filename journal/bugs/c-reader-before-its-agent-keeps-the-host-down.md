@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/members/c-reader-before-its-agent-keeps-the-host-down`.
 
-**Cost.** No ordinary domain can be made with a name such as `host0-5f3a09c1`.
+**Cost.** No ordinary domain can be made in `/dev/shm` with a name such as `host0-5f3a09c1`.
