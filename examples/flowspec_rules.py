@@ -153,7 +153,9 @@ class Route:
         try:
             self.matches, self.destination = matches_of(path), destination_of(path)
         except ValueError as why:
-            self.give_way(why)
+            return self.give_way(why)
+        if not self.matches:
+            print(f"left out {self.name}: no packet meets it", file=sys.stderr)
 
 
 def wider_forms(path: Json) -> list[Json]:
@@ -194,12 +196,13 @@ def rules_of(routes: list[Route]) -> list[str]:
 
 
 def precedence(path: Json) -> list[tuple[int, list[int]]]:
-    """Sorts routes that share a packet as section 5.1 of RFC 8955 does."""
-    def order(value: Any) -> list[int]:
+    """Sorts routes that share a packet as section 5.1 of RFC 8955 and section 4 of RFC 8956 do."""
+    def order(component: Json) -> list[int]:
+        value = component["value"]
         if isinstance(value, dict):
-            return [-int(value["prefix"].split("/")[1])]
+            return [component.get("offset", 0), -int(value["prefix"].split("/")[1])]
         return [number for item in value for number in (item["op"], item["value"])]
-    return [(component["type"], order(component["value"])) for component in path["nlri"]["value"]] + [(256, [])]
+    return [(component["type"], order(component)) for component in path["nlri"]["value"]] + [(256, [])]
 
 
 def read_routes(gobgp: list[str]) -> list[Json]:

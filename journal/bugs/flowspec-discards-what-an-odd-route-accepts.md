@@ -7,6 +7,7 @@
 **Cause.** Every route that rules cannot express was left out, whatever its action.
 
 **Fix.** Such a route, unless it discards, loses the components that no term says. If the table still refuses it, it loses the others one by one.
+A tester of this fix found that a widened route with a prefix offset came before every discard. Routes now sort by offset first.
 
 **Test.** `tests/cases/classifier/flowspec-discards-what-an-odd-route-accepts`, which failed before.
 

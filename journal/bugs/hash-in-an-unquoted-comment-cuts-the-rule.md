@@ -6,7 +6,7 @@
 
 **Cause.** A rule's comment could be one bare word, and only double quotes keep a `#` from starting a remark.
 
-**Fix.** A `#` just after such a bare word is refused, in files, streams and remote calls, which share the reader.
+**Fix.** A `#` anywhere after such a bare word is refused, in files, streams and remote calls, which share the reader.
 
 **Test.** `tests/cases/classifier/hash-in-an-unquoted-comment-cuts-the-rule`, which failed before.
 

@@ -23,10 +23,12 @@ constexpr auto kLongestWaitForCommit = std::chrono::seconds(2);
 
 // The joined line may have a comment of its own.
 bool may_hide_begin(std::string_view comment) {
-  for (; !comment.empty(); comment = comment.substr(0, comment.rfind('#'))) {
-    if (ends_in_begin(comment)) return true;
+  while (!ends_in_begin(comment)) {
+    const std::size_t mark = comment.rfind('#');
+    if (mark == std::string_view::npos) return false;
+    comment = comment.substr(0, mark);
   }
-  return false;
+  return true;
 }
 
 std::string fault_at(std::uint64_t line, std::string_view cause) {
@@ -46,6 +48,7 @@ class Grouper {
     }
     try {
       add(parse_edit(record), line);
+      read_comment(record, line);  // A rule's own comment may be its last word.
     } catch (const InputError& error) {
       refuse(record, line, error.what());
     }
@@ -159,7 +162,7 @@ class Grouper {
 void for_each_change(LineBlocks& blocks, const std::function<void(const StreamedChange&)>& visit) {
   Grouper grouper(visit);
   std::uint64_t lines = 0;
-  for (std::string block; !(block = blocks.next()).empty();) {
+  for (std::string block; !(block = blocks.next([&] { grouper.await_keyword(blocks); })).empty();) {
     // No longer line begins with "commit", so that one is whole without its end.
     const bool cut_short = blocks.ended_in_line() && !is_keyword(block, "commit");
     Records records(block, cut_short);
@@ -174,7 +177,6 @@ void for_each_change(LineBlocks& blocks, const std::function<void(const Streamed
       grouper.read_comment(records.comment(), lines + records.lines());
     }
     lines += records.lines();
-    grouper.await_keyword(blocks);
   }
   grouper.finish();
 }

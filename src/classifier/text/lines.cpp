@@ -31,16 +31,18 @@ std::size_t start_of_comment(std::string_view line) {
   return std::string_view::npos;
 }
 
-std::string_view take_last_word(std::string_view& text) {
-  text = text.substr(0, text.find_last_not_of(" \t") + 1);
-  const std::string_view word = text.substr(text.find_last_of(" \t") + 1);
-  text.remove_suffix(word.size());
-  return word;
-}
-
-// Whether it ends in the term `comment` with a text that has no double quotes, and so may have gone on.
-bool ends_in_bare_note(std::string_view text) {
-  return !take_last_word(text).ends_with('"') && spells(take_last_word(text), "comment");
+// Whether it has the term `comment` with a text that lacks double quotes, and so has no clear end.
+bool has_bare_note(std::string_view text) {
+  for (Fields fields(text); !fields.done();) {
+    if (!fields.skip_word("comment")) {
+      fields.word_before("", "word");
+    } else if (fields.at_one_of("\"")) {
+      fields.text("comment");
+    } else {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool is_pipe_or_socket(int descriptor, const std::string& name) {
@@ -52,7 +54,7 @@ bool is_pipe_or_socket(int descriptor, const std::string& name) {
 
 }  // namespace
 
-std::string LineBlocks::next() {
+std::string LineBlocks::next(const std::function<void()>& before_read) {
   std::string block = std::exchange(rest_, {});
   for (;;) {
     if (in_long_line_) {
@@ -73,6 +75,7 @@ std::string LineBlocks::next() {
     }
     in_long_line_ = in_long_line_ || block.size() > kLongestLine;
     if (block.size() > kLongestLine) return block;  // Records refuses it.
+    if (before_read) before_read();
     buffer_.resize(kBlockBytes);
     const ssize_t got = ::read(descriptor_, buffer_.data(), buffer_.size());
     if (got == 0) {
@@ -126,7 +129,7 @@ std::optional<std::string_view> Records::next_line() {
   if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
   if (!comment_.empty() && cluster::is_spreadsheet_error(line, text_.size(), begins_with_column_or_term))
     throw InputError(cluster::kSpreadsheetError);
-  if (!comment_.empty() && ends_in_bare_note(text_))
+  if (!comment_.empty() && has_bare_note(text_))
     throw InputError(
         R"(this # may be part of the rule's comment; put that in double quotes, as in comment "#7")");
   if (text_.find_first_not_of(" \t") == std::string_view::npos) {

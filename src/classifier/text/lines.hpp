@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -25,7 +26,7 @@ class LineBlocks {
       : descriptor_(descriptor), name_(std::move(name)), rest_(std::move(start)) {}
 
   // Empty at the end of the file. Throws InputError if the file cannot be read.
-  std::string next();
+  std::string next(const std::function<void()>& before_read = {});
   // Waits until more can be read, or the file ends. False if the time runs out first.
   bool goes_on_by(std::chrono::steady_clock::time_point deadline) const;
   const std::string& name() const { return name_; }

@@ -156,7 +156,7 @@ std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, Tls
   if (homes.size() == 1) return open(homes.front(), deadline);
   try {
     return open(homes.front(), deadline - (deadline - Clock::now()) / 2);
-  } catch (const Error&) {
+  } catch (const std::runtime_error&) {
     return open(homes.back(), deadline);
   }
 }

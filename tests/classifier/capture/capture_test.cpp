@@ -147,7 +147,8 @@ TEST_F(Captures, AFragmentThatLiesOverTheTcpFlagsIsMarked) {
 TEST_F(Captures, TagsAndSnapHeadersAreReadInAnyOrder) {
   const std::string snap = "\0\x40\xAA\xAA\3\0\0\0"s, bridged = "\0\x40\xAA\xAA\3\0\0\xF8"s,
                     tag = "\x81\0\0\2"s;
-  for (const std::string& before : {snap + tag, tag + snap + tag, bridged})
+  const std::array starts = {snap + tag, tag + snap + tag, bridged};
+  for (const std::string& before : starts)
     EXPECT_EQ(parse(ethernet(before + "\x08\0"s + ip(6)), Link::kEthernet), parse(ip(6)));
 }
 

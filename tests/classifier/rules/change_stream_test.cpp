@@ -64,6 +64,7 @@ TEST(ChangeStream, ABeginThatIsJoinedToACommentLetsNoEditThrough) {
     EXPECT_EQ(piped("delte 1 " + rest), "- - 4 ") << joined;
     EXPECT_EQ(piped("begin\ndelete 1\ncommit " + rest), "1 - 4 ") << joined;
   }
+  EXPECT_EQ(piped("replace 1 comment INC4711begin\ndelete 2\ncommit\ndelete 4\n"), "1 - 4 ");
 }
 
 TEST(ChangeStream, ARemarkThatEndsInBeginChangesNoVerdict) {
@@ -75,6 +76,7 @@ TEST(ChangeStream, AWriterThatWaitsAfterSuchARemarkGetsItsVerdict) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);
   LineBlocks blocks(ends[0], "a pipe", "# begin\ndelete 1\n");
+  ASSERT_EQ(write(ends[1], "#", 1), 1);
   int changes = 0;
   for_each_change(blocks, [&](const StreamedChange& change) {
     EXPECT_EQ(change.fault, "");
