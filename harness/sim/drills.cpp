@@ -76,7 +76,7 @@ Fault hit_host(World& world, Drill drill) {
       for (const Member* above : ledger.ancestors(*ledger.find(host.incarnation()), world.setup.config))
         world.cut_link(host.address(), above->identity.address);
       for (Address other = 0; other < world.host(0).address(); ++other) world.cut_link(host.address(), other);
-      return {.victims = {&host}, .repair = [&world] { world.heal(); }};
+      return {{}, "", [&world] { world.heal(); }};
     }
     case Drill::kStallReader:
       host.stall_reader(true);

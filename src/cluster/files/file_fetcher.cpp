@@ -15,6 +15,7 @@ constexpr auto kPoll = 20ms;
 constexpr milliseconds kFirstPause = 10ms;
 constexpr milliseconds kLongestPause = 500ms;
 constexpr auto kDiskRetryPause = 2s;
+constexpr auto kCoordinatorsHeadStart = 600ms;
 /// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
 /// At the longest, or if this member's own link is slow, a source is kept for as long as bytes come.
 constexpr milliseconds kFirstSilence = 1500ms;
@@ -118,9 +119,10 @@ class FileFetcher::Fetch {
       if (try_tree(static_cast<MemberIndex>((context_.id() + tried) % coordinators))) return;
     }
     // Not at once: the news of a load may have reached this host just before the coordinators.
-    constexpr std::size_t kRoundsBeforeOrigin = 6;
-    const auto origin = owner_.origin_of(id_);
-    if (origin && ++rounds_ > kRoundsBeforeOrigin) try_source(*origin, 0ms);
+    if (Clock::now() - began_ < kCoordinatorsHeadStart) return;
+    if (const MemberId parent = owner_.parent_; parent >= coordinators && try_source(parent, kHostWait))
+      return;
+    if (const auto origin = owner_.origin_of(id_)) try_source(*origin, 0ms);
   }
 
   bool try_tree(MemberIndex coordinator) {

@@ -1,7 +1,8 @@
 // Gets the files that this member lacks from other members, each on a thread and a connection of its own.
 //
 // A coordinator fetches from the other coordinators or from the file's origin. A host asks a coordinator for
-// a source (source_tree.hpp). Every chunk is checked, so a source can cost time but never change a byte.
+// a source (source_tree.hpp), or failing that asks its parent for the file. Every chunk is checked, so
+// a source can cost time but never change a byte.
 #pragma once
 
 #include <deque>
@@ -37,6 +38,8 @@ class FileFetcher {
   void fetch(const FileId& id, Pace pace = Pace::kFull);
   /// Names a member that has the file, for when no coordinator has it yet.
   void note_origin(const FileId& id, MemberIndex origin);
+  /// Names the member that sends this one the log, for when no coordinator can be reached.
+  void note_parent(MemberId parent) { parent_ = parent; }
   [[nodiscard]] bool is_fetching(const FileId& id) const;
 
   /// When more of an unfinished chunk last reached this member, or a source that it waits behind. A slow link
@@ -66,6 +69,7 @@ class FileFetcher {
   FileStore& store_;
   StopFlag stop_;
   OwnLink own_link_;
+  std::atomic<MemberId> parent_ = 0;
   mutable std::mutex mutex_;  // Guards the next two.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.

@@ -1,6 +1,8 @@
 // Standing by, taking over, and stepping down. Timeouts only choose who tries: the store decides who is root.
 #include "cluster/protocol/coordinator/coordinator.hpp"
 
+#include <random>
+
 #include "cluster/protocol/coordinator/replay.hpp"
 #include "cluster/protocol/coordinator/root.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
@@ -60,6 +62,7 @@ class CoordinatorMachine final : public Coordinator {
       driver_.send(
           from, to_frame(Refuse{.link = attach->link,
                                 .reason = Reason::kNotRoot,
+                                .redirect = detour_for(*attach, now),
                                 .start = start,
                                 .rest_us = static_cast<std::uint64_t>(crowd_.rest_for(from, now).count())}));
       waiting_.add(from, *attach, now);
@@ -179,6 +182,16 @@ class CoordinatorMachine final : public Coordinator {
   /// cannot flap.
   [[nodiscard]] Duration tolerance(Time now) const {
     return now - outdone_at_ > 4 * kLongestTolerance ? config_.unavailable_after : outdone_tolerance_;
+  }
+
+  /// A relay for a member that has no ledger, and may be cut off from the root alone. 0 if there is none.
+  Address detour_for(const Attach& attach, Time now) {
+    const Ledger* ledger = driver_.checkpointer_ledger();
+    if (!attach.wants_ledger || ledger == nullptr || now - led_at_ > config_.link_timeout) return 0;
+    const Member* member = ledger->find(attach.incarnation);
+    if (member == nullptr) return 0;
+    const std::vector<Address> detours = ledger->seating().detours(*member);
+    return detours.empty() ? 0 : detours[random_() % detours.size()];
   }
 
   void answer_lead(Address root, Epoch epoch, Time now) {
@@ -331,6 +344,7 @@ class CoordinatorMachine final : public Coordinator {
   WaitingRoom<Probe> probing_;
   Seekers seekers_;
   Crowd crowd_;
+  std::minstd_rand random_{self_ + 1};
   Sightings sightings_;
   std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;

@@ -24,7 +24,8 @@ ParentFinder::ParentFinder(const Config& config, Network& network, const Identit
       stagger_(config.heartbeat * (self.address * 37 % 64) / 64),
       link_(first_link(self, now)),
       unrooted_at_(now),
-      widened_at_(now) {}
+      widened_at_(now),
+      root_refused_at_(now) {}
 
 std::size_t ParentFinder::rank(Address address) const {
   if (address < config_.coordinators) return ancestors_.size();
@@ -39,9 +40,11 @@ void ParentFinder::restart_search(Time now, std::size_t reach) {
   asked_at_ = kLongAgo;
 }
 
-void ParentFinder::seat(std::vector<Address> ancestors, Time now) {
+void ParentFinder::seat(std::vector<Address> ancestors, std::vector<Address> detours, Time now) {
   // An earlier incarnation of this host may still hold a seat above it.
   std::erase(ancestors, self_.address);
+  detours_ = std::move(detours);
+  for (const Address ancestor : ancestors) std::erase(detours_, ancestor);
   if (seated_ && ancestors == ancestors_) return;
   seated_ = true;
   ancestors_ = std::move(ancestors);
@@ -65,13 +68,22 @@ void ParentFinder::send(const std::optional<Address>& to, const Message& message
   if (to) network_.send(*to, to_frame(message));
 }
 
+// After a heal or a change of root, another member may merely have found the root first.
+bool ParentFinder::weigh_detour(Address from, Time now) {
+  if (now - std::exchange(last_offer_at_, now) > config_.unavailable_after) offered_at_ = now;
+  offerer_ = from;
+  return now - offered_at_ >= 3 * config_.heartbeat;
+}
+
 bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
   const bool succeeds =
       from == successor_ || (is_under_root() && from < config_.coordinators && now > doubted_at());
   const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
-  if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better) {
+  const bool is_detour = seated_ && rank(from) > ancestors_.size();
+  const bool is_early = better && is_detour && !weigh_detour(from, now);
+  if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better || is_early) {
     network_.send(from, to_frame(Detach{welcome.link}));
     return false;
   }
@@ -83,6 +95,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   successor_.reset();
   redirect_.reset();
   failed_redirects_ = 0;
+  detours_asked_ = 0;
   unanswered_since_.clear();
   return true;
 }
@@ -99,10 +112,16 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
     return true;
   }
   if (parent_) return true;
-  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) root_hint_ = from;
+  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) {
+    root_hint_ = from;
+    root_refused_at_ = now;
+  }
+  // A restarted agent has no ledger to find a detour in, so a standby names one.
+  const bool takes_detour = refuse.reason == Reason::kNotRoot && refuse.redirect >= config_.coordinators &&
+                            now - std::max(unrooted_at_, root_refused_at_) > config_.unavailable_after / 2;
   if (seated_) {
     if (rank(from) == reach_ && reach_ < ancestors_.size()) restart_search(now, reach_ + 1);
-  } else if (refuse.reason == Reason::kRedirect && !redirect_) {
+  } else if ((refuse.reason == Reason::kRedirect || takes_detour) && !redirect_) {
     redirect_ = refuse.redirect;
     redirected_at_ = now;
     asked_at_ = kLongAgo;
@@ -205,6 +224,15 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   return candidates;
 }
 
+std::optional<Address> ParentFinder::next_detour(PollClock& clock) {
+  if (rooted() || settled() || detours_.empty() || !clock.due(unrooted_at_ + 2 * config_.heartbeat))
+    return std::nullopt;
+  const bool has_offer = clock.now() - last_offer_at_ < config_.link_timeout;
+  const bool is_eager = has_offer || detours_asked_ < detours_.size();
+  if (!clock.every(asked_detour_at_, (is_eager ? 1 : 3) * config_.heartbeat)) return std::nullopt;
+  return has_offer ? offerer_ : detours_[detours_asked_++ % detours_.size()];
+}
+
 std::vector<Address> ParentFinder::guest_candidates(PollClock& clock) {
   if (parent_) {
     if (!rooted() && clock.due(unrooted_at_ + config_.unavailable_after)) drop(clock.now());
@@ -258,6 +286,10 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
   if (parent_ && clock.due(heard_at_ + config_.link_timeout)) {
     network_.reset(*parent_);
     drop(clock.now());
+  }
+  if (const std::optional<Address> detour = next_detour(clock)) {
+    note_unanswered(*detour, clock.now());
+    ask(*detour, attach);
   }
   for (const Address peer : seated_ ? member_candidates(clock) : guest_candidates(clock)) {
     note_unanswered(peer, clock.now());

@@ -3,6 +3,9 @@
 // A member asks only its ancestors by seat, nearest first, and then the coordinators. A guest, which is any
 // host that is not a member, asks the coordinators and follows the root's redirection.
 //
+// A member that none of those takes may be cut off from them alone. It then takes a detour: any member that
+// has a root and is itself in its proper place. It moves back as soon as it can.
+//
 // A child of the root asks the standbys as soon as it doubts the root, and stays with it meanwhile. The
 // handshakes are then over, and the request is waiting, by the time one of them takes over.
 #pragma once
@@ -18,7 +21,7 @@ class ParentFinder {
   ParentFinder(const Config& config, Network& network, const Identity& self, Time now);
 
   /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
-  void seat(std::vector<Address> ancestors, Time now);
+  void seat(std::vector<Address> ancestors, std::vector<Address> detours, Time now);
   /// Leaves the parent, if any, and starts a new search.
   void drop(Time now);
 
@@ -65,6 +68,9 @@ class ParentFinder {
   void restart_search(Time now, std::size_t reach);
   [[nodiscard]] std::vector<Address> member_candidates(PollClock& clock);
   [[nodiscard]] std::vector<Address> guest_candidates(PollClock& clock);
+  /// Notes that `from` would be the parent. Returns whether the proper parents have had time to say so too.
+  bool weigh_detour(Address from, Time now);
+  [[nodiscard]] std::optional<Address> next_detour(PollClock& clock);
   void ask(Address peer, Attach attach);
   void note_unanswered(Address peer, Time now);
 
@@ -75,6 +81,7 @@ class ParentFinder {
 
   bool seated_ = false;
   std::vector<Address> ancestors_;
+  std::vector<Address> detours_;
   Link link_;
   std::optional<Address> parent_;
   Depth parent_depth_ = kUnrooted;
@@ -87,6 +94,12 @@ class ParentFinder {
   Time widened_at_;
   Time asked_at_ = kLongAgo;
   Time asked_standbys_at_ = kLongAgo;
+  Time asked_detour_at_ = kLongAgo;
+  std::size_t detours_asked_ = 0;
+  Address offerer_ = 0;         ///< The last member that offered a detour.
+  Time offered_at_ = kLongAgo;  ///< When the present run of such offers began.
+  Time last_offer_at_ = kLongAgo;
+  Time root_refused_at_;
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::map<Address, Time> unanswered_since_;

@@ -9,6 +9,7 @@ constexpr std::size_t kSitesUnderSite = 4;
 constexpr std::uint32_t kLeastFanout = 4;
 constexpr std::uint32_t kMostFanout = 6;
 constexpr unsigned kUsualLevels = 3;
+constexpr std::size_t kDetourTurns = 8;
 
 std::size_t seats_in(TreeShape shape, unsigned levels) {
   std::size_t seats = 0;
@@ -105,6 +106,22 @@ std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape sh
   for (const std::size_t above : seats_above(own - first_named, sites_under_root, kSitesUnderSite)) {
     const std::vector<MemberBit>& seats = sites_[first_named + above].seats;
     result.push_back(&in_slot(seats[top % seats.size()]));
+  }
+  return result;
+}
+
+std::vector<Address> Seating::detours(const Member& member) const {
+  std::vector<Address> result;
+  const auto add = [&](const Member& other) {
+    const Address address = other.identity.address;
+    if (address != member.identity.address && std::ranges::count(result, address) == 0)
+      result.push_back(address);
+  };
+  const std::span<const MemberBit> near = seats_of(member.identity.site);
+  for (std::size_t turn = 0; turn < kDetourTurns; ++turn) {
+    add(in_slot(near[turn % near.size()]));
+    const std::vector<MemberBit>& far = sites_[turn % sites_.size()].seats;
+    add(in_slot(far[turn / sites_.size() % far.size()]));
   }
   return result;
 }

@@ -63,6 +63,9 @@ class Seating {
   /// Whom the member asks to be its parent, best first, without the root. `shape` is that of its site.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape,
                                                      std::size_t sites_under_root) const;
+  /// A few others that may reach a root which the member cannot: the top seats of its own site and of the
+  /// rest.
+  [[nodiscard]] std::vector<Address> detours(const Member& member) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
   /// Members whose sessions began under an earlier release.
   [[nodiscard]] std::size_t count_earlier() const { return earlier_; }

@@ -1,0 +1,74 @@
+// Members that are cut off from the root, but not from each other, in the simulator.
+#include <gtest/gtest.h>
+
+#include "cluster/protocol/scenarios.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+/// The parameter is the number of sites.
+class ProtocolDetour : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  static sim::Setup setup() {
+    sim::Setup setup{.hosts = 18, .sites = GetParam()};
+    setup.config.fanout = 2;
+    setup.weather.handshakes = true;
+    return setup;
+  }
+
+  ProtocolDetour() : world(setup()) {
+    world.start();
+    world.run_for(3s);
+    root = world.root()->address();
+  }
+
+  World world;
+  Address root = 0;
+};
+
+TEST_P(ProtocolDetour, EachChildOfTheRootGoesRoundACutAndMovesBack) {
+  unsigned tried = 0;
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    const Machine& host = world.host(index);
+    if (host.host_status().parent != root) continue;
+    ++tried;
+    world.cut_link(root, host.address());
+    EXPECT_TRUE(world.frees_within(2s)) << host.name();
+    world.run_for(5s);
+    EXPECT_TRUE(world.frees_within(300ms)) << host.name();
+    world.heal();
+    world.run_for(10s);
+    EXPECT_EQ(host.host_status().parent, root);
+  }
+  EXPECT_GE(tried, 2U);
+  EXPECT_EQ(alerts_of(world), std::vector<std::string>{});
+  world.drain(5s);
+}
+
+TEST_P(ProtocolDetour, AThirdOfTheHostsGoRoundACutFromEveryCoordinator) {
+  for (std::uint32_t index = 1; index < world.setup.hosts; index += 3) {
+    for (Address coordinator = 0; coordinator < 3; ++coordinator)
+      world.cut_link(coordinator, world.host(index).address());
+  }
+  EXPECT_TRUE(world.frees_within(2s));
+  world.run_for(5s);
+  EXPECT_TRUE(world.frees_within(300ms));
+  world.heal();
+  world.drain(5s);
+}
+
+TEST_P(ProtocolDetour, ARestartedAgentGoesRoundACut) {
+  Machine& host = world.host(4);
+  world.cut_link(root, host.address());
+  host.kill_agent();
+  world.run_for(1s);
+  host.start_agent();
+  EXPECT_TRUE(world.frees_within(2s));
+  world.heal();
+  world.drain(5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, ProtocolDetour, testing::Values(0, 3));
+
+}  // namespace
+}  // namespace gracetree::sim
