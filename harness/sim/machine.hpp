@@ -82,6 +82,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Duration apply_delay{};     ///< Added to each batch.
   Duration send_delay{};      ///< Frames are held this long, and later ones may pass them.
   Duration section{};         ///< Added to each local grace period.
+  Duration starvation{};      ///< What it and its peers add to their timeouts for each other.
   double slowness = 1;        ///< Of the core.
   double apply_slowness = 1;  ///< Of applying, on top of that.
   std::uint64_t link_bytes_per_second = 0;  ///< Towards it, from each peer. 0 is unlimited.
@@ -108,6 +109,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   void send(const Address& to, Frame frame) override;
   void reset(const Address& peer) override { world_.reset_link(address_, peer); }
+  [[nodiscard]] Duration allowance(const Address& peer) const override {
+    return std::max(starvation, peer < world_.size() ? world_.machine(peer).starvation : 0us);
+  }
   void apply(Delivery batch) override;
   void complete(Position through) override;
   void reclaim(Position through) override;

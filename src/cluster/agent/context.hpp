@@ -93,6 +93,9 @@ class Networked : public Driver {
     context_.transport.send_shared(to, Channel::kProtocol, frame);
   }
   void reset(const protocol::Address& peer) override { context_.transport.reset(peer); }
+  [[nodiscard]] protocol::Duration allowance(const protocol::Address& peer) const override {
+    return context_.transport.slowness().allowance(peer);
+  }
 
  protected:
   Context& context_;

@@ -131,7 +131,8 @@ class FileFetcher::Fetch {
       auto asked = ask_about_files(
           context_, coordinator,
           pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.id(), source) + context_.member().site);
-      for (const auto deadline = Clock::now() + kFileQuestionTimeout;
+      for (const auto deadline =
+               Clock::now() + kFileQuestionTimeout + context_.requests.allowance(coordinator);
            asked.wait_for(kPoll) != std::future_status::ready;) {
         if (is_unwanted() || Clock::now() > deadline) return false;
       }
@@ -152,6 +153,9 @@ class FileFetcher::Fetch {
     };
     if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
+    // Every other copy of a new load comes through its origin's link, so no source can be quicker.
+    is_only_source_ = source >= context_.config.coordinator_count() && source == owner_.origin_of(id_) &&
+                      context_.is_coordinator();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
       const auto stream = context_.transport.open_stream(source, StreamKind::kFile, *tls_,
@@ -222,8 +226,10 @@ class FileFetcher::Fetch {
       if (type == FileFrame::kMissing) return std::nullopt;
       if (type != FileFrame::kWaiting) throw Malformed("a frame out of turn");
       std::string_view body = frame.body;
-      owner_.note_part(id_, heard_at_ - milliseconds(take<std::uint32_t>(body)));
-      if (heard_at_ - began > wait) throw Error("it gets nothing either");
+      const auto part_came_at = heard_at_ - milliseconds(take<std::uint32_t>(body));
+      owner_.note_part(id_, part_came_at);
+      if (heard_at_ - (context_.is_coordinator() ? std::max(began, part_came_at) : began) > wait)
+        throw Error("it gets nothing either");
     }
   }
 
@@ -234,7 +240,9 @@ class FileFetcher::Fetch {
         owner_.note_part(id_, Clock::now());
       }
       const auto now = Clock::now();
-      return (silence_ < kLongestSilence && !owner_.own_link_.is_slow(now) ? began : now) + silence_;
+      return (silence_ < kLongestSilence && !is_only_source_ && !owner_.own_link_.is_slow(now) ? began
+                                                                                               : now) +
+             silence_;
     });
   }
 
@@ -270,6 +278,7 @@ class FileFetcher::Fetch {
   const Clock::time_point began_ = Clock::now();
   Clock::time_point heard_at_;
   std::size_t rounds_ = 0;
+  bool is_only_source_ = false;
   bool complained_ = false;
 };
 

@@ -21,6 +21,7 @@ enum class Channel : std::uint8_t {
   kWhoIs,         ///< To a coordinator: a member's id.
   kIntroduction,  ///< The answer: the greeting that this member would send.
   kShutOut,       ///< Why the peer is no longer accepted, for its operator.
+  kStarved,       ///< How many milliseconds late the sender's messages may be. See Slowness.
 };
 
 /// What a stream is for. Each is the type of the stream's first frame.

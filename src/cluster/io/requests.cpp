@@ -43,7 +43,7 @@ void Requests::call(MemberIndex to, Service service, std::string_view request,
 
 void Requests::give_up_after(std::uint64_t id, std::chrono::milliseconds timeout) {
   auto& deadline = calls_.at(id).deadline;
-  deadline.expires_after(timeout);
+  deadline.expires_after(timeout + allowance(calls_.at(id).to));
   deadline.async_wait([this, id](asio::error_code cancelled) {
     if (!cancelled) finish(id, std::nullopt);
   });
@@ -62,7 +62,7 @@ std::future<Requests::Reply> Requests::call_from_afar(MemberIndex to, Service se
 Requests::Reply Requests::call_and_wait(MemberIndex to, Service service, std::string request,
                                         std::chrono::milliseconds timeout) {
   auto future = call_from_afar(to, service, std::move(request), timeout);
-  if (future.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+  if (future.wait_for(timeout + allowance(to)) != std::future_status::ready) return std::nullopt;
   return future.get();
 }
 

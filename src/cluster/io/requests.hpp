@@ -49,6 +49,11 @@ class Requests {
   /// Ends the calls to `member` without waiting for their timeouts.
   void unreachable(MemberIndex member);
 
+  /// What is added to each timeout of a call to that member. Thread-safe.
+  [[nodiscard]] std::chrono::milliseconds allowance(MemberIndex to) const {
+    return transport_.slowness().allowance(to);
+  }
+
  private:
   struct Call {
     MemberIndex to;

@@ -28,7 +28,11 @@ class SendWindow {
     const std::chrono::duration<double> passed = now - std::exchange(observed_at_, now);
     if (!pieces_.empty() && now - pieces_.front().sent_at > quickest_ + kNoticedQueue)
       bytes_ *= std::exp(-passed / (quickest_ + kLongestQueue));
-    bytes_ = std::clamp(bytes_ + static_cast<double>(acknowledged - acknowledged_), kLeastBytes, kMostBytes);
+    // A shaper lets the first few kilobytes through at once, however slow its link. Where round trips are
+    // cheap, the window does not believe them.
+    const double gain = bytes_ < kTrustedBytes && quickest_ < kCheapRoundTrip ? kWaryGain : 1;
+    bytes_ = std::clamp(bytes_ + gain * static_cast<double>(acknowledged - acknowledged_), kLeastBytes,
+                        kMostBytes);
     acknowledged_ = acknowledged;
   }
 
@@ -39,10 +43,14 @@ class SendWindow {
     return sent_ - acknowledged_ <= (kPieces - 1) * piece ? piece : 0;
   }
 
+  [[nodiscard]] std::size_t bytes() const { return static_cast<std::size_t>(bytes_); }
+
  private:
   static constexpr std::size_t kPieces = 4;
-  static constexpr double kLeastBytes = 2 << 10;
-  static constexpr double kFirstBytes = 8 << 10;
+  static constexpr double kLeastBytes = 1 << 10;
+  static constexpr double kTrustedBytes = 2 << 10;
+  static constexpr double kWaryGain = 0.125;
+  static constexpr std::chrono::milliseconds kCheapRoundTrip{5};
   static constexpr double kMostBytes = 256 << 20;
   /// More than the 40 ms by which an acknowledgement may be delayed.
   static constexpr std::chrono::milliseconds kNoticedQueue{50};
@@ -53,7 +61,7 @@ class SendWindow {
     Time sent_at;
   };
 
-  double bytes_ = kFirstBytes;
+  double bytes_ = kLeastBytes;
   std::uint64_t sent_ = 0;
   std::uint64_t acknowledged_ = 0;
   std::deque<Piece> pieces_;  // Not yet acknowledged.

@@ -120,6 +120,9 @@ Frame Stream::receive(const std::function<Deadline(std::size_t bytes)>& deadline
       return *frame;
     }
     frames_.erase(0, std::exchange(taken_, 0));
+    // A sender with a small window waits for each acknowledgement. The kernel keeps forgetting this option.
+    const int at_once = 1;
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &at_once, sizeof at_once);
     read(frames_, deadline(frames_.size()));
   }
 }
@@ -137,19 +140,30 @@ void Stream::write(std::string_view bytes, Deadline deadline) {
   flush(deadline);
 }
 
+// The peer can read nothing of a TLS record until its end has come, so a small window needs small records.
 void Stream::flush(Deadline deadline) {
-  if (tls_) {
-    if (!output_.empty()) tls_->encrypt(output_);
-    output_.clear();
-    tls_->drain(output_);
-  }
-  for (std::string_view rest = output_; !rest.empty();) {
+  std::string_view rest = output_;
+  do {
+    std::string_view slice =
+        take_bytes(rest, window_ ? std::min(window_->bytes(), rest.size()) : rest.size());
+    if (tls_) {
+      if (!slice.empty()) tls_->encrypt(slice);
+      encrypted_.clear();
+      tls_->drain(encrypted_);
+      slice = encrypted_;
+    }
+    transmit(slice, deadline);
+  } while (!rest.empty());
+  output_.clear();
+}
+
+void Stream::transmit(std::string_view bytes, Deadline deadline) {
+  for (std::string_view rest = bytes; !rest.empty();) {
     const auto piece = rest.substr(0, window_ ? await_room(*window_, deadline) : rest.size());
     await(deadline, [&](auto done) { asio::async_write(socket_, asio::buffer(piece), done); });
     if (window_) window_->note_sent(piece.size(), Deadline::clock::now());
     rest.remove_prefix(piece.size());
   }
-  output_.clear();
 }
 
 // No event tells of an acknowledgement, so this polls.

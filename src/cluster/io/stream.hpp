@@ -53,6 +53,7 @@ class Stream {
   [[nodiscard]] std::vector<asio::ip::address> await_addresses(const std::string& name,
                                                                Deadline deadline) const;
   void flush(Deadline deadline);
+  void transmit(std::string_view bytes, Deadline deadline);
   /// Returns how many bytes may be sent.
   std::size_t await_room(SendWindow& window, Deadline deadline);
   [[nodiscard]] bool is_distrusted();
@@ -65,6 +66,7 @@ class Stream {
   std::optional<TlsSession> tls_;
   std::optional<SendWindow> window_;
   std::string output_;
+  std::string encrypted_;
   std::string early_;   // Came with the end of the handshake.
   std::string frames_;  // Received; the first taken_ bytes have been returned.
   std::size_t taken_ = 0;

@@ -33,7 +33,8 @@ constexpr auto kRedialPause = 50ms;
 // TCP backs off for as long as a partition has lasted. Giving up on it early and dialling afresh is what lets
 // a link recover within a second of the heal.
 constexpr auto kDialTimeout = 700ms;
-constexpr unsigned kUnacknowledgedTimeoutMs = 1500;
+constexpr auto kUnacknowledgedTimeout = 1500ms;
+constexpr auto kLongestRoundTrip = 2000ms;
 
 constexpr auto kRivalMemory = 5s;
 
@@ -66,6 +67,14 @@ std::optional<asio::ip::address> peer_address(Connection::Socket& socket) {
   if (::getpeername(socket.native_handle(), peer.data(), &size) != 0 || peer.data()->sa_family == AF_UNIX)
     return std::nullopt;
   return peer.address();
+}
+
+/// Zero for a Unix socket.
+std::chrono::milliseconds round_trip_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::min(std::chrono::floor<std::chrono::milliseconds>(info.tcpi_rtt * 1us), kLongestRoundTrip);
 }
 
 }  // namespace
@@ -124,6 +133,11 @@ void Transport::send_shared(MemberId to, Channel channel, const SharedBytes& mes
 }
 
 Connection* Transport::route(MemberId to, Channel channel, std::string_view head, std::string_view tail) {
+  if (slowness_.poll()) {
+    for (const auto& [key, peer] : peers_) {
+      if (peer.greeted && peer.member && link_up(*peer.member)) send_starvation(*peer.connection);
+    }
+  }
   if (!link_up(to)) return nullptr;
   ++traffic_.messages_sent;
   traffic_.bytes_sent += head.size() + tail.size();
@@ -143,6 +157,7 @@ Connection* Transport::route(MemberId to, Channel channel, std::string_view head
 
 std::unique_ptr<Stream> Transport::open_stream(MemberId to, StreamKind kind, TlsSource& tls,
                                                Deadline deadline, ShouldCancel should_cancel) {
+  deadline += slowness_.handshake_allowance(to);
   auto homes = directory_.homes(to);
   if (homes.empty()) asio::post(io_, [this, to] { ask_who_is(to); });
   for (; homes.empty(); homes = directory_.homes(to)) {
@@ -186,9 +201,14 @@ void Transport::lose(MemberId member) {
 void Transport::dial(MemberId to, std::chrono::milliseconds pause) {
   auto& link = links_[to];
   const auto now = Clock::now();
-  if (unresolved_.contains(to) || now - link.dialled < (link.dialling ? kDialTimeout : pause)) return;
+  const auto wait = link.dialling ? kDialTimeout + slowness_.round_trip(to) : pause;
+  if (unresolved_.contains(to) || now - link.dialled < wait) return;
   if (link.dialling) {
-    link.dialling->close();
+    if (!link.overdue || now - link.overdue_since > kLongestRoundTrip) {
+      std::swap(link.overdue, link.dialling);
+      link.overdue_since = now;
+    }
+    if (link.dialling) link.dialling->close();
     link.dialling.reset();
     link.endpoints.pop_back();
   }
@@ -260,6 +280,10 @@ void Transport::connect(MemberId to) {
   links_[to].dialling = socket;
   socket->async_connect(links_[to].endpoints.back(), [this, to, socket](asio::error_code error) {
     auto& link = links_[to];
+    if (link.overdue == socket) {
+      if (!error) slowness_.note_round_trip(to, round_trip_of(socket->native_handle()));
+      link.overdue.reset();
+    }
     if (link.dialling != socket) return;
     link.dialling.reset();
     if (error) {
@@ -267,6 +291,7 @@ void Transport::connect(MemberId to) {
       if (!link.endpoints.empty()) return connect(to);
       link.waiting = {};
       directory_.forget_hearsay(to);
+      slowness_.note_starvation(to, 0ms);
       lose(to);
     } else {
       adopt(std::move(*socket), to);
@@ -279,8 +304,9 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
   socket.set_option(tcp::no_delay(true), ignored);
   const auto source = peer_address(socket);
   if (!source) socket.set_option(asio::socket_base::send_buffer_size(kUnixBufferBytes), ignored);
-  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
-               sizeof kUnacknowledgedTimeoutMs);
+  const auto round_trip = round_trip_of(socket.native_handle());
+  const auto timeout_ms = static_cast<unsigned>((kUnacknowledgedTimeout + 4 * round_trip).count());
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
   const auto trust_changes = tls_.changes();
   TlsSession tls(tls_.current(), dialled ? TlsSession::Side::kClient : TlsSession::Side::kServer);
   const auto connection = std::make_shared<Connection>(std::move(socket), std::move(tls), kMaxGreetingBytes);
@@ -289,7 +315,12 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                                                .name = dialled ? directory_.name_of(*dialled) : "",
                                                .opened = Clock::now(),
                                                .trust_changes = trust_changes,
-                                               .source = source};
+                                               .source = source,
+                                               .round_trip = round_trip};
+  if (dialled) {
+    slowness_.note_round_trip(*dialled, round_trip);
+    peer.spared_until = peer.opened + slowness_.handshake_allowance(*dialled);
+  }
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
                      .closed =
@@ -305,7 +336,7 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                          },
                      .established =
                          [this, &peer] {
-                           peer.spared_until = Clock::now() + kDialTimeout;
+                           peer.spared_until = std::max(peer.spared_until, Clock::now() + kDialTimeout);
                            if (peer.member) check_certificate(peer);
                          },
                      .arriving =
@@ -334,6 +365,8 @@ void Transport::receive(Peer& peer, Frame frame) {
   if (channel == Channel::kIntroduction) return directory_.note_hearsay(Greeting::decode(frame.body).from);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
+  if (channel == Channel::kStarved)
+    return slowness_.note_starvation(*peer.member, take<std::uint32_t>(frame.body) * 1ms);
   if (channel == Channel::kGreeting || channel > Channel::kReply)
     throw Malformed("a frame of an unknown type");
   if (!link_up(*peer.member)) return;
@@ -373,8 +406,10 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   check_home(peer, from);
   directory_.note_hearsay(from);
   if (from.id < coordinators_) shut_out_.clear();
+  slowness_.note_round_trip(from.id, peer.round_trip);
   // The first answer may take as long as the handshake did.
-  peer.spared_until = Clock::now() + std::min<Clock::duration>(Clock::now() - peer.opened, kDialTimeout);
+  peer.spared_until = Clock::now() + std::min<Clock::duration>(Clock::now() - peer.opened,
+                                                               kDialTimeout + slowness_.allowance(from.id));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
   if (peer.member) return send_revocations(*peer.connection);
@@ -514,6 +549,11 @@ void Transport::send_revocations(Connection& connection) {
   for (const auto& [name, time] : revocations_.times())
     connection.send(static_cast<std::uint8_t>(Channel::kRevocation),
                     pack(std::int64_t{time.time_since_epoch().count()}), name);
+}
+
+void Transport::send_starvation(Connection& connection) {
+  connection.send(static_cast<std::uint8_t>(Channel::kStarved),
+                  pack(static_cast<std::uint32_t>(slowness_.own_starvation().count())));
 }
 
 void Transport::drop_distrusted() {

@@ -23,6 +23,7 @@
 #include "cluster/io/directory.hpp"
 #include "cluster/io/greeting.hpp"
 #include "cluster/io/listener.hpp"
+#include "cluster/io/slowness.hpp"
 #include "gracetree/cluster_types.hpp"
 
 namespace gracetree::cluster {
@@ -80,6 +81,7 @@ class Transport {
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   [[nodiscard]] MemberId own_id() const { return self_.id; }
   [[nodiscard]] Directory& directory() { return directory_; }
+  [[nodiscard]] const Slowness& slowness() const { return slowness_; }
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
   [[nodiscard]] const CertificateHealth& certificate() const { return certificate_; }
   /// Whether a peer has lately refused this member because another machine answers under its name.
@@ -94,6 +96,9 @@ class Transport {
     /// Newest last, which is the one to send on. There are several when both ends dialled at once.
     std::vector<std::shared_ptr<Connection>> connections;
     std::shared_ptr<asio::ip::tcp::socket> dialling;
+    /// An attempt that was given up. If it is answered after all, it shows how far away the member is.
+    std::shared_ptr<asio::ip::tcp::socket> overdue;
+    Clock::time_point overdue_since{};
     /// What the member's name resolved to, less those that have failed since. The last is dialled.
     std::vector<asio::ip::tcp::endpoint> endpoints;
     Clock::time_point dialled{};
@@ -114,6 +119,7 @@ class Transport {
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
     std::optional<asio::ip::address> source;
     Clock::time_point spared_until{};  ///< By reset().
+    std::chrono::milliseconds round_trip{};
   };
 
   void dial(MemberId to, std::chrono::milliseconds pause);
@@ -139,6 +145,7 @@ class Transport {
   /// The connection that is to carry this message. With none, the message has been dropped or left to wait.
   Connection* route(MemberId to, Channel channel, std::string_view head, std::string_view tail);
   void send_revocations(Connection& connection);
+  void send_starvation(Connection& connection);
   void drop_distrusted();
   void attach(MemberId member, const std::shared_ptr<Connection>& connection);
   void drop(Connection& connection, const std::string& fault);
@@ -174,6 +181,7 @@ class Transport {
   std::optional<Clock::time_point> name_taken_at_;
   std::string shut_out_;
   Traffic traffic_;
+  Slowness slowness_;
 };
 
 }  // namespace gracetree::cluster

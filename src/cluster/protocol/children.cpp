@@ -18,7 +18,7 @@ void Children::erase_if(const std::function<bool(const Child&)>& gone) {
 
 void Children::arriving(Address from, Time now) {
   Child* child = find(from);
-  if (child != nullptr && now - child->heard_at <= config_.link_timeout) child->heard_at = now;
+  if (child != nullptr && now <= silent_at(*child)) child->heard_at = now;
 }
 
 void Children::forget(Address address) {
@@ -62,7 +62,7 @@ void Children::receive(Address from, ProgressAck report, Time now) {
   }
   if (report.batches < child->report.batches) return;  // Overtaken by a later one, so no sign of life.
   // This process has not run, and the report may have waited in its socket since before the child lost power.
-  if (now - child->heard_at > config_.link_timeout) return;
+  if (now > silent_at(*child)) return;
   child->heard_at = now;
   if (!child->unverified && (report.resend || report.batches > child->sent_batches)) {
     child->sent_batches = report.batches;
@@ -182,7 +182,7 @@ void Children::keep_alive(Child& child, PollClock& clock, Depth depth, Position 
 
 void Children::poll(PollClock& clock, Depth depth, Position head) {
   dismiss_if([&](const Child& child) {
-    if (!clock.due(child.heard_at + config_.link_timeout)) return false;
+    if (!clock.due(silent_at(child))) return false;
     network_.reset(child.address);
     return true;
   });

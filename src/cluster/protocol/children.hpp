@@ -84,6 +84,9 @@ class Children {
 
  private:
   Child* find(Address address);
+  [[nodiscard]] Time silent_at(const Child& child) const {
+    return child.heard_at + config_.link_timeout + network_.allowance(child.address);
+  }
   /// Whether the cache has the next batch for the child, and that has room.
   [[nodiscard]] bool can_stream(const Child& child) const;
   [[nodiscard]] Time next_send(const Child& child) const;

@@ -121,6 +121,9 @@ class Network {
   virtual void send(const Address& to, Frame frame) = 0;
   /// `peer` fell silent: drop its connection and queue, so that the next send does not wait behind them.
   virtual void reset(const Address& peer) = 0;
+  /// How much later than usual `peer` may be heard just now though it lives, as when either machine is known
+  /// to be starved of cores. Every timeout for that peer grows by as much.
+  [[nodiscard]] virtual Duration allowance(const Address& /*peer*/) const { return {}; }
 };
 
 }  // namespace gracetree::protocol

@@ -1,2 +1,2 @@
-gracetree_add_test(cluster_transport_test SOURCES transport_test.cpp send_window_test.cpp LIBRARIES cluster_rig)
+gracetree_add_test(cluster_transport_test SOURCES transport_test.cpp send_window_test.cpp slowness_test.cpp LIBRARIES cluster_rig)
 gracetree_add_test(cluster_noise_test SOURCES noise_test.cpp LIBRARIES cluster_rig PROCESSORS 4)

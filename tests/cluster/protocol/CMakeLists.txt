@@ -7,7 +7,7 @@ gracetree_add_test(protocol_test SOURCES campaign_test.cpp catch_up_test.cpp cod
                                          load_test.cpp pacing_test.cpp root_test.cpp scenario_test.cpp takeover_test.cpp
                                          away_test.cpp guards_test.cpp roster_test.cpp later_release_test.cpp
                                          large_batch_test.cpp return_test.cpp limits_test.cpp slow_store_test.cpp
-                                         detour_test.cpp
+                                         detour_test.cpp starvation_test.cpp
                    LIBRARIES protocol_sim protocol_fuzz_targets LABELS no-tsan)
 gracetree_add_test(protocol_scale_test SOURCES overload_test.cpp scale_test.cpp LIBRARIES protocol_sim LABELS release-only)
 

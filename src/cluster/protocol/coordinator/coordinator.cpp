@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kLongestTolerance = std::chrono::seconds(32);
 /// Nobody can take over from a lone coordinator, so it waits for a store that has not failed.
 constexpr Duration kLoneAllowance = std::chrono::seconds(30);
-constexpr int kLatePolls = 40;
 
 class CoordinatorMachine final : public Coordinator {
  public:
@@ -94,8 +93,7 @@ class CoordinatorMachine final : public Coordinator {
 
   Time poll(Time now) override {
     PollClock clock(now);
-    if (now >= wake_at_) lateness_ += (std::min(now - wake_at_, 2 * config_.heartbeat) - lateness_) / 8;
-    store_.allow(driver_.store_allowance(), now);
+    store_.allow(driver_.store_allowance() + driver_.allowance(self_), now);
     if (leading()) {
       const bool waits_alone = root_ && config_.coordinators == 1 && store_.error().empty();
       const Duration timeout = config_.store_timeout + (waits_alone ? kLoneAllowance : store_.allowance());
@@ -117,7 +115,7 @@ class CoordinatorMachine final : public Coordinator {
     } else {
       stand_by(clock);
     }
-    return wake_at_ = clock.wake();
+    return clock.wake();
   }
 
   void store_replied(StoreReply reply, Time now) override {
@@ -252,15 +250,14 @@ class CoordinatorMachine final : public Coordinator {
     const std::uint32_t count = config_.coordinators;
     if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
     const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
-    // A coordinator that is starved of cores takes it that the root is too. A single pause adds nothing.
-    const Duration starved = kLatePolls * std::max(lateness_ - config_.heartbeat / 4, Duration(0));
     // A slow store may tell the others of a claim long before it tells the claimant.
-    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank + starved +
-           (awaits_claimant_ ? store_.allowance() : Duration(0));
+    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank +
+           driver_.allowance(leader_.value_or(self_)) + (awaits_claimant_ ? store_.allowance() : Duration(0));
   }
 
   void stand_by(PollClock& clock) {
-    if (config_.coordinators > 1 && !clock.due(quiet_since_ + 2 * config_.heartbeat)) return;
+    const Duration doubt_after = 2 * config_.heartbeat + driver_.allowance(leader_.value_or(self_)) / 2;
+    if (config_.coordinators > 1 && !clock.due(quiet_since_ + doubt_after)) return;
     const bool head_is_fresh = store_.confirmed_at() >= quiet_since_;
     if (!store_.writing() && head_is_fresh && clock.due(quiet_since_ + patience())) {
       store_.claim(self_, nonce_, clock.now());
@@ -354,8 +351,6 @@ class CoordinatorMachine final : public Coordinator {
   Time quiet_since_;              ///< The last sign of a root's life.
   Time led_at_ = kLongAgo;        ///< The last word from another root.
   bool awaits_claimant_ = false;  ///< The store has shown a new root, which has yet to announce itself.
-  Time wake_at_ = Time::max();    ///< What the last poll asked for.
-  Duration lateness_{};           ///< Of polls, smoothed.
   Time claimed_at_ = kLongAgo;
   Time announced_at_ = kLongAgo;
   Time outdone_at_ = kLongAgo;  ///< When it last gave way to a standby that reached more hosts.

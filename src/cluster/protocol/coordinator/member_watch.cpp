@@ -99,9 +99,10 @@ void MemberWatch::name_silent(Time confirmed_at) {
   for (auto& [incarnation, missing] : missing_) {
     // A takeover has used up part of the time for naming, and has given healthy hosts time to search.
     const Duration head_start = missing.inherited ? 2 * config_.heartbeat : Duration(0);
-    if (missing.named || confirmed_at < missing.since + config_.name_after - head_start) continue;
+    const Time due = missing.since + config_.name_after - head_start;
+    if (missing.named || confirmed_at < due) continue;
     const Member* member = ledger_.find(incarnation);
-    if (member == nullptr) continue;
+    if (member == nullptr || confirmed_at < due + driver_.allowance(member->identity.address)) continue;
     missing.named = true;
     if (refused_.contains(incarnation)) continue;
     const std::string& name = member->identity.name;

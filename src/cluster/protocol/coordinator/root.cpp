@@ -64,6 +64,7 @@ void Root::receive(Address from, Message message, Time now) {
     children.receive(from, *detach, now);
   } else if (auto* answer = std::get_if<Lead>(&message); answer != nullptr && from < config.coordinators) {
     reach_.note_answer(from, std::move(answer->seekers), now);
+    contact_ = from;
     contact_at_ = answered_at_[from] = now;
   }
 }

@@ -44,7 +44,7 @@ class Root : private RootState {
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
   [[nodiscard]] bool connected(Time now) const {
-    return config.coordinators == 1 || now - contact_at_ < 4 * config.heartbeat;
+    return config.coordinators == 1 || now - contact_at_ < 4 * config.heartbeat + driver.allowance(contact_);
   }
   [[nodiscard]] bool any_missing() const { return watch_.any_missing(); }
   [[nodiscard]] std::optional<Duration> outdone_for(Time now) const { return reach_.outdone_for(now); }
@@ -99,6 +99,7 @@ class Root : private RootState {
   std::size_t unanswered_ = 0;  ///< Batches that some attached member has not passed, up to `max_waves`.
   Duration unanswered_for_{};   ///< The age of the oldest such batch.
 
+  Address contact_ = 0;  ///< The standby that answered last.
   Time contact_at_;
   std::vector<Time> answered_at_;  ///< By coordinator.
   Time invited_at_ = kLongAgo;

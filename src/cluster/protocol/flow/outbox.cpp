@@ -256,7 +256,7 @@ void Outbox::rewind_to(Sequence received) {
   unanswered_ = answered_ = 0;
 }
 
-std::optional<Probe> Outbox::poll(PollClock& clock, const Ledger& ledger) {
+std::optional<Probe> Outbox::poll(PollClock& clock, const Ledger& ledger, Duration allowance) {
   if (sent_ == 0) {
     if (clock.now() - progress_at_ > config_.unavailable_after)
       ramp_ =
@@ -264,7 +264,7 @@ std::optional<Probe> Outbox::poll(PollClock& clock, const Ledger& ledger) {
     return std::nullopt;
   }
   // Records that are held at a cap wait for long, and the root is asked less and less often.
-  const Duration patience = 3 * config_.heartbeat / 2 * (1 << std::min(answered_, 3U));
+  const Duration patience = 3 * config_.heartbeat / 2 * (1 << std::min(answered_, 3U)) + allowance / 2;
   if (!clock.due(std::max(progress_at_, probed_at_) + patience)) return std::nullopt;
   probed_at_ = clock.now();
   clock.wake_by(probed_at_ + patience);

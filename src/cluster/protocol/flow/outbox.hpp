@@ -48,7 +48,7 @@ class Outbox {
   void rewind() { rewind_to(Sequence{}); }
 
   /// A question for the root, if records were sent and none has shown in the log for a while.
-  std::optional<Probe> poll(PollClock& clock, const Ledger& ledger);
+  std::optional<Probe> poll(PollClock& clock, const Ledger& ledger, Duration allowance = {});
   /// Whether the root has left the probes unanswered, so that another route should be tried.
   [[nodiscard]] bool unanswered() const { return unanswered_ > kProbesBeforeResend; }
   /// What to ask for, if the root keeps the next run waiting at the cap on handlers or on retired bytes.

@@ -238,7 +238,7 @@ std::vector<Address> ParentFinder::guest_candidates(PollClock& clock) {
     if (!rooted() && clock.due(unrooted_at_ + config_.unavailable_after)) drop(clock.now());
     if (parent_) return {};
   }
-  if (redirect_ && clock.due(redirected_at_ + 2 * config_.link_timeout)) {
+  if (redirect_ && clock.due(redirected_at_ + 2 * (config_.link_timeout + allowance(redirect_)))) {
     redirect_.reset();
     ++failed_redirects_;
   }
@@ -261,7 +261,8 @@ void ParentFinder::note_unanswered(Address peer, Time now) {
   // A fresh connection escapes the transport's backoff after a heal. Guests allow for a root that is busy
   // shaking hands with all of them.
   Time& since = unanswered_since_.try_emplace(peer, now).first->second;
-  if (now - since < (seated_ ? 3 * config_.link_timeout / 2 : 16 * config_.link_timeout)) return;
+  if (now - since < allowance(peer) + (seated_ ? 3 * config_.link_timeout / 2 : 16 * config_.link_timeout))
+    return;
   network_.reset(peer);
   since = now;
 }
@@ -283,7 +284,7 @@ void ParentFinder::ask_coordinators(const LogPoint& have) {
 }
 
 void ParentFinder::poll(PollClock& clock, Attach attach) {
-  if (parent_ && clock.due(heard_at_ + config_.link_timeout)) {
+  if (parent_ && clock.due(heard_at_ + config_.link_timeout + allowance(parent_))) {
     network_.reset(*parent_);
     drop(clock.now());
   }

@@ -55,13 +55,16 @@ class ParentFinder {
   [[nodiscard]] Duration unrooted_for(Time now) const { return rooted() ? Duration(0) : now - unrooted_at_; }
   /// Whether the parent is an ancestor or the root. Only then is it safe to adopt members without a cycle.
   [[nodiscard]] bool settled() const { return parent_ && rank(*parent_) <= ancestors_.size(); }
+  [[nodiscard]] Duration allowance(const std::optional<Address>& peer) const {
+    return peer ? network_.allowance(*peer) : Duration(0);
+  }
   [[nodiscard]] Position parent_head() const { return parent_head_; }
 
  private:
   /// 0 for the proper parent, ancestors_.size() for a coordinator, and more for a stranger.
   [[nodiscard]] std::size_t rank(Address address) const;
   /// When a parent that stays silent has missed two heartbeats.
-  [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat; }
+  [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat + allowance(parent_); }
   [[nodiscard]] bool is_under_root() const { return parent_ && *parent_ < config_.coordinators; }
   [[nodiscard]] std::vector<Address> standbys() const;
   void lose_parent(Time now);

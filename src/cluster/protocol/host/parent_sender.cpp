@@ -90,7 +90,8 @@ void ParentSender::receive(Address from, const Grant& grant, Time now) {
 }
 
 void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& ledger) {
-  const std::optional<Probe> probe = outbox.poll(clock, ledger);
+  const std::optional<Probe> probe =
+      outbox.poll(clock, ledger, finder_.allowance(direct_ ? direct_ : finder_.parent()));
   if (!probe) return;
   probe_standbys(*probe, clock.now());
   if (outbox.unanswered()) {

@@ -18,6 +18,8 @@ constexpr auto kShortestLook = 200ms;
 constexpr auto kLongestLook = 2s;
 /// Without a second answer by then, no election could be won.
 constexpr auto kLonelyLook = 400ms;
+/// A look may have to connect, and its read goes to the leader, which asks a quorum.
+constexpr int kRoundTripsOfLook = 5;
 constexpr auto kRetryPause = 25ms;
 constexpr auto kLookPause = 100ms;
 /// An election between healthy members takes less than this.
@@ -89,6 +91,8 @@ void Elector::stand_while_leaderless() {
 Elector::Findings Elector::look() {
   look_began_ = Clock::now();
   slack_ = std::min<milliseconds>(3 * gauge_.of(self_).value_or(0ms), kLongestLook - kLonelyLook);
+  longest_look_ = kLongestLook + kRoundTripsOfLook * gauge_.distance();
+  slack_ = std::max<milliseconds>(slack_, kRoundTripsOfLook * gauge_.distance());
   look_lasts_ = kLonelyLook + slack_;
   answers_ = 0;
   leader_found_ = false;
@@ -107,7 +111,7 @@ bool Elector::look_is_over() const {
 void Elector::note_answer() {
   if (++answers_ == 2)
     look_lasts_ =
-        std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook + slack_, kLongestLook);
+        std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook + slack_, longest_look_);
 }
 
 // A call fails if its connection is from an earlier process, or the leader changes, so each is repeated.
@@ -125,7 +129,7 @@ Elector::Finding Elector::examine(Coordinator member) {
     while (goes_on()) {
       if (Clock::now() - look_began_ < slack_ / 2) continue;  // A handshake adds to a starved member's work.
       try {
-        const PeerPort port(config_, self_, member, look_began_ + kLongestLook,
+        const PeerPort port(config_, self_, member, look_began_ + longest_look_,
                             [this] { return look_is_over(); });
         if (!answered.test_and_set()) note_answer();
         return {Role::kStarting, port.electorate(), port.voter() != MemberId{}};
@@ -137,9 +141,9 @@ Elector::Finding Elector::examine(Coordinator member) {
   });
   do {
     try {
-      note(clients_[member]->leads(kLongestLook) ? Role::kLeader : Role::kLeaderless);
+      note(clients_[member]->leads(longest_look_) ? Role::kLeader : Role::kLeaderless);
       if (found.role == Role::kLeader || !goes_on()) break;
-      clients_[member]->read(kLongestLook);
+      clients_[member]->read(longest_look_);
       note(Role::kFollower);
     } catch (const LocalFailure&) {
       throw;

@@ -70,6 +70,7 @@ class Elector {
   // Of the look that is under way, which has a thread for each member.
   Clock::time_point look_began_;
   std::chrono::milliseconds slack_{};  // Added to its times, for this machine's own slowness.
+  std::chrono::milliseconds longest_look_{};
   std::atomic<Clock::duration> look_lasts_{};
   std::atomic<int> answers_ = 0;
   std::atomic<bool> leader_found_ = false;

@@ -74,6 +74,11 @@ void FlushGauge::note(Coordinator peer, Milliseconds flush) {
   if (peer < kCoordinators) peers_[peer] = {Clock::now(), std::clamp(flush, 0ms, kLongest)};
 }
 
+FlushGauge::Milliseconds FlushGauge::distance() const {
+  const Milliseconds round_trip = round_trip_;
+  return round_trip > kNear ? round_trip : 0ms;
+}
+
 // A single long sample may be a pause of this process, so it counts only until the next.
 FlushGauge::Milliseconds FlushGauge::own(Clock::time_point now) const {
   Milliseconds latest{};
@@ -85,9 +90,8 @@ FlushGauge::Milliseconds FlushGauge::own(Clock::time_point now) const {
     second = std::max(second, std::min(longest, took));
     longest = std::max(longest, took);
   }
-  const auto distance = round_trip_.load() > kNear ? round_trip_.load() : 0ms;
   const auto flush = std::max(
-      {latest, second, distance, std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
+      {latest, second, distance(), std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
   return flush < kHealthy ? 0ms : std::min(flush, kLongest);
 }
 

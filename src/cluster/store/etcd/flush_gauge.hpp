@@ -10,9 +10,9 @@
 #include <deque>
 #include <thread>
 
+#include "cluster/io/core_times.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/store/etcd/alarm.hpp"
-#include "cluster/store/etcd/core_times.hpp"
 #include "cluster/store/etcd/types.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -39,6 +39,8 @@ class FlushGauge {
   }
   /// The round trip to the farthest peer.
   void note_distance(Milliseconds round_trip) { round_trip_ = round_trip; }
+  /// That round trip, or zero if it is short.
+  [[nodiscard]] Milliseconds distance() const;
   /// What another coordinator says of its disk.
   void note(Coordinator peer, Milliseconds flush);
 

@@ -26,7 +26,9 @@ class PeerAsker {
     asio::post(io_, [this, peer, question = std::move(question), done] {
       requests_.call(peer, Service::kEtcdState, question, kLongestRoundTrip, done);
     });
-    if (answer.wait_for(timeout + quickest_[peer].load()) != std::future_status::ready) return std::nullopt;
+    if (answer.wait_for(timeout + quickest_[peer].load() + requests_.allowance(peer)) !=
+        std::future_status::ready)
+      return std::nullopt;
     return answer.get();
   }
 

@@ -6,8 +6,8 @@
 
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/address.hpp"
+#include "cluster/io/core_times.hpp"
 #include "cluster/io/files.hpp"
-#include "cluster/store/etcd/core_times.hpp"
 
 namespace gracetree::cluster::etcd {
 namespace {

@@ -313,7 +313,7 @@ Peers Supervisor::ask_peers(std::chrono::milliseconds timeout) {
     const auto asked_at = Clock::now();
     peers[peer] = ask_(peer, machine_.question_for(peer), timeout);
     const auto took = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - asked_at);
-    if (peers[peer]) round_trips_[peer] = std::min(round_trips_[peer].value_or(timeout), took);
+    if (peers[peer]) round_trips_[peer] = std::min(round_trips_[peer].value_or(took), took);
   }
   return peers;
 }
