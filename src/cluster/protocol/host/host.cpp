@@ -23,7 +23,7 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       children_(config_, driver, log_),
       waiting_(config_),
       outbox_(config_, self_) {
-  if (is_checkpointer()) finder_.seat({}, {}, now);
+  if (is_checkpointer()) finder_.seat({}, now);
 }
 
 bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {

@@ -15,7 +15,7 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
       if (!ledger.standing(relay.incarnation).slow && std::ranges::count(avoided_, relay.address) == 0)
         addresses.push_back(relay.address);
     }
-    finder_.seat(std::move(addresses), ledger.seating().detours(*self), now);
+    finder_.seat(std::move(addresses), now, ledger.seating().detours(*self));
   }
 }
 

@@ -40,7 +40,7 @@ void ParentFinder::restart_search(Time now, std::size_t reach) {
   asked_at_ = kLongAgo;
 }
 
-void ParentFinder::seat(std::vector<Address> ancestors, std::vector<Address> detours, Time now) {
+void ParentFinder::seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours) {
   // An earlier incarnation of this host may still hold a seat above it.
   std::erase(ancestors, self_.address);
   detours_ = std::move(detours);

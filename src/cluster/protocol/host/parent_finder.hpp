@@ -21,7 +21,7 @@ class ParentFinder {
   ParentFinder(const Config& config, Network& network, const Identity& self, Time now);
 
   /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
-  void seat(std::vector<Address> ancestors, std::vector<Address> detours, Time now);
+  void seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours = {});
   /// Leaves the parent, if any, and starts a new search.
   void drop(Time now);
 
