@@ -127,6 +127,8 @@ class Cluster:
     def old_disk(self, name):
         self.empty_disk(name)
         subprocess.run(["cp", "-aT", "--sparse=always", f"{name}.copy", f"state/{name}"])
+        if os.path.ismount(f"state/{name}"):  # Such a volume may lose power next.
+            subprocess.run(["sync", "-f", f"state/{name}"], check=True)
 
     def cli(self, *words, input=None, limit=60):
         try:
