@@ -8,6 +8,6 @@
 
 **Fix.** Links and streams also try the address at which the log says that the host last joined. The certificate's name is checked at either.
 
-**Test.** `tests/cases/operator/counters-miss-a-readdressed-host`, which failed before.
+**Test.** `tests/cases/operator/counters-miss-a-readdressed-host` and `load-through-a-readdressed-host-is-refused`, from a tester of the fix. Both failed before.
 
 **Cost.** If the old address drops packets, each dial first waits for it.

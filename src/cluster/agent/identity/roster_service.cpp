@@ -122,6 +122,11 @@ json result_of(const Context& context, Coordinator& coordinator, const json& req
                      {request.at("highest_id").get<MemberId>()});
   if (request.contains("remove"))
     return remove_host(context, coordinator, request.at("remove"), request.at("time"), request.at("after"));
+  if (request.contains("has_host")) {
+    const std::string name = request.at("has_host");
+    return coordinator.ledger()->roster().rival_of({.name = name}) != nullptr ||
+           std::ranges::count(context.directory().hosts(), name, &Member::name) != 0;
+  }
   auto ids = json::array();
   for (const json& name : bounded(request.at("last_removed")))
     ids.push_back(last_removed(coordinator.ledger()->roster(), name));
