@@ -240,15 +240,26 @@ TEST(CoreSharing, AThreadThatIsAlwaysInASectionNeverSleeps) {
 TEST(CoreSharing, ThreadsThatMayRunOnSeveralCoresKeepThatFreedom) {
   const std::vector<unsigned> cores = host::allowed_cores();
   if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
-  crowd_a_core(12, [&](Processor& self, int /*index*/) {
+  // A thread that starts late has rivals only if the others stay for it.
+  constexpr int kThreads = 12;
+  std::atomic<int> paused{0};
+  crowd_a_core(kThreads, [&](Processor& self, int /*index*/) {
     cpu_set_t two{};
     CPU_SET(cores[0], &two);
     CPU_SET(cores[1], &two);
     ASSERT_EQ(sched_setaffinity(0, sizeof two, &two), 0);
     self.busy();
-    for (const Instant end = host::now() + 300ms; host::now() < end; read_for(self, 1ms))
-      ASSERT_EQ(host::allowed_cores(), std::vector({cores[0], cores[1]}));
+    const auto read_until = [&](const auto& done) {
+      for (const Instant deadline = host::now() + kPatience; !done() && host::now() < deadline;) {
+        read_for(self, 1ms);
+        ASSERT_EQ(host::allowed_cores(), std::vector({cores[0], cores[1]}));
+      }
+    };
+    const Instant end = host::now() + 300ms;
+    read_until([&] { return self.time_yielded() > 0ns; });
     EXPECT_GT(self.time_yielded(), 0ns);
+    ++paused;
+    read_until([&] { return paused == kThreads && host::now() >= end; });
   });
 }
 
