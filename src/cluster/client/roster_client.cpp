@@ -91,6 +91,8 @@ RosterClient::Removed RosterClient::remove(const std::string& name) {
           std::chrono::sys_seconds(std::chrono::seconds(result.at("time").get<std::int64_t>()))};
 }
 
+bool RosterClient::has_host(const std::string& name) { return ask_root({{"has_host", name}}).get<bool>(); }
+
 json RosterClient::ask_root(const json& request, const std::function<void()>& before_asking) {
   std::string failure;
   for (const auto deadline = Clock::now() + timeout_; Clock::now() < deadline;

@@ -38,6 +38,7 @@ class RosterClient {
   void add(std::span<Member> hosts, const std::function<void()>& before_asking = {});
   /// Also revokes the host's certificates. Returns once a new one would not be covered.
   Removed remove(const std::string& name);
+  [[nodiscard]] bool has_host(const std::string& name);
 
  private:
   [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request,
