@@ -169,6 +169,23 @@ TEST(Room, LeavesOutTheAgentsRegions) {
   }
 }
 
+TEST(Room, ARejectedHandlerIsBarredThoughABlockLiesAtTheTopOfTheHeap) {
+  const Domain domain = Domain::anonymous({.heap_bytes = 32 * kMiB, .retired_limit = 8 * kMiB});
+  cluster::Verdicts verdicts(domain, {});
+  {
+    Processor processor(domain, "filler");
+    std::vector<Ref> blocks;
+    while (Draft draft = processor.allocate(kMaxRuleBytes))
+      blocks.push_back(processor.keep(std::move(draft)));
+    std::ranges::sort(blocks, {}, &Ref::offset);
+    blocks.pop_back();
+    for (const Ref block : blocks) ASSERT_EQ(domain.free_now(block), Status::ok);
+  }
+  ASSERT_NO_THROW(verdicts.note({1}, rejected(Rejection::kAbsent, 0), true));
+  EXPECT_TRUE(domain.find_region(cluster::Verdicts::kBarredRegion).empty());
+  EXPECT_TRUE(cluster::Verdicts(domain, {1}).bars_handler({1}));
+}
+
 // The stage finds no room, and so builds nothing. Then deletions make room before the switch.
 TEST(Room, ALoadThatHasRoomOnlyAtItsSwitchIsBuiltThen) {
   SizedMember member(64 * kMiB);

@@ -6,11 +6,14 @@
 #include "cluster/config/domains.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/batch.hpp"
+#include "gracetree/processor.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 constexpr const char* kRingRegion = "gracetree.verdicts";
+/// Holds the barred tickets if they are in no region.
+constexpr const char* kBarredRoot = "gracetree.barred-extent";
 
 /// A batch needs one run if its verdicts count revisions, and at worst one for each record.
 constexpr std::uint64_t kRuns = 65'535;
@@ -60,6 +63,7 @@ Verdicts::Verdicts(Domain domain, protocol::Position applied)
     : domain_(std::move(domain)),
       ring_(reinterpret_cast<Ring*>(domain_.region(kRingRegion, sizeof(Ring)).data())),
       barred_(reinterpret_cast<Barred*>(domain_.find_region(kBarredRegion).data())) {
+  if (const Ref extent = domain_.root(kBarredRoot).load()) barred_ = domain_.get<Barred>(extent);
   if (ring_->count == 0) append({.first = applied.next().value});
   newest_ = (*ring_)[ring_->count - 1];
 }
@@ -115,10 +119,19 @@ Verdicts::Stretch Verdicts::find_stretch(protocol::Position position) const {
   return {found.at(position), found.step, count};
 }
 
+// A region needs the top of the heap, where a single live block may lie for good. An extent may be anywhere.
 void Verdicts::make_barred_list() {
   static_assert(sizeof(Barred::List::tickets) * 2 == kBarredHandlersBytes);
-  if (barred_ == nullptr)
+  if (barred_ != nullptr) return;
+  try {
     barred_ = reinterpret_cast<Barred*>(domain_.region(kBarredRegion, sizeof(Barred)).data());
+  } catch (const gracetree::Error&) {
+    Processor processor(domain_, "verdicts", Admission::exempt);
+    Slot& root = domain_.root(kBarredRoot);
+    Draft extent = processor.allocate_extent(sizeof(Barred));
+    if (!extent || processor.replace(root, std::move(extent)) != gracetree::Status::ok) throw;
+    barred_ = domain_.get<Barred>(root.load());
+  }
 }
 
 void Verdicts::expect_handlers() {
