@@ -1,5 +1,6 @@
 // A host's part of the agent's status.
 #include "cluster/agent/host_role.hpp"
+#include "cluster/agent/status_details.hpp"
 
 namespace gracetree::cluster {
 
@@ -65,7 +66,7 @@ void HostRole::describe(NodeStatus& status) const {
   }
   if (!host_) return;
   const auto host = host_->status();
-  status.detail = host.problem.empty() && !host.rooted ? "no root can be reached" : host.problem;
+  status.detail = host.problem.empty() && !host.rooted ? kNoRootDetail : host.problem;
   if (status.detail.empty()) status.detail = replica_.problem();
   if (status.detail.empty() && status.state == "leaving") status.detail = handlers_.unfinished();
   if (const Checkpointer* checkpointer = replica_.checkpointer()) {

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cluster/agent/identity/folder.hpp"
+#include "cluster/agent/status_details.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
 #include "cluster/store/lone/lone_log.hpp"
@@ -46,7 +47,10 @@ std::string not_ready(const Config& config, MemberIndex member) {
     // With a new domain, a host that has left first confirms that with the root.
     const auto folder = FolderIdentity::read(config.directory_of(member));
     const bool confirms_leave = status.state == "leaving" && folder && folder->left;
-    if (status.state != "starting" && status.state != "catching-up" && !confirms_leave) return {};
+    // A host refuses writers until it has found the root again.
+    const bool lacks_root = status.joined() && status.detail == kNoRootDetail;
+    if (status.state != "starting" && status.state != "catching-up" && !confirms_leave && !lacks_root)
+      return {};
     return status.detail.empty() ? status.state : status.detail;
   } catch (const Error& error) {
     return error.what();
@@ -119,12 +123,15 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
     const auto deadline = Clock::now() + timeout;
-    for (MemberIndex next = 0; next < config.members.size();) {
+    // The first members may have lost the root while the last were awaited, so all must be ready in a row.
+    for (MemberIndex next = 0, ready = 0; ready < config.members.size();) {
       const auto problem = not_ready(config, next);
       if (problem.empty()) {
-        ++next;
+        next = static_cast<MemberIndex>((next + 1) % config.members.size());
+        ++ready;
         continue;
       }
+      ready = 0;
       // An agent that was on its way out held its folder a moment ago.
       for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
       for (auto& [member, child] : started) {
