@@ -23,6 +23,15 @@ std::uint64_t bytes_in_use(const Domain& domain) {
   return heap.region_bytes + heap.block_bytes + heap.fragmented_bytes;
 }
 
+// Of all the members' heaps. The root may switch without a host that waits for room, or is silent, so the
+// others must not be ready for a table that such a host cannot hold.
+std::uint64_t smallest_heap(const Domain& domain) {
+  const std::uint64_t own = domain.counters().heap_bytes - room_for_forests(domain);
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain);
+  const std::uint64_t logged = agent != nullptr ? agent->heap_bytes.load() : 0;
+  return logged != 0 ? std::min(own, logged) : own;
+}
+
 std::vector<Table> all_tables(const Table& one) {
   std::vector<Table> tables{one.id() == kMainTable ? one : TableAccess::create(one.domain())};
   if (const TableDirectory* const directory = TableDirectory::find(one.domain())) {
@@ -57,7 +66,7 @@ bool HeapRoom::surely_fits(std::uint64_t next) const {
 }
 
 void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
-  const std::uint64_t heap = table_.domain().counters().heap_bytes - room_for_forests(table_.domain());
+  const std::uint64_t heap = smallest_heap(table_.domain());
   const std::uint64_t needed = next + load.retired_reserve + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
