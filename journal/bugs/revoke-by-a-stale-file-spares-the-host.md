@@ -6,8 +6,8 @@
 
 **Cause.** It looked for hosts in the file alone.
 
-**Fix.** It also asks the member that it goes through.
+**Fix.** It also asks the root. A tester showed that the member which it goes through may be behind too.
 
 **Test.** `tests/cases/operator/revoke-by-a-stale-file-spares-the-host`, which failed before.
 
-**Cost.** None.
+**Cost.** With no root, revoking a client needs `--client`.

@@ -11,6 +11,7 @@
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
 #include "cluster/agent/identity/revoking.hpp"
+#include "cluster/client/roster_client.hpp"
 #include "cluster/config/client_rights.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/x509.hpp"
@@ -123,16 +124,22 @@ MemberIndex messenger(const cluster::Config& config, const ClusterOptions& optio
   return !options.host.empty() || running.empty() ? options.member(config) : running.back();
 }
 
+/// The cluster file and this machine's agents may all be behind.
+bool names_member(const cluster::Config& config, const Arguments& arguments, const std::string& name) try {
+  return std::ranges::count(config.members, name, &cluster::Member::name) != 0 ||
+         cluster::RosterClient(config, messenger(config, arguments.cluster, name),
+                               std::chrono::seconds(arguments.timeout_s))
+             .has_host(name);
+} catch (const cluster::Unconfirmed&) {
+  throw Broken("no root says whether " + name +
+               " is also a host's name, so nothing is revoked; give --member or --client");
+}
+
 void revoke(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.names.at(0);
-  const auto names_member = [&] {
-    return std::ranges::count(config.members, name, &cluster::Member::name) != 0 ||
-           cluster::knows_host(config, messenger(config, arguments.cluster, name), name,
-                               std::chrono::seconds(arguments.timeout_s));
-  };
   const bool names_client = !arguments.is_member && exists(cluster::kept_certificate(config, name));
-  if (names_client && !arguments.is_client && names_member())
+  if (names_client && !arguments.is_client && names_member(config, arguments, name))
     throw cluster::Error(name + " is the name of a member and of a client; give --member or --client");
   if (arguments.is_client || names_client) {
     revoke_host(config, arguments.cluster, cluster::common_name_of_client(name),

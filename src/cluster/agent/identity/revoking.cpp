@@ -50,10 +50,6 @@ void ask_coordinators(Context& context, const std::string& host, std::int64_t ti
   }
 }
 
-bool has_host(Context& context, const std::string& name) {
-  return std::ranges::count(context.directory().hosts(), name, &Member::name) != 0;
-}
-
 }  // namespace
 
 void serve_revocations(Context& context) {
@@ -64,14 +60,11 @@ void serve_revocations(Context& context) {
       });
   context.verbs["revoke"] = [&context](const json& request, const GiveResult& answer) {
     const std::string host = request.at("host");
-    if (!is_a_clients(host) && !has_host(context, host))
+    if (!is_a_clients(host) && std::ranges::count(context.directory().hosts(), host, &Member::name) == 0)
       throw Error(fmt::format("the cluster has no member named {:?}", host));
     const std::int64_t time = request.at("time");
     revoke_here(context, host, time);
     ask_coordinators(context, host, time, answer);
-  };
-  context.verbs["has-host"] = [&context](const json& request, const GiveResult& answer) {
-    answer(has_host(context, request.at("host")));
   };
   context.verbs["revoked-clients"] = [&context](const json&, const GiveResult& answer) {
     auto times = json::object();
@@ -104,13 +97,6 @@ std::optional<std::string> answer_revoked(Context& context, protocol::Coordinato
   coordinator.receive(from, protocol::share(std::string(message)), now());
   context.poll_soon();
   return *protocol::to_frame(protocol::Refuse{.link = attach->link, .reason = protocol::Reason::kFenced});
-}
-
-bool knows_host(const Config& config, MemberIndex through, const std::string& name,
-                std::chrono::milliseconds timeout) {
-  return Session(config, through, {.timeout = timeout})
-      .call({{"verb", "has-host"}, {"host", name}})
-      .get<bool>();
 }
 
 std::optional<std::string> revoke_certificates(const Config& config, MemberIndex through,

@@ -24,10 +24,6 @@ void serve_revocations(Context& context);
 std::optional<std::string> answer_revoked(Context& context, protocol::Coordinator& coordinator, MemberId from,
                                           const std::string& name, std::string_view message);
 
-/// Whether the agent of `through` knows a host of that name, which the cluster file may lack.
-bool knows_host(const Config& config, MemberIndex through, const std::string& name,
-                std::chrono::milliseconds timeout);
-
 /// Has the agent of `through`, on this machine, revoke every certificate that the host `name` has been given
 /// so far. Returns why that is not confirmed after `timeout`, or nothing if it is. Throws Error if it cannot
 /// be asked.
