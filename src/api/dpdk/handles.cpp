@@ -189,7 +189,13 @@ void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
   for (unsigned id = 0; id < shared.max_threads; ++id) {
     const std::uint64_t view = std::atomic_ref(readers_of(shared)[id].online_in).load();
     const auto has_view = [&](const auto& each) { return gracetree_dpdk_view(each.first) == view; };
-    if (view != 0 && std::ranges::any_of(handles->by_address, has_view)) variable.watch_moved_id(id, view);
+    if (view != 0 && std::ranges::any_of(handles->by_address, has_view)) variable.watch_view(view);
+  }
+  // It may yet move between any of the addresses that have a handle of its domain.
+  for (const auto& [address, other] : handles->by_address) {
+    if (other.home_lock != shared.home_lock) continue;
+    variable.watch_view(gracetree_dpdk_view(address));
+    other.variable->watch_view(gracetree_dpdk_view(&shared));
   }
 }
 

@@ -65,7 +65,7 @@ void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
     if (!try_placing(id)) continue;
     const std::uint64_t earlier = reader.place;
     // A thread may still be in a call on a place that is online, so that place stays its process's.
-    const bool moved = std::ranges::count(moved_ids_, std::pair(id, reader.online_in)) > 0;
+    const bool moved = is_watched(reader.online_in);
     const Mode left_as = reader.online_in != 0 && !moved ? Mode::idle : Mode::offline;
     go_online(shared, id);
     if (earlier != reader.place) evict_place(earlier, left_as);
@@ -146,10 +146,20 @@ bool Variable::records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const no
            Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
   };
   if (copied_at_ && *copied_at_ >= ticket) return std::ranges::all_of(readers_of(shared), has_passed);
-  return std::ranges::all_of(moved_ids_, [&](const auto& moved) {
-    Reader& reader = readers_of(shared)[moved.first];
-    return std::atomic_ref(reader.online_in).load() != moved.second || has_passed(reader);
+  return !has_moved_ || std::ranges::all_of(readers_of(shared), [&](Reader& reader) {
+    return has_passed(reader) || !is_watched(std::atomic_ref(reader.online_in).load());
   });
+}
+
+void Variable::watch_view(std::uint64_t view) {
+  const std::scoped_lock lock(views_mutex_);
+  watched_views_.insert(view);
+  has_moved_ = true;
+}
+
+bool Variable::is_watched(std::uint64_t view) const noexcept {
+  const std::scoped_lock lock(views_mutex_);
+  return watched_views_.contains(view);
 }
 
 bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {

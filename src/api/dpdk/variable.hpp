@@ -7,6 +7,7 @@
 #pragma once
 
 #include <forward_list>
+#include <set>
 #include <vector>
 
 #include "api/dpdk/lender.hpp"
@@ -34,9 +35,9 @@ class Variable {
   Variable& operator=(const Variable&) = delete;
   // For a copy of a variable. Ends the program if it cannot.
   void inherit_online_ids(rte_rcu_qsbr& copy) noexcept;
-  // For an id that was online as shared memory was moved. Its place may end with the handle of the old
-  // address, so tokens wait for its record too.
-  void watch_moved_id(unsigned id, std::uint64_t online_in) { moved_ids_.emplace_back(id, online_in); }
+  // For another address that shared memory has had in this process. An id that is online there may lose its
+  // place with that address's handle, so tokens wait for its record too.
+  void watch_view(std::uint64_t view);
 
   // Brings a registered id online for the calling thread, wherever it was. Throws Error.
   void take_over(rte_rcu_qsbr& shared, unsigned id);
@@ -58,6 +59,7 @@ class Variable {
   static constexpr unsigned kSparePlaces = 56;  // for stopped processes, which have no patrol
 
   bool records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;
+  bool is_watched(std::uint64_t view) const noexcept;
   bool try_placing(unsigned id);
   void go_online(rte_rcu_qsbr& shared, unsigned id) noexcept;
   // `shown` is Mode::offline if the place is to be given up.
@@ -72,7 +74,9 @@ class Variable {
   Domain domain_;
   host::Tracker& tracker_;
   std::optional<Ticket> copied_at_;  // tokens up to this one are the original's, and unknown to the tree
-  std::vector<std::pair<unsigned, std::uint64_t>> moved_ids_;
+  std::atomic<bool> has_moved_{false};
+  mutable std::mutex views_mutex_;
+  std::set<std::uint64_t> watched_views_;
   std::vector<ProcessorSlot*> processors_;  // by id, or null. The Lender fills and clears them
 };
 

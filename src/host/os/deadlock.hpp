@@ -5,8 +5,12 @@
 
 namespace gracetree::host {
 
-// Whether `first` and all of the program's other threads were, at one moment, in futex waits with no time
-// limit. False if /proc does not tell.
-bool program_is_deadlocked(pid_t first) noexcept;
+// The calling thread has been refused at the cap on retired bytes, and counts as blocked for a moment.
+void note_held_at_cap() noexcept;
+
+// Whether `first` is in a wait in which it and all of the program's other threads were found blocked at one
+// moment. A futex wait with no time limit blocks, and so may a wait for a child. False if /proc does not
+// tell.
+bool program_is_deadlocked(pid_t first, bool children_are_blocked) noexcept;
 
 }  // namespace gracetree::host

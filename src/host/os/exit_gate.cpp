@@ -79,8 +79,9 @@ ExitPass::ExitPass() noexcept {
 }
 
 // One at a time, since the first may end the deadlock.
-bool ExitPass::ends_deadlock() const noexcept {
-  return exit_is_slow() && passes == own_passes && program_is_deadlocked(exiting_thread);
+bool ExitPass::ends_deadlock(bool children_are_blocked) const noexcept {
+  return exit_is_slow() && passes == own_passes &&
+         program_is_deadlocked(exiting_thread, children_are_blocked);
 }
 
 ExitPass::~ExitPass() {

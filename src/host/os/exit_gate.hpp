@@ -28,10 +28,16 @@ class ExitPass {
   ExitPass& operator=(const ExitPass&) = delete;
 
   // `is_awaited` tells whether a barrier waits for the code, and is called only if the gate had closed.
-  bool admits(const auto& is_awaited) const noexcept { return valid_ || is_awaited() || ends_deadlock(); }
+  // Another process's barrier counts only while the program waits for a child.
+  bool admits(const auto& is_awaited, const auto& is_awaited_elsewhere) const noexcept {
+    return valid_ || is_awaited() || ends_deadlock(is_awaited_elsewhere());
+  }
+  bool admits(const auto& is_awaited) const noexcept {
+    return admits(is_awaited, [] { return false; });
+  }
 
  private:
-  bool ends_deadlock() const noexcept;
+  bool ends_deadlock(bool children_are_blocked) const noexcept;
 
   bool valid_;
 };

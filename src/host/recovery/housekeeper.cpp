@@ -123,7 +123,7 @@ class Housekeeper::Shift {
 
   // During exit(), frees that Options::on_free would see are left to other processes.
   bool may_free(const ExitPass& pass) const noexcept {
-    return !tracker_.options.on_free || pass.admits([&] { return tracker_.segment.has_barrier(); });
+    return !tracker_.options.on_free || tracker_.segment.may_run_handlers(pass);
   }
 
   void leave_place() {

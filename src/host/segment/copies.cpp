@@ -80,8 +80,8 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   // Of several openers at once, the last to finish leaves the latest opening's flecks alone.
   for (Opening shown; shown != latest_opening();) {
     shown = latest_opening();
-    file_.lengthen(bytes_, length_after(shown.number));
-    if (shown == latest_opening()) flecks().scatter(shown);
+    const bool emptied = file_.lengthen(bytes_, length_after(shown.number));
+    if (emptied && shown == latest_opening()) flecks().scatter(shown);
   }
   lay_tripwires(path);
 }

@@ -100,14 +100,15 @@ void SegmentFile::resize(std::size_t length) const {
 }
 
 // The hole comes first: on a full file system it gives back the page that the write may need.
-void SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
+bool SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
   require_reach(length);
   const auto first = static_cast<off_t>(hole);
   const auto last = static_cast<off_t>(length - 1);
   const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-  if ((TEMP_FAILURE_RETRY(fallocate(descriptor_, mode, first, last - first)) != 0 && errno != EOPNOTSUPP) ||
-      TEMP_FAILURE_RETRY(pwrite(descriptor_, "", 1, last)) != 1)
+  const bool emptied = TEMP_FAILURE_RETRY(fallocate(descriptor_, mode, first, last - first)) == 0;
+  if ((!emptied && errno != EOPNOTSUPP) || TEMP_FAILURE_RETRY(pwrite(descriptor_, "", 1, last)) != 1)
     throw_errno(cannot_reach(length), errno);
+  return emptied;
 }
 
 bool SegmentFile::has_hole(const std::filesystem::path& path, std::size_t before) const {

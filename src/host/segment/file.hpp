@@ -68,7 +68,8 @@ class SegmentFile {
 
   void resize(std::size_t length) const;
   // Makes the file at least that long, even beside others that do the same, with a hole from `hole` on.
-  void lengthen(std::size_t hole, std::size_t length) const;
+  // False if the file system cannot make holes.
+  bool lengthen(std::size_t hole, std::size_t length) const;
   bool has_hole(const std::filesystem::path& path, std::size_t before) const;
 
  private:

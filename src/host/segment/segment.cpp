@@ -100,11 +100,14 @@ std::optional<FileId> Segment::rely_on_home() const noexcept {
   return home.directory();
 }
 
-bool Segment::has_barrier() const noexcept {
-  std::uint64_t count = barriers().load();
-  if (record_)
-    record_->for_each_other([&](const ClosureTally& other) { count += other.own_barriers.load(); });
-  return count != 0;
+bool Segment::may_run_handlers(const ExitPass& pass) const noexcept {
+  const auto has_barrier = [&] {
+    std::uint64_t count = barriers().load();
+    if (record_)
+      record_->for_each_other([&](const ClosureTally& other) { count += other.own_barriers.load(); });
+    return count != 0;
+  };
+  return pass.admits(has_barrier, [&] { return now() < holdings.header->awaited_until.load(kRelaxed); });
 }
 
 void Segment::admit_processor() const {

@@ -9,6 +9,7 @@
 
 #include "gracetree/domain.hpp"
 #include "host/os/errors.hpp"
+#include "host/os/exit_gate.hpp"
 #include "host/os/memory_limits.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/segment/file.hpp"
@@ -100,8 +101,8 @@ class Segment {
   const MappingRecord* record() const noexcept { return record_ ? &*record_ : nullptr; }
   // Counts the barriers that are waiting through this handle.
   Word& barriers() const noexcept { return record_ ? record_->tally().own_barriers : anonymous_barriers_; }
-  // Whether one waits through any of this process's handles of the domain.
-  bool has_barrier() const noexcept;
+  // Always, but during exit(). A barrier then counts through any of this process's handles of the domain.
+  bool may_run_handlers(const ExitPass& pass) const noexcept;
   // Options::housekeeping_cores, or their default.
   const ServiceCores& service_cores() const noexcept { return service_cores_; }
   std::byte* base() const noexcept { return base_; }
