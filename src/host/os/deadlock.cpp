@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <filesystem>
@@ -22,6 +23,7 @@ constexpr const char* kThreads = "/proc/self/task";
 constexpr Duration kHoldLasts = 50ms;
 constexpr Duration kVerdictLasts = 100us;  // since a look takes far longer than most closures
 
+constinit std::array<std::atomic<pid_t>, 1024> library_threads{};
 constinit std::array<std::atomic<Instant>, 1024> held_until{};  // by the remainder of a thread's id
 
 std::atomic<Instant>& hold_of(pid_t thread) {
@@ -32,6 +34,13 @@ std::string status_of(const fs::path& thread) {
   std::string status;
   std::getline(std::ifstream(thread / "status"), status, '\0');
   return status;
+}
+
+// The list has the parent's threads too after a fork(), whose ids may be used again.
+bool is_library_thread(const fs::path& thread, const std::string& status) {
+  const pid_t id = std::stoi(thread.filename());
+  return status.starts_with("Name:\tgracetree-") &&
+         std::ranges::any_of(library_threads, [&](const std::atomic<pid_t>& entry) { return entry == id; });
 }
 
 // Throws if the thread has ended.
@@ -56,7 +65,7 @@ std::optional<std::string> list_sleepers(const fs::path& first, bool children_ar
   for (const fs::path& thread : fs::directory_iterator(kThreads)) {
     const std::string status = status_of(thread);
     if (thread != first &&
-        (status.starts_with("Name:\tgracetree-") || status.find("\nState:\tZ") != std::string::npos ||
+        (is_library_thread(thread, status) || status.find("\nState:\tZ") != std::string::npos ||
          now() < hold_of(std::stoi(thread.filename())).load()))
       continue;
     if (!waits_without_limit(thread, children_are_blocked)) return std::nullopt;
@@ -66,6 +75,19 @@ std::optional<std::string> list_sleepers(const fs::path& first, bool children_ar
 }
 
 }  // namespace
+
+LibraryThreadMark::LibraryThreadMark() noexcept {
+  const pid_t id = gettid();
+  for (std::atomic<pid_t>& entry : library_threads) {
+    if (pid_t none = 0; !entry.compare_exchange_strong(none, id)) continue;
+    entry_ = &entry;
+    return;
+  }
+}
+
+LibraryThreadMark::~LibraryThreadMark() {
+  if (entry_ != nullptr) *entry_ = 0;
+}
 
 void note_held_at_cap() noexcept { hold_of(gettid()) = now() + kHoldLasts; }
 

@@ -3,7 +3,22 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+
 namespace gracetree::host {
+
+// Lists the calling thread as the library's while it lives. The name does not tell, since a thread that a
+// closure starts inherits that.
+class LibraryThreadMark {
+ public:
+  LibraryThreadMark() noexcept;
+  ~LibraryThreadMark();
+  LibraryThreadMark(const LibraryThreadMark&) = delete;
+  LibraryThreadMark& operator=(const LibraryThreadMark&) = delete;
+
+ private:
+  std::atomic<pid_t>* entry_ = nullptr;  // null if the list was full
+};
 
 // The calling thread has been refused at the cap on retired bytes, and counts as blocked for a moment.
 void note_held_at_cap() noexcept;

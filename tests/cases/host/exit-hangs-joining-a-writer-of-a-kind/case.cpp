@@ -34,7 +34,7 @@ int main(int, char** words) {
     service.stop = [child, end = ends[1]] { close(end), waitpid(child, nullptr, 0); };
   } else {
     auto* thread = new std::jthread([](std::stop_token stop) {
-      while (!stop.stop_requested()) write(service.domain, service.kind, 500'000);
+      while (!stop.stop_requested()) write(service.domain, service.kind, 50'000);
     });
     usleep(20'000);
     service.stop = [thread] {
