@@ -120,7 +120,8 @@ TEST_F(Rivals, AClientThatOutlastsItsHostsDomainLearnsOfLargerBlocks) {
   const cluster::MemberIndex host = config_.index_of("host0");
   ASSERT_TRUE(Domain::remove(config_.members[host].domain));
   ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
-  ASSERT_TRUE(RuleClient(config_, host).submit({.number = 50, .bytes = kMaxRuleBytes}));
+  const ChangeReceipt enlarged = RuleClient(config_, host).submit({.number = 50, .bytes = kMaxRuleBytes});
+  ASSERT_TRUE(enlarged) << enlarged.reason;
   ASSERT_EQ(clients_[0].submit(replacements).rejection, Rejection::kOutgrown);
   const ChangeReceipt again = clients_[0].submit(replacements);
   EXPECT_TRUE(again) << again.reason;
