@@ -96,6 +96,8 @@ class Client {
   [[nodiscard]] bool wait_until_joined(std::chrono::milliseconds timeout = kForever);
   /// The agent's latest word, which may be 0.2 s old unless this client is writing or waiting.
   [[nodiscard]] Progress progress() const;
+  /// The host's incarnation when this client last heard that it had joined, or else zero. It costs one load.
+  [[nodiscard]] Incarnation incarnation() const;
 
   // These throw Error with the reason when they are refused or time out.
   NodeStatus node_status();

@@ -198,6 +198,8 @@ bool Client::wait_until_joined(std::chrono::milliseconds timeout) {
 
 Progress Client::progress() const { return session_->view().progress; }
 
+Incarnation Client::incarnation() const { return session_->incarnation(); }
+
 NodeStatus Client::node_status() { return session_->call({{"verb", "node"}}).get<NodeStatus>(); }
 
 Status Client::status() { return ask_status(*session_, "status"); }

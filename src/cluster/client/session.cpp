@@ -282,7 +282,7 @@ void Session::update_view() {
       view.log_lost || is_stopped() || (view.membership == Membership::State::left && !on_coordinator_);
   if (agent_ && trust_ == Trust::kConfirmed) {
     view.takes_records = agent_->takes_records;
-    trusted_incarnation_ = agent_->incarnation;
+    if (trusted_incarnation_ != agent_->incarnation) trusted_incarnation_ = agent_->incarnation;
     history_ = agent_->history;
     // A restarted agent may know less than the last one did.
     for (const auto mark : {&Progress::accepted, &Progress::applied, &Progress::in_force, &Progress::freed,

@@ -63,6 +63,7 @@ class Session {
   nlohmann::json call(const nlohmann::json& request);
 
   [[nodiscard]] View view() const;
+  [[nodiscard]] Incarnation incarnation() const { return trusted_incarnation_; }
   bool wait(std::chrono::milliseconds timeout, const std::function<bool(const View&)>& reached);
   /// Reads the word of the member's domain, without its agent. False if that cannot be done.
   [[nodiscard]] bool domain_admits_readers() const;
@@ -104,6 +105,8 @@ class Session {
   std::string domain_;
   Owner owner_;
   bool on_coordinator_;
+  /// Only thread_ writes it. Writers read it for each record, so it lies among what never changes.
+  std::atomic<Incarnation> trusted_incarnation_{};
   /// After a send, further requests gather for a SendGap, up to this. A steady writer then wakes nobody.
   std::chrono::microseconds longest_linger_;
   ClientOptions options_;
@@ -123,7 +126,6 @@ class Session {
   std::shared_ptr<Connection> connection_;
   std::optional<AgentState> agent_;  // The latest on this connection.
   Trust trust_ = Trust::kNone;
-  Incarnation trusted_incarnation_{};
   std::uint64_t history_ = 0;  // At view_.progress.accepted.
   Waiters waiting_for_force_, waiting_for_health_;
   unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.

@@ -21,6 +21,11 @@ Table open_hosts_table(const cluster::Member& member, std::string_view name) {
   throw std::invalid_argument(fmt::format("the agent of {} keeps no rule table", member.name));
 }
 
+Table same_table_in(const Domain& domain, std::string_view name, const Table& old) {
+  const std::optional<Table> found = Table::open(domain, name);
+  return found && found->id() == old.id() ? *found : old;
+}
+
 MemberNames names_in(const cluster::Config& config) {
   MemberNames names;
   for (const cluster::MemberId id : config.ids()) names.emplace(id, config.members[names.size()].name);

@@ -16,6 +16,8 @@ class NoTable : public InputError {
 [[noreturn]] void refuse_lost_revision(std::uint64_t revision);
 // Throws that, or std::invalid_argument if the member has no table for lookups.
 Table open_hosts_table(const cluster::Member& member, std::string_view name);
+// The table in another domain of its host, or else the old handle, if the table has been deleted.
+Table same_table_in(const Domain& domain, std::string_view name, const Table& old);
 
 // Throws InputError unless a RuleScope may have this author.
 void require_author(std::string_view author);

@@ -11,6 +11,7 @@ namespace {
 constexpr unsigned kFormat = 3 << 2;
 constexpr unsigned kFormatWithSizes = 4 << 2;
 constexpr unsigned kFormatWithDetails = 5 << 2;
+constexpr unsigned kFormatWithCount = 6 << 2;
 constexpr unsigned kHasRevision = 1;
 constexpr unsigned kHasRoom = 2;
 constexpr std::uint32_t kBlockUnit = 16;
@@ -112,17 +113,21 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
   std::string record;
   Encoder out(record);
-  const bool has_details = table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
+  const bool has_count = conditions.counted_beyond != 0;
+  const bool has_details =
+      has_count || table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
   const bool has_sizes = has_details || conditions.retired_reserve || conditions.assumed_block != 0;
   const bool has_room = has_sizes ? conditions.retired_reserve.has_value() : conditions.room != 0;
-  out.byte((has_details ? kFormatWithDetails
-            : has_sizes ? kFormatWithSizes
-                        : kFormat) |
+  out.byte((has_count     ? kFormatWithCount
+            : has_details ? kFormatWithDetails
+            : has_sizes   ? kFormatWithSizes
+                          : kFormat) |
            (conditions.revision ? kHasRevision : 0) | (has_room ? kHasRoom : 0));
   if (conditions.revision) out.number(*conditions.revision);
   if (has_room) out.number(conditions.room / kRoomUnit);
   if (conditions.retired_reserve) out.number(*conditions.retired_reserve / kRoomUnit);
   if (has_sizes) out.number(conditions.assumed_block / kBlockUnit);
+  if (has_count) out.number(conditions.counted_beyond);
   if (has_details) encode_table_and_author(out, conditions);
   for (const RuleEdit& edit : edits) encode_edit(out, edit);
   return record;
@@ -152,14 +157,15 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
     Decoder in(record);
     const unsigned has = in.byte();
     const unsigned format = has & ~(kHasRevision | kHasRoom);
-    require_format(format >= kFormat && format <= kFormatWithDetails, "the record has another format");
+    require_format(format >= kFormat && format <= kFormatWithCount, "the record has another format");
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
     if (format >= kFormatWithSizes) {
       if ((has & kHasRoom) != 0) conditions.retired_reserve = in.number() * kRoomUnit;
       conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
     }
-    if (format == kFormatWithDetails) {
+    if (format >= kFormatWithDetails) {
+      if (format == kFormatWithCount) conditions.counted_beyond = in.number();
       in.speak(Vocabulary::kDetails);
       decode_table_and_author(in, conditions);
     }

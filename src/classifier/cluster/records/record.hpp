@@ -34,6 +34,9 @@ struct Conditions {
   std::uint64_t session = 0;
   bool ends_session = false;  // and does nothing else
   HeldRule held_rule = HeldRule::kIgnored;
+  // This gives the record format 6: what the writer counted for those replacements beyond `assumed_block`
+  // each.
+  std::uint32_t counted_beyond = 0;
 
   bool changes_tables() const {
     return operation == TableOperation::kCreate || operation == TableOperation::kDelete;

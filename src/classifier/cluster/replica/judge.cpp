@@ -24,7 +24,7 @@ constexpr std::size_t kEditsAhead = 16;
   edits_.clear();
   steps_.clear();
   with_old_ = sizes_ = sizes;
-  undeclared_ = most_repeats_ = 0;
+  beyond_assumed_ = most_repeats_ = 0;
   namesakes_.assign(2 * edits.size() + kFurtherPlaces, {});
   for (std::uint32_t index = 0; index < edits.size(); ++index) namesakes_of(edits[index].number).last = index;
   edits_.reserve(edits.size());
@@ -42,7 +42,7 @@ constexpr std::size_t kEditsAhead = 16;
   if (sizes_ && with_old_) {
     with_old_->end_change();
     sizes_->end_change();
-    sizes_->set_undeclared_allowance(sizes_->undeclared_allowance() - undeclared_);
+    sizes_->set_undeclared_allowance(sizes_->undeclared_allowance() - undeclared(conditions));
   }
   if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
     return rejected(Rejection::kNoRoom, before.revision);
@@ -127,8 +127,8 @@ Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
   }
   const NewRule kept = old.value_or(NewRule{});
   if (old && !edit.bytes && !conditions.allows(old->bytes)) {
-    undeclared_ += share_of_span(old->bytes) - share_of_span(conditions.assumed_block);
-    if (undeclared_ > (sizes_ ? sizes_->undeclared_allowance() : 0)) return Rejection::kOutgrown;
+    beyond_assumed_ += share_of_span(old->bytes) - share_of_span(conditions.assumed_block);
+    if (undeclared(conditions) > (sizes_ ? sizes_->undeclared_allowance() : 0)) return Rejection::kOutgrown;
   }
   Edit exact{edit.operation,
              {edit.number, edit.match.value_or(kept.rule.key.match)},

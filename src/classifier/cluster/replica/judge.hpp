@@ -41,6 +41,10 @@ class Judge {
   };
 
   bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
+  // The bytes that the writer did not count against the cap.
+  std::uint64_t undeclared(const Conditions& conditions) const {
+    return beyond_assumed_ - std::min<std::uint64_t>(beyond_assumed_, conditions.counted_beyond);
+  }
   Rejection resolve(const Conditions& conditions, const RuleEdit& edit);
   bool was_edited(const RuleKey& key) const { return own_->noted != 0 && earlier_.keys.contains(key); }
   std::optional<NewRule> find(const RuleKey& key) const;
@@ -55,7 +59,7 @@ class Judge {
   Totals totals_;
   std::optional<BlockSizes> sizes_;
   std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
-  std::uint64_t undeclared_ = 0;        // the bytes that the writer did not count against the cap
+  std::uint64_t beyond_assumed_ = 0;    // what the kept blocks have beyond Conditions::assumed_block
 
   std::vector<Namesakes> namesakes_;
   Namesakes* own_ = nullptr;  // those of the edit in hand
