@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/agent/checkpoints/given_up_changes.hpp"
+#include "cluster/agent/deputy.hpp"
 #include "cluster/agent/fencing/mappings.hpp"
 #include "cluster/agent/fencing/prover.hpp"
 #include "cluster/agent/handlers/handlers.hpp"
@@ -113,6 +114,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   Notices notices_;
   ReplicaRole replica_;
   Applier& applier_ = replica_.applier();
+  Deputy deputy_{context_, applier_};
   Handlers handlers_;
   PendingHandlers pending_handlers_;
   LoggedSettings settings_{context_, resume_, [this] { return host_.get(); }};

@@ -1,7 +1,8 @@
 // Asks the root's replica for the records that are due by the root's clock, and gives them to the log.
+// While that replica lags, it asks a deputy too.
 #pragma once
 
-#include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/deputy.hpp"
 #include "cluster/protocol/coordinator/coordinator.hpp"
 
 namespace gracetree::cluster {
@@ -17,6 +18,8 @@ class Proposer {
   void poll();
 
  private:
+  void ask_own_replica();
+  void ask_deputy();
   bool log(const Proposal& proposal);
   void poll_after(std::chrono::milliseconds wait);
 
@@ -28,6 +31,14 @@ class Proposer {
   LogTime awaited_ =
       LogTime::max();        // Only an earlier time is news. The least while a proposal is under way.
   std::uint64_t waits_ = 0;  // A timer that has already gone off cannot be cancelled.
+  std::optional<protocol::Time> asked_own_at_;  // Until the applier answers.
+
+  Deputies deputies_{context_};
+  asio::steady_timer deputy_timer_{context_.io};
+  bool is_asking_deputy_ = false;  // The pause after its answer counts.
+  // The log's last record at `noted_at_`, and at the time before. A replica that lacks the older one lags.
+  protocol::Position noted_, overdue_;
+  protocol::Time noted_at_ = protocol::kLongAgo;
 };
 
 }  // namespace gracetree::cluster

@@ -20,6 +20,7 @@ enum class Service : std::uint8_t {
   kRoster,
   kSummary,
   kFlushTime,
+  kProposal,
 };
 
 class Requests {

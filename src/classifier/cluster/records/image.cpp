@@ -193,7 +193,7 @@ void ImageNotes::take(std::vector<ImageRule>& rules) {
       return true;
     }
     counts.add(details);
-    if (deadlines && expires(details)) deadlines->push_back({details->deadline(), rule.line.key});
+    if (deadlines && expires(details)) deadlines->push_back({details->deadline(), rule.line.key, rule.bytes});
     if (has_counter(details) && counted.size() < kMaxCounters) counted.push_back(rule.line.key);
     return false;
   });

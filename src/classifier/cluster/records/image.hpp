@@ -46,6 +46,7 @@ void write_image(std::ostream& out, const Totals& totals,
 struct DueKey {
   Deadline due;
   RuleKey key;
+  std::uint32_t bytes;  // of the rule's block
 
   auto operator<=>(const DueKey&) const = default;
 };

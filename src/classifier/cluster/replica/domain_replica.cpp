@@ -113,17 +113,17 @@ class DomainReplica final : public cluster::Replica {
   std::optional<cluster::Proposal> propose(LogTime now) override {
     end_batch();
     const TableSet::Tables& tables = tables_.all();
-    std::vector<RuleKey> keys;
-    for (std::size_t tried = 0; keys.empty() && tried < tables.size(); ++tried) {
+    Expiry expiry;
+    for (std::size_t tried = 0; expiry.empty() && tried < tables.size(); ++tried) {
       auto next = tables.upper_bound(last_asked_);
       if (next == tables.end()) next = tables.begin();
       last_asked_ = next->first;
-      keys = next->second->take_expired(now, kRulesInExpiry);
+      expiry = next->second->take_expired(now);
     }
     Deadline next = kNever;
     for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
     proposal_due_ = next;
-    return propose_expiry(last_asked_, keys);
+    return expiry.proposal(last_asked_);
   }
 
   std::unique_ptr<cluster::Lookout> post_lookout(const cluster::StagedFile& file) override {

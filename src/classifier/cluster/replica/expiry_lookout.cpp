@@ -16,7 +16,11 @@ void ExpiryLookout::foresee(const cluster::Record& record) {
   for (RuleEdit& edit : edits_) {
     const RuleKey key{edit.number, edit.match.value_or(Match{})};
     fix_deadline(key.match, edit.details, record.time);
-    if (expires(edit.details.get())) queues_[conditions->table].push({edit.details->deadline(), key});
+    if (!expires(edit.details.get())) continue;
+    const std::uint32_t kept = edit.operation == Operation::kReplace ? conditions->assumed_block : 0;
+    const std::uint32_t bytes =
+        block_bytes(edit.bytes.value_or(std::max(kept, kMinRuleBytes)), edit.details.get());
+    queues_[conditions->table].push({edit.details->deadline(), key, bytes});
   }
 }
 
@@ -26,16 +30,16 @@ std::optional<cluster::Proposal> ExpiryLookout::propose(LogTime now) {
     add(switching_, *deadlines);
     loaded_ = nullptr;
   }
-  std::vector<RuleKey> keys;
-  for (std::size_t tried = 0; keys.empty() && tried < queues_.size(); ++tried) {
+  Expiry expiry;
+  for (std::size_t tried = 0; expiry.empty() && tried < queues_.size(); ++tried) {
     auto next = queues_.upper_bound(last_asked_);
     if (next == queues_.end()) next = queues_.begin();
     last_asked_ = next->first;
     Queue& queue = next->second;
-    for (; keys.size() < kRulesInExpiry && !queue.empty() && queue.top().due <= now; queue.pop())
-      keys.push_back(queue.top().key);
+    for (; !expiry.is_full() && !queue.empty() && queue.top().due <= now; queue.pop())
+      expiry.add(queue.top().key, queue.top().bytes);
   }
-  return propose_expiry(last_asked_, keys);
+  return expiry.proposal(last_asked_);
 }
 
 }  // namespace gracetree::classifier

@@ -266,13 +266,13 @@ Deadline TableReplica::next_deadline() {
   return notes().deadlines == 0 ? kNever : Deadline{};
 }
 
-std::vector<RuleKey> TableReplica::take_expired(LogTime now, std::size_t most) try {
+Expiry TableReplica::take_expired(LogTime now) try {
   Deadlines& deadlines = deadlines_ ? *deadlines_ : deadlines_.emplace(*store_, notes().deadlines);
   if (deadlines.next() > now) return {};
   begin_batch([] {});
-  std::vector<RuleKey> keys = deadlines.take_due(now, most);
+  Expiry expiry = deadlines.take_due(now);
   end_batch();
-  return keys;
+  return expiry;
 } catch (...) {
   end_batch();
   throw;

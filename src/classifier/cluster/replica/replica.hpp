@@ -67,7 +67,7 @@ class TableReplica {
     return deadlines_ ? deadlines_->entries() : std::span<const DueKey>();
   }
   // Outside a batch.
-  std::vector<RuleKey> take_expired(LogTime now, std::size_t most);
+  Expiry take_expired(LogTime now);
 
   // In replica_switch.cpp.
 

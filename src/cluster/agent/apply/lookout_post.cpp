@@ -30,11 +30,13 @@ std::jthread LookoutPost::run(std::unique_ptr<Lookout> lookout) try {
   const SignalsBlocked blocked;
   return std::jthread([this, lookout = std::move(lookout)](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "gt-lookout");
+    is_running_ = true;
     try {
       watch(*lookout, stop);
     } catch (...) {
       context_.log.warn("cannot propose a record during a switch: {}", current_failure());
     }
+    is_running_ = false;
   });
 } catch (const std::system_error&) {
   return {};

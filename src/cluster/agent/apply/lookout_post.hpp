@@ -24,6 +24,7 @@ class LookoutPost {
   /// The lookout runs until the result is dropped. For the applier's thread, while the first batch that waits
   /// is the switch. It may give no thread.
   [[nodiscard]] std::jthread run(std::unique_ptr<Lookout> lookout);
+  [[nodiscard]] bool is_running() const { return is_running_; }
 
   /// Called on the event loop, and belongs to it. False if the root cannot take the proposal yet.
   std::function<bool(const Proposal&)> on_proposal;
@@ -35,6 +36,7 @@ class LookoutPost {
   std::future<std::optional<Proposal>> offer(Proposal proposal);
 
   Context& context_;
+  std::atomic<bool> is_running_ = false;
   std::mutex mutex_;
   std::deque<protocol::Delivery> waiting_;
 };

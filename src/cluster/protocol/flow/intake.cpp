@@ -47,7 +47,10 @@ void Intake::add(Control control) {
 }
 
 bool Intake::add_own(const Record& record, Address root) {
-  if (own_ && own_->size() >= kRunBytes) return false;
+  // A run is logged whole, so one that has gathered at the cap must not outgrow it.
+  if (own_ &&
+      (own_->size() >= kRunBytes || own_->load().retired + record.retired_bytes > config_.retired_limit / 8))
+    return false;
   bytes_ -= own_ ? own_->size() : 0;
   Run& run = own_ ? *own_ : own_.emplace();
   run.member = root;
