@@ -102,7 +102,6 @@ void Machine::start_agent() {
   session_ = session_.next();
   delivered_ = replica_.point;
   passed_ = healthy_ = {};
-  ++starts_while_held_;
   const Identity identity{.name = name_,
                           .address = address_,
                           .incarnation = incarnation_,
@@ -333,9 +332,7 @@ void Machine::finish_applying() {
     auto& [end, bytes] = held_.emplace_back(batch.point().position.previous(), 0);
     batch.for_each_record([&sum = bytes](const LoggedRecord& record) { sum += record.retired_bytes; });
     held_bytes_ += bytes;
-    // A new agent cannot know what is held until it has applied one batch.
-    expect(held_bytes_ <= (1 + starts_while_held_) * world_.setup.config.retired_limit,
-           "a host's retired bytes went over the cap");
+    expect(held_bytes_ <= world_.setup.config.retired_limit, "a host's retired bytes went over the cap");
   }
   replica_ = {batch.point(), fold(replica_.digest, batch)};
   host_->applied(replica_.point.position);
@@ -360,7 +357,6 @@ void Machine::release(Position through) {
   released_ = std::max(released_, through);
   for (; !held_.empty() && held_.front().first <= through; held_.pop_front()) {
     held_bytes_ -= held_.front().second;
-    if (held_.size() == 1) starts_while_held_ = 0;
   }
 }
 

@@ -115,6 +115,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void apply(Delivery batch) override;
   void complete(Position through) override;
   void reclaim(Position through) override;
+  void pass_applied() override { start_grace_period(); }
   void state_changed(HostState state) override;
   void accepted(Sequence first, std::uint32_t count, Position position) override;
   void withdrawn() override;
@@ -197,9 +198,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   Session session_;
   Replica replica_;
   Position released_;
-  std::deque<std::pair<Position, std::uint64_t>> held_;  ///< Batches' retired bytes,
+  std::deque<std::pair<Position, std::uint64_t>> held_;  ///< Batches' retired bytes.
   std::uint64_t held_bytes_ = 0;
-  std::uint64_t starts_while_held_ = 0;  ///< and agents that have started since there were none.
   bool reading_ = false;
   Position clear_through_;  ///< The readers hold nothing that was replaced through this.
   bool leaving_ = false;

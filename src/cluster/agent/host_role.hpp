@@ -52,6 +52,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void apply(protocol::Delivery batch) override;
   void complete(protocol::Position through) override;
   void reclaim(protocol::Position through) override { applier_.complete(through); }
+  void pass_applied() override;
   [[nodiscard]] protocol::Position released() const override { return applier_.released(); }
   void state_changed(protocol::HostState state) override;
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) override;

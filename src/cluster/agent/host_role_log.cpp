@@ -70,6 +70,12 @@ void HostRole::complete(protocol::Position through) {
   applier_.complete(through);
 }
 
+// An earlier session of this agent may have passed that far, and the marks then bring no news.
+void HostRole::pass_applied() {
+  marks_.passed = {};
+  applier_.pass_applied();
+}
+
 void HostRole::accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position) {
   gateway_.submissions().accepted(first, count, position);
 }

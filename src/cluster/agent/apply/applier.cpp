@@ -85,6 +85,14 @@ void Applier::complete(protocol::Position through) {
   });
 }
 
+void Applier::pass_applied() {
+  enqueue([this] {
+    const protocol::Position applied = resume_.point().position;
+    if (applied > followed_) grace_.follow(followed_ = applied, true, false);
+    announce();
+  });
+}
+
 void Applier::propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished) {
   enqueue([this, now, finished = std::move(finished)] {
     std::optional<Proposal> proposal;

@@ -58,6 +58,8 @@ class Applier {
   /// note_following(). The next session must call stage() again.
   void note_left();
   void note_following() { has_left_ = false; }
+  /// As protocol::HostDriver::pass_applied().
+  void pass_applied();
   /// Whether a Lookout proposes in the replica's place.
   [[nodiscard]] bool has_lookout() const { return lookout_.is_running(); }
   /// As Replica::propose.

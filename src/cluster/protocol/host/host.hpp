@@ -79,6 +79,9 @@ class HostDriver : public Network {
   virtual void complete(Position /*through*/) {}
   /// This host has passed the position, and its blocks are private: free through it. It need not be in force.
   virtual void reclaim(Position /*through*/) {}
+  /// The replica has applied records that no grace period follows, under an earlier agent or by a restore.
+  /// Wait for a local one, and call Host::passed with the replica's position.
+  virtual void pass_applied() {}
   /// The furthest that this domain's replica has ever been told to free. It is ahead of the replica after the
   /// replay of a cache has failed, and no reader is admitted until the replica has passed it again.
   [[nodiscard]] virtual Position released() const { return {}; }

@@ -42,9 +42,8 @@ bool ReplicaFeed::would_gain(const LogPoint& checkpoint) const {
 
 bool ReplicaFeed::is_under_cap(const Waiting& next) const {
   if (!has_readers_ || passed_ >= next.reclaimed_through) return true;
-  // The driver starts a grace period only after a batch, so it gets one.
-  if (passed_ < uncounted_through_) return taken_.position == uncounted_through_;
-  return !next.switches && unpassed_bytes_ + next.retired <= config_.retired_limit;
+  return passed_ >= uncounted_through_ && !next.switches &&
+         unpassed_bytes_ + next.retired <= config_.retired_limit;
 }
 
 // A coordinator's driver looks past a switch that takes long, for records that the root must act on in time.
@@ -139,7 +138,14 @@ std::optional<LogPoint> ReplicaFeed::poll(PollClock& clock, std::optional<Positi
     clock.wake_by(clock.now() + Duration(1));
     return LogPoint{};
   }
-  const bool awaits_readers = has_readers_ && std::max(passed_, uncounted_through_) < applied_.position;
+  const bool awaits_count =
+      !restoring() && passed_ < uncounted_through_ && !backlog_.empty() && !is_under_cap(backlog_.front());
+  if (awaits_count && asked_to_pass_ != uncounted_through_) {
+    asked_to_pass_ = uncounted_through_;
+    driver_.pass_applied();
+  }
+  const bool awaits_readers =
+      has_readers_ && (std::max(passed_, uncounted_through_) < applied_.position || passed_ < asked_to_pass_);
   const bool only_waits = awaits_readers && unapplied_.empty();
   held_since_ = only_waits ? held_since_.value_or(clock.now()) : std::optional<Time>();
   if (is_held(clock.now())) shed_backlog();

@@ -94,6 +94,7 @@ class ReplicaFeed {
   const bool has_readers_;
   /// What the replica retired through this is not known, and is not in `unpassed_`.
   Position uncounted_through_;
+  Position asked_to_pass_;  ///< What that was at the last HostDriver::pass_applied.
   std::deque<std::pair<Position, std::uint64_t>> unpassed_;  ///< Delivered batches' ends and retired bytes.
   std::uint64_t unpassed_bytes_ = 0;
   std::optional<Time> held_since_;  ///< Since when the replica has only waited for its readers.
