@@ -7,9 +7,9 @@
 //   Agent agent(config, config.index_of("host0"), domain, replica);   // `replica` is the application's
 //   agent.run();                                                      // until another thread calls stop()
 //
-// Limits: 4,096 members, of which at most three are coordinators, and records of 8 MiB.
-// Costs: every member, coordinators too, holds a whole replica. A host that is silent holds up the frees of
-// all, until it comes back or is fenced.
+// Limits: 16,384 members, of which at most three are coordinators, and records of 8 MiB.
+// Costs: every host holds a whole replica, and a coordinator what its verdicts need. Unless `reclaim` is
+// `host`, a host that is silent holds up the frees of all, until it comes back or is fenced.
 #pragma once
 
 #include <concepts>

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "classifier/table/heap_full.hpp"
+
 namespace gracetree::classifier {
 namespace {
 
@@ -20,7 +22,8 @@ void give_zeroed_block(const Domain& domain, Slot& slot, std::size_t bytes) {
   Draft draft = processor.allocate(bytes);
   if (draft) std::memset(draft.data(), 0, bytes);
   const Status status = draft ? processor.replace(slot, std::move(draft)) : draft.status();
-  if (status != Status::ok) throw Error(fmt::format("cannot take memory for a table: {}", to_string(status)));
+  if (status != Status::ok)
+    throw_refusal(status, fmt::format("cannot take memory for a table: {}", to_string(status)));
 }
 
 bool TableName::is_valid(std::string_view name) {

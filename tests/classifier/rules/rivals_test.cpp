@@ -41,6 +41,19 @@ class Rivals : public testing::Test {
     return rules;
   }
 
+  void restart_with_less_heap_and_fill_it() {
+    config_.heap_bytes = 64 << 20;
+    config_.retired_limit_bytes = config_.heap_bytes / 4;
+    config_.save(file_);
+    ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
+    ChangeReceipt receipt;
+    for (std::uint32_t number = 1; number <= 64; ++number) {
+      receipt = clients_[0].submit({Operation::kInsert, number, host_match(number), 0, {}, kMaxRuleBytes});
+      ASSERT_TRUE(clients_[0].cluster().synchronize());
+    }
+    EXPECT_EQ(receipt.rejection, Rejection::kNoRoom) << receipt.reason;
+  }
+
   const Folder folder_;
   const std::string file_ = folder_ / "cluster.toml";
   cluster::Config config_;
@@ -83,16 +96,13 @@ TEST_F(Rivals, AClientOutlastsARestartOfTheCluster) {
 
 TEST_F(Rivals, AClientThatOutlastsALoweredHeapKeepsToTheNewRoom) {
   run_gracetree(folder_, "down --cluster " + file_);
-  config_.heap_bytes = 64 << 20;
-  config_.retired_limit_bytes = config_.heap_bytes / 4;
-  config_.save(file_);
-  ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
-  ChangeReceipt receipt;
-  for (std::uint32_t number = 1; number <= 64; ++number) {
-    receipt = clients_[0].submit({Operation::kInsert, number, host_match(number), 0, {}, kMaxRuleBytes});
-    ASSERT_TRUE(clients_[0].cluster().synchronize());
-  }
-  EXPECT_EQ(receipt.rejection, Rejection::kNoRoom);
+  restart_with_less_heap_and_fill_it();
+}
+
+TEST_F(Rivals, AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom) {
+  run_gracetree(folder_, "down --cluster " + file_);
+  ASSERT_TRUE(Domain::remove(config_.members[config_.index_of("host0")].domain));
+  restart_with_less_heap_and_fill_it();
 }
 
 // So many blocks of the largest size would take most of the cap, so the change is counted rule by rule.
@@ -122,9 +132,16 @@ TEST_F(Rivals, AClientThatOutlastsItsHostsDomainLearnsOfLargerBlocks) {
   ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
   const ChangeReceipt enlarged = RuleClient(config_, host).submit({.number = 50, .bytes = kMaxRuleBytes});
   ASSERT_TRUE(enlarged) << enlarged.reason;
-  ASSERT_EQ(clients_[0].submit(replacements).rejection, Rejection::kOutgrown);
-  const ChangeReceipt again = clients_[0].submit(replacements);
-  EXPECT_TRUE(again) << again.reason;
+  const ChangeReceipt heard = clients_[0].catch_up();
+  ASSERT_TRUE(heard) << heard.reason;
+  const ChangeReceipt receipt = clients_[0].submit(replacements);
+  EXPECT_TRUE(receipt) << receipt.reason;
+}
+
+TEST_F(Rivals, AChangeNeedsNoCallback) {
+  const RuleEdit insertion{Operation::kInsert, 1, host_match(1)};
+  clients_[0].submit({&insertion, 1}, RuleClient::Done());
+  EXPECT_EQ(settled_rules().size(), 1);
 }
 
 TEST_F(Rivals, AChangeCountsTheBlocksThatItsEarlierEditsEnlarge) {

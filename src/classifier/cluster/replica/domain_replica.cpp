@@ -3,6 +3,8 @@
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
 #include "classifier/counters/tallies.hpp"
+#include "classifier/table/heap_full.hpp"
+#include "cluster/agent/apply/replica_failure.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -40,7 +42,7 @@ class DomainReplica final : public cluster::Replica {
     }
   }
 
-  Verdict decide(const cluster::Record& record) override {
+  Verdict decide(const cluster::Record& record) override try {
     const bool alone = next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
     if (alone) begin_batch({&record, 1});
     try {
@@ -53,6 +55,8 @@ class DomainReplica final : public cluster::Replica {
       if (failed != nullptr) failed->give_back(record.position);
       throw;
     }
+  } catch (const HeapFull& shortage) {
+    throw cluster::ShortOfHeap(shortage.what());
   }
   void apply(const cluster::Record& record) override { decide(record); }
 

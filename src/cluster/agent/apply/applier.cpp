@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kFirstRetryPause = 50ms;
 constexpr std::chrono::milliseconds kLongestRetryPause = 2s;
+/// Unless frees are held, a replica has gathered its blocks and freed the old ones well within this.
+constexpr auto kLongestWaitForFrees = 700ms;
 /// What a replica prepares for so many records stays in its core's cache until it applies them.
 constexpr std::size_t kRecordsInRun = 512;
 /// Jobs that wait are run without an iteration of the loop for this long, so that they share its messages.
@@ -148,8 +150,12 @@ void Applier::run_jobs() {
 
 bool Applier::attempt(const char* what, const std::function<void()>& step) {
   std::string failure;
+  bool done = false;
   try {
     step();
+    done = true;
+  } catch (const ShortOfHeap& shortage) {
+    if (!awaits_frees()) failure = fmt::format("cannot {}: {}", what, shortage.what());
   } catch (...) {
     failure = fmt::format("cannot {}: {}", what, current_failure());
   }
@@ -158,7 +164,15 @@ bool Applier::attempt(const char* what, const std::function<void()>& step) {
   const bool is_news = std::exchange(trouble_.failure, failure) != failure;
   lock.unlock();
   if (is_news && !failure.empty() && !stop_.raised()) context_.log.warn("{}", failure);
-  return failure.empty();
+  return done;
+}
+
+// The log counts nothing that waits only for the readers of a host that is behind. So that host stops when
+// its heap is full, as it does at its cap.
+bool Applier::awaits_frees() {
+  const bool is_behind = grace_.held_for() != 0ns && grace_.passed() < reclaimable_.load();
+  if (is_behind || shortage_.record != resume_.started) shortage_ = {resume_.started, now()};
+  return now() - shortage_.since < kLongestWaitForFrees;
 }
 
 void Applier::retry_until_done(const char* what, const std::function<void()>& step) {

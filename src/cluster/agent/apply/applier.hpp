@@ -107,6 +107,8 @@ class Applier {
   void enqueue(JobQueue::Job job) { jobs_.push(std::move(job)); }
   void run_jobs();
   bool attempt(const char* what, const std::function<void()>& step);
+  /// After a shortage of heap: whether that is a wait for frees, and so no failure.
+  bool awaits_frees();
   void retry_until_done(const char* what, const std::function<void()>& step);
   void apply_now(const protocol::Delivery& batch);
   void pass_what_precedes(const protocol::LogPoint& batch_end);
@@ -175,6 +177,10 @@ class Applier {
   std::vector<bool> with_handler_;  // For each of records_.
   protocol::Position followed_;     // The last position that `grace_` was given.
   bool in_batch_ = false;           // The replica has begun one, and has not returned from ending it.
+  struct Shortage {
+    std::uint64_t record = 0;
+    protocol::Time since;  // not counting a wait for this host's readers while it is behind
+  } shortage_;
   std::vector<Pin> last_images_;
   Pin next_image_;
   Checkpoints checkpoints_;

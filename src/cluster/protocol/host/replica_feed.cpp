@@ -81,7 +81,7 @@ void ReplicaFeed::deliver(std::shared_ptr<const Batch> batch, std::uint64_t reti
     unpassed_bytes_ += retired;
   }
   disposable_ = false;
-  held_since_.reset();
+  if (unapplied_.empty()) held_since_.reset();
   taken_ = batch->point;
   if (batch->switches_to) switch_at_ = taken_.position;
   unapplied_.push_back(taken_);
@@ -146,7 +146,8 @@ std::optional<LogPoint> ReplicaFeed::poll(PollClock& clock, std::optional<Positi
   }
   const bool awaits_readers =
       has_readers_ && (std::max(passed_, uncounted_through_) < applied_.position || passed_ < asked_to_pass_);
-  const bool only_waits = awaits_readers && unapplied_.empty();
+  // Behind its readers, a replica may run out of heap before it reaches the cap.
+  const bool only_waits = awaits_readers && (unapplied_.empty() || passed_ < reclaimable_);
   held_since_ = only_waits ? held_since_.value_or(clock.now()) : std::optional<Time>();
   if (is_held(clock.now())) shed_backlog();
   if (restore_ == Restore::kWanted && unapplied_.empty() && !awaits_readers &&
@@ -165,6 +166,7 @@ std::optional<LogPoint> ReplicaFeed::poll(PollClock& clock, std::optional<Positi
 void ReplicaFeed::applied(Position position) {
   for (; !unapplied_.empty() && unapplied_.front().position <= position; unapplied_.pop_front()) {
     applied_ = unapplied_.front();
+    held_since_.reset();
   }
 }
 

@@ -47,7 +47,8 @@ class ReplicaFeed {
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
   /// Whether it has stopped applying until its own readers move.
   [[nodiscard]] bool is_held(Time now) const {
-    return held_since_ && now - *held_since_ > config_.unavailable_after && !backlog_.empty();
+    return held_since_ && now - *held_since_ > config_.unavailable_after &&
+           !(backlog_.empty() && unapplied_.empty());
   }
   /// Whether restoring this checkpoint would be quicker than applying the log up to it.
   [[nodiscard]] bool would_gain(const LogPoint& checkpoint) const;

@@ -301,7 +301,7 @@ void LookupStore::pass_on_edited() {
 void LookupStore::fail(const Result& result) {
   if (const auto next = staged()) next->abandon();
   if (in_batch_ != nullptr) refusal_ = result.status;
-  throw Error(fmt::format("this member cannot change its rules: {}", describe(result)));
+  throw_refusal(result.status, fmt::format("this member cannot change its rules: {}", describe(result)));
 }
 
 }  // namespace gracetree::classifier
