@@ -40,7 +40,7 @@ TEST(Price, TheJudgeTakesNoMoreThanWasCounted) {
 
 TEST(Price, EachEditFindsWhatTheEarlierOnesHaveGivenItsRule) {
   std::string ports = "dport 2";
-  for (int port = 4; port <= 100; port += 2) ports += "," + std::to_string(port);
+  for (int port = 4; port <= 100; port += 2) ports.append(",").append(std::to_string(port));
   const std::vector<RuleEdit> edits = {
       parse_edit("insert 2 ipv4 comment " + std::string(kMaxCommentBytes, 'x')),
       parse_edit("replace 2 " + ports),
