@@ -8,11 +8,12 @@ for.
 **Cause.** Each change carries the room that its client computed at its start. The client's own host keeps its larger domain, since the client has it
 open.
 
-**Fix.** The agent records its `heap_bytes` in the domain, and the client reads that for each change that needs room.
+**Fix.** The agent records its `heap_bytes` in the domain, and the client reads that for each change that needs room. A client whose host has a new
+incarnation takes its figures from the new domain.
 
-**Test.** `Rivals.AClientThatOutlastsALoweredHeapKeepsToTheNewRoom`.
+**Test.** `Rivals.AClientThatOutlastsALoweredHeapKeepsToTheNewRoom` and `Rivals.AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom`.
 
-**On the way.** A change that was encoded before the restart still carries the old room, and so do those of a client whose domain was removed by hand.
-Raising `heap_bytes` again mends that.
+**On the way.** A change that was submitted before the client heard of the restart still carries the old room. It has the effect that it would have had
+just before the heap was lowered. Raising `heap_bytes` again mends that.
 
-**Cost.** None on single replacements, which carry no room.
+**Cost.** Three more loads for each change. A client keeps each domain mapped that it has used.

@@ -14,6 +14,7 @@ another `/dev/shm` needs a fence.
 
 **On the way.** Refusing every load while a host is silent would stop updates to the healthy ones. Letting a stuck host skip to a later
 load would mean a restore under its readers. So a silent host whose `/dev/shm` is large enough, but full of other files, can still meet a
-switch that it cannot build. The ways out are then more memory or `host leave`.
+switch that it cannot build. The ways out are then more memory or `host leave`. The case `silent-host-with-full-shm-holds-frees` shows that, and is
+expected to fail.
 
 **Cost.** A field in a stored join, under format 3, and one on the wire. A coordinator counts its heap's blocks once for each load.

@@ -10,5 +10,4 @@
 
 **Test.** `tests/cases/classifier/one-large-rule-refuses-small-changes`.
 
-**Cost.** Such a change reads its rules first. One that names a large rule among very many small ones is still refused, and must be made in
-parts.
+**Cost.** Such a change reads its rules first. One that names a large rule among very many small ones was [fixed later](one-large-rule-refuses-change.md).

@@ -13,6 +13,7 @@ zeroed and kept live for good, and the frontier falls past them. A member that h
 and `Regions.ShareNoByteWithBlocksThatComeAndGo`.
 
 **On the way.** Making the region on every member would take a quarter of the least heap from systems with no handler. So a member
-that has none of its own, while others do, still fails there for as long as live blocks lie in the top 6 MiB of its heap.
+that has none of its own, while others do, makes it when it is needed. If live blocks lie at the top of its heap, it takes an extent anywhere
+(`Room.ARejectedHandlerIsBarredThoughABlockLiesAtTheTopOfTheHeap`). It still fails while its heap has no free run of 6 MiB.
 
 **Cost.** 4 MiB of heap on each member that has handlers.
