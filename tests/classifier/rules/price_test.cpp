@@ -63,7 +63,7 @@ TEST(Price, ExpiriesCountForTheirBlocksAndEachIsSmall) {
   for (std::uint32_t number = 1; number <= kRules; ++number) {
     RuleEdit edit = parse_edit("insert " + std::to_string(number) + " ipv4 expires-in 1s");
     edit.bytes = kLarge;
-    ASSERT_TRUE(member.change({edit}).took_effect());
+    ASSERT_TRUE(member.change({edit}, in_table(kMainTable)).took_effect());
   }
   std::uint64_t counted = 0;
   while (const auto proposal = member.replica->propose(member.time + 1s)) {
