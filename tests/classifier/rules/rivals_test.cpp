@@ -41,19 +41,6 @@ class Rivals : public testing::Test {
     return rules;
   }
 
-  void restart_with_less_heap_and_fill_it() {
-    config_.heap_bytes = 64 << 20;
-    config_.retired_limit_bytes = config_.heap_bytes / 4;
-    config_.save(file_);
-    ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
-    ChangeReceipt receipt;
-    for (std::uint32_t number = 1; number <= 64; ++number) {
-      receipt = clients_[0].submit({Operation::kInsert, number, host_match(number), 0, {}, kMaxRuleBytes});
-      ASSERT_TRUE(clients_[0].cluster().synchronize());
-    }
-    EXPECT_EQ(receipt.rejection, Rejection::kNoRoom) << receipt.reason;
-  }
-
   const Folder folder_;
   const std::string file_ = folder_ / "cluster.toml";
   cluster::Config config_;
@@ -96,13 +83,31 @@ TEST_F(Rivals, AClientOutlastsARestartOfTheCluster) {
 
 TEST_F(Rivals, AClientThatOutlastsALoweredHeapKeepsToTheNewRoom) {
   run_gracetree(folder_, "down --cluster " + file_);
-  restart_with_less_heap_and_fill_it();
+  config_.heap_bytes = 64 << 20;
+  config_.retired_limit_bytes = config_.heap_bytes / 4;
+  config_.save(file_);
+  ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
+  ChangeReceipt receipt;
+  for (std::uint32_t number = 1; number <= 64; ++number) {
+    receipt = clients_[0].submit({Operation::kInsert, number, host_match(number), 0, {}, kMaxRuleBytes});
+    ASSERT_TRUE(clients_[0].cluster().synchronize());
+  }
+  EXPECT_EQ(receipt.rejection, Rejection::kNoRoom);
 }
 
 TEST_F(Rivals, AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom) {
   run_gracetree(folder_, "down --cluster " + file_);
   ASSERT_TRUE(Domain::remove(config_.members[config_.index_of("host0")].domain));
-  restart_with_less_heap_and_fill_it();
+  config_.heap_bytes = 64 << 20;
+  config_.retired_limit_bytes = config_.heap_bytes / 4;
+  config_.save(file_);
+  const Ran up = run_gracetree(folder_, "up --cluster " + file_);
+  ASSERT_EQ(up.code, 0) << up.err;
+  const ChangeReceipt heard = clients_[0].catch_up();
+  ASSERT_TRUE(heard) << heard.reason;
+  std::vector<RuleEdit> edits = {{Operation::kInsert, 1, host_match(1)}};
+  const std::string record = clients_[0].encode(edits).update;
+  EXPECT_LT(decode_change(record, edits).value_or(kAmpleRoom).room, config_.heap_bytes);
 }
 
 // So many blocks of the largest size would take most of the cap, so the change is counted rule by rule.
