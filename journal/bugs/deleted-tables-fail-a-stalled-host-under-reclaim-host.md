@@ -2,7 +2,7 @@
 
 **Found by** a tester.
 
-**Symptom.** Under `reclaim = "host"`, tables of one rule were made and deleted beside a stalled reader. Its host reported `replica-failed`, and left its own writers without a verdict. In heaps of 16 to 64 MiB, changes of mixed sizes gave the same report for a moment, with no fault.
+**Symptom.** Under `reclaim = "host"`, tables of one rule were made and deleted beside a stalled reader. Its host reported `replica-failed`, and left its own writers without a verdict. An earlier tester saw the same report for a moment with mixed sizes in small heaps, which a later try did not repeat.
 
 **Cause.** Spans that wait for one host's grace period are not in the log's figures. A replica that needed them had to wait, and the agent took the wait for a failure.
 
