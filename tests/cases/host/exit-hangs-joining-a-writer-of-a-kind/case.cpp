@@ -33,7 +33,7 @@ int main(int, char** words) {
     if (::write(ends[1], &service.kind, sizeof(Kind)) < 0) return 2;
     service.stop = [child, end = ends[1]] { close(end), waitpid(child, nullptr, 0); };
   } else {
-    auto* thread = new std::jthread([](std::stop_token stop) {
+    auto* thread = new std::jthread([](const std::stop_token& stop) {
       while (!stop.stop_requested()) write(service.domain, service.kind, 50'000);
     });
     usleep(20'000);

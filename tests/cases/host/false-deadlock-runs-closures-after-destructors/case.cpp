@@ -11,7 +11,7 @@ struct Logger {
   std::jthread thread;
   void log() {
     std::call_once(once, [&] {
-      thread = std::jthread([](std::stop_token stop) {
+      thread = std::jthread([](const std::stop_token& stop) {
         while (!stop.stop_requested()) usleep(10'000);
         sleep(3);
       });

@@ -14,12 +14,16 @@ static void handle(int) {
   if (++interrupts % 10 != 0 || control()) own->exit_interrupt(token);
 }
 
-// A wait that follows a lost exit at once is refused, since it seems to be in a handler.
+// Goes on until 100 waits have each had a loss and ended. A wait that follows a loss at once is refused,
+// since it seems to be in a handler.
 static void repeat(const char* name, const auto& wait) {
-  for (const int end = interrupts + 3000; interrupts < end;) {
+  for (int survived = 0; survived < 100;) {
+    const int losses = interrupts / 10;
     own->quiescent();
     const Status status = wait();
-    if (status == Status::ok || status == Status::in_section) continue;
+    const bool had_loss = interrupts / 10 != losses;
+    survived += status == Status::ok && had_loss;
+    if (status == Status::ok || (status == Status::in_section && had_loss)) continue;
     std::printf("BUG: %s gave %s\n", name, to_string(status).data());
     finish(true);
   }
