@@ -5,6 +5,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/table/directory.hpp"
+#include "host/os/clock.hpp"
 #include "remote/convert.hpp"
 
 namespace gracetree::remote {
@@ -19,6 +20,8 @@ using ReadPiece = std::function<bool(v1::LoadPiece&)>;
 
 // With a vector's spare room.
 constexpr std::uint64_t kBytesOfLine = 2 * sizeof(RuleLine);
+
+class Overtaken : public std::exception {};
 
 class NoRoom : public std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -81,39 +84,58 @@ ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confi
   return {.effect = Effect::kUnknown, .reason = error.what()};  // The switch may have been on its way.
 }
 
-// The table's latest revision, if the session's caller has outlived every writer's change. Or else a refusal.
-ChangeReceipt outlived_revision(ServedHost& host, service::HostService& service, std::uint64_t session) {
-  ChangeReceipt latest = service.client().catch_up();
-  if (!latest) {
-    latest.effect = Effect::kRefused;
-    return latest;
-  }
-  if (host.sessions().has_outlived(session, service, latest.revision)) return latest;
+ChangeReceipt overtaken(Effect effect) {
   return {
-      .effect = Effect::kRefused,
+      .effect = effect,
       .reason =
           "another writer may have changed the table since this was sent, and this client cannot show that "
           "it still wants it; send it again under a new session, or upgrade the client"};
 }
 
-// As while_wanted(). A caller that cannot confirm gets a condition on the revision instead.
+// A refusal, unless the session's caller has outlived every writer's change to the table.
+ChangeReceipt check_outlived(ServedHost& host, service::HostService& service, std::uint64_t session) {
+  ChangeReceipt latest = service.client().catch_up();
+  if (!latest) latest.effect = Effect::kRefused;
+  return latest && host.sessions().first_later_change(session, service) ? overtaken(Effect::kRefused)
+                                                                        : latest;
+}
+
+// Until the host has applied each record that its agent knows of. This logs nothing, as writers may be held.
+void await_replica(Call& call, cluster::Client& agent, std::chrono::milliseconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  const cluster::Progress first = agent.status().local.progress;
+  for (auto applied = first.applied; applied < first.accepted;
+       applied = agent.status().local.progress.applied) {
+    call.require_wanted();
+    if (Clock::now() > deadline) throw cluster::Error("the server's host does not catch up");
+    gracetree::host::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+// As while_wanted(). For a caller that cannot confirm, the server does, while no other writer changes the
+// table.
 ChangeReceipt switch_for(ServedHost& host, Call& call, service::HostService& service, const v1::Scope& scope,
-                         LoadOptions options, const Confirm& confirm, const Switch& change) {
-  const bool needs_condition = !confirm && !options.if_revision && scope.session() != 0;
-  const auto deadline = Clock::now() + timeout_of(scope);
-  for (;;) {
-    if (needs_condition) {
-      ChangeReceipt outlived = outlived_revision(host, service, scope.session());
-      if (!outlived) return outlived;
-      options.if_revision = outlived.revision;
-    }
-    ChangeReceipt receipt = while_wanted(call, options, confirm, change);
-    if (!needs_condition || receipt.rejection != Rejection::kOtherRevision) {
-      host.sessions().note_answer(scope.session(), service);
-      return receipt;
-    }
-    if (Clock::now() > deadline)
-      return {.effect = Effect::kRefused, .reason = "the table keeps changing; upgrade the client"};
+                         const LoadOptions& options, const Confirm& confirm, const Switch& change) {
+  const std::uint64_t session = scope.session();
+  const bool stands_in = !confirm && !options.if_revision && session != 0;
+  if (stands_in) {
+    if (ChangeReceipt checked = check_outlived(host, service, session); !checked) return checked;
+  }
+  bool has_confirmed = false;
+  std::optional<ChangeKind> obstacle;
+  const Confirm stand_in = [&] {
+    await_replica(call, service.client().cluster(), timeout_of(scope));
+    obstacle = host.sessions().first_later_change(session, service);
+    if (obstacle) throw Overtaken();
+    has_confirmed = true;
+  };
+  try {
+    ChangeReceipt receipt = while_wanted(call, options, stands_in ? stand_in : confirm, change);
+    host.sessions().note_answer(session, service);
+    return receipt;
+  } catch (const Overtaken&) {
+    // The switch cannot follow an edit that was not confirmed. But it may be the obstacle itself.
+    return overtaken(has_confirmed && obstacle != ChangeKind::kEdits ? Effect::kUnknown : Effect::kRefused);
   }
 }
 
@@ -131,7 +153,8 @@ void confirm_after_changes(service::HostService& service, std::string_view name,
     const auto asked_at = Clock::now();
     confirm();
     const std::optional<TableVersion> after = latest();
-    if (after == before || Clock::now() - asked_at < prompt) return;
+    const bool is_same_table = before && after && before->id == after->id;
+    if (after == before || (is_same_table && Clock::now() - asked_at < prompt)) return;
     before = after;
   }
 }
@@ -214,7 +237,7 @@ v1::Receipt delete_table(ServedHost& host, Call& call, const v1::Scope& scope, c
   if (!confirm && scope.session() != 0 && scope.table() != kMainTableName &&
       TableName::is_valid(scope.table())) {
     try {
-      outlived = outlived_revision(host, *host.open(call, scope, Need::kAdminister), scope.session());
+      outlived = check_outlived(host, *host.open(call, scope, Need::kAdminister), scope.session());
     } catch (const NoTable& error) {
       outlived = {.effect = Effect::kRefused, .rejection = Rejection::kNoTable, .reason = error.what()};
     }

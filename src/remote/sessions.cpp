@@ -24,18 +24,21 @@ std::optional<std::uint64_t> Sessions::revision_at_last_answer(std::uint64_t ses
   return version != told->second.end() ? std::optional(version->revision) : std::nullopt;
 }
 
-bool Sessions::has_outlived(std::uint64_t session, service::HostService& service,
-                            std::uint64_t revision) const try {
+std::optional<ChangeKind> Sessions::first_later_change(std::uint64_t session,
+                                                       service::HostService& service) const try {
   const std::optional<std::uint64_t> told = revision_at_last_answer(session, service.table().id());
-  if (!told || *told >= revision) return told.has_value();
+  if (!told) return ChangeKind::kLoad;
+  const std::uint64_t latest = service.table().revision();
+  if (*told >= latest) return std::nullopt;
   const std::unique_ptr<RuleWatch> changes = service.client().watch(*told);
-  for (std::uint64_t seen = *told; seen < revision; ++seen) {
+  for (std::uint64_t seen = *told; seen < latest; ++seen) {
     const std::optional<WatchedChange> change = changes->next(std::chrono::seconds(1));
-    if (!change || change->kind != ChangeKind::kExpiry) return false;
+    if (!change) return ChangeKind::kLoad;
+    if (change->kind != ChangeKind::kExpiry) return change->kind;
   }
-  return true;
+  return std::nullopt;
 } catch (const WatchEnded&) {
-  return false;
+  return ChangeKind::kLoad;
 }
 
 }  // namespace gracetree::remote

@@ -23,9 +23,10 @@ class Sessions {
  public:
   // To be called before an answer is sent.
   void note_answer(std::uint64_t session, service::HostService& service);
-  // Whether nothing but expiries has changed the service's table between the session's last answer and this
-  // revision.
-  bool has_outlived(std::uint64_t session, service::HostService& service, std::uint64_t revision) const;
+  // The kind of the first change to the service's table since the session's last answer, expiries aside. One
+  // that is forgotten counts as a load.
+  std::optional<classifier::ChangeKind> first_later_change(std::uint64_t session,
+                                                           service::HostService& service) const;
 
  private:
   std::optional<std::uint64_t> revision_at_last_answer(std::uint64_t session,
