@@ -250,9 +250,10 @@ class Mirror:
 
     def keep_only(self, rules: set[str]) -> None:
         withdrawn = [number for number, rule in self.loaded.items() if rule not in rules]
-        self.edit([f"delete {number}" for number in withdrawn])
-        for number in withdrawn:  # If that failed, they expire.
+        for number in withdrawn:
             del self.loaded[number]
+        if withdrawn:  # If this fails, they expire.
+            self.edit([f"delete {number}" for number in withdrawn])
 
     def store(self, rules: list[str]) -> None:
         """The table's rules are renewed first, so that they outlast a load that is slow or refused."""
@@ -262,8 +263,6 @@ class Mirror:
             receipt = self.table.load([f"{rule} {note} expires-in {self.life}s" for rule in rules], allow_empty=True)
             if receipt.effect != "refused":
                 break
-        else:
-            self.keep_only(set(rules))
         self.loaded, self.revision = dict(enumerate(rules, 1)), self.require(receipt)
 
     def mend_refused(self, routes: list[Route]) -> None:
@@ -271,8 +270,6 @@ class Mirror:
         if time.monotonic() > self.renewed_at + self.life / 4:
             self.renew()
         tried = self.table.load([match for route in routes for match in route.matches], dry_run=True, allow_empty=True)
-        if tried.rejection == "no_room":  # They can be read, and the real load will say the same.
-            return
         if tried.rejection != "malformed":
             self.require(tried)
         elif len(routes) == 1:
@@ -285,10 +282,14 @@ class Mirror:
     def follow(self, paths: list[Json]) -> None:
         keyed = {json.dumps([path["family"], path["nlri"], fate_of(path)]): path for path in paths}
         new = {key: translate(path) for key, path in keyed.items() if key not in self.known}
-        if new:
-            self.mend_refused(list(new.values()))
-        self.known = {key: new.get(key) or self.known[key] for key in keyed}
-        self.store(rules_of(list(self.known.values())))
+        try:
+            if new:
+                self.mend_refused(list(new.values()))
+            self.known = {key: new.get(key) or self.known[key] for key in keyed}
+            self.store(rules_of(list(self.known.values())))
+        except gracetree.Unavailable:
+            self.keep_only(set(rules_of([self.known[key] for key in keyed if key in self.known])))
+            raise
 
 
 def main() -> None:

@@ -9,5 +9,6 @@
 **Fix.** It deletes the rules whose routes are gone, and renews the others.
 
 **Test.** `tests/cases/classifier/flowspec-renews-withdrawn-routes-in-a-full-heap`, which failed before.
+A first form of the fix took a route that lacked room for a readable one. A tester showed that with `flowspec-flood-leaves-an-unreadable-route-for-good`.
 
 **Cost.** None.
