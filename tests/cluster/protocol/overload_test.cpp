@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/protocol/wire/messages.hpp"
 #include "harness/sim/machine.hpp"
 #include "harness/sim/store.hpp"
 
@@ -191,6 +192,52 @@ TEST_F(ProtocolOverload, WhatALongStallKeepsFromBeingSentIsRefusedWithinASecond)
   EXPECT_LT(stalled.slowest_answer, 1s) << stalled;
   run_step(world, 3000, 2s);
   EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
+}
+
+TEST_F(ProtocolOverload, AStoreThatSuddenlyTakesLongRefusesNothingThatItCanCarry) {
+  for (const Duration commit_time : {60ms, 100ms, 120ms}) {
+    World world(slow_disk(2ms));
+    world.start();
+    EXPECT_EQ(run_step(world, 3000, 2s).refused, 0U);
+    world.setup.commit_cost = commit_time;
+    const Step step = run_step(world, 3000, 6s);
+    EXPECT_EQ(step.refused, 0U) << step;
+    EXPECT_LT(step.slowest_answer, 1s) << step;
+  }
+}
+
+TEST_F(ProtocolOverload, AStoreThatSlowsUnderAFloodKeepsItsLargeBatches) {
+  World world(slow_disk(2ms));
+  world.start();
+  run_step(world, 40'000, 2s);
+  for (; world.setup.commit_cost < 150ms; world.setup.commit_cost += 15ms) run_step(world, 40'000, 500ms);
+  for (int second = 0; second < 4; ++second) {
+    const Step step = run_step(world, 40'000, 1s);
+    EXPECT_GT(step.accepted_per_second, 400) << step;
+  }
+}
+
+// Here the root's many children, or their large sets of members, make reports a large part of what it
+// receives. So only requests are counted.
+TEST_F(ProtocolOverload, FiveSitesAndAThousandHostsSendNoRecordTwice) {
+  for (const sim::Setup& setup : {widest_fleet(5), coarse_fleet(997)}) {
+    World world(setup);
+    world.start();
+    run_step(world, kUsualRate, 1s);
+    std::uint64_t requested = 0;
+    world.drops = [&](const Frame& frame) {
+      if (is_for_coordinator(*frame) && std::holds_alternative<Requests>(from_frame(frame)))
+        requested += frame->size();
+      return false;
+    };
+    const std::uint64_t before = world.oracle.head().offset;
+    const Step step = run_step(world, kFloodRate, 3s);
+    EXPECT_LT(requested, (world.oracle.head().offset - before) * 13 / 10);
+    EXPECT_LT(step.slowest_answer, 1s) << step;
+    EXPECT_GT(step.refused, 0U);
+    EXPECT_EQ(step.epoch, 1U);
+    EXPECT_EQ(step.alerts, 0U);
+  }
 }
 
 TEST_F(ProtocolOverload, AStoreThatTakesLongOverEveryCommitGetsLargeBatches) {

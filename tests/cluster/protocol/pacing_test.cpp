@@ -64,6 +64,20 @@ TEST(QueueDeadline, LeavesTimeForAReplicaThatStaysSlow) {
   EXPECT_GT(wait_after(1, 2s), 350ms);
 }
 
+TEST(QueueDeadline, LeavesTimeForAnswersThatStaySlow) {
+  protocol::QueueDeadline deadline;
+  Time now = Time{} + 1h;
+  const auto wait_in_a_stall_after = [&](int answers, Duration each) {
+    for (; answers > 0; --answers) deadline.note_answered(each, now += each);
+    deadline.note_first(now);
+    return deadline.longest_wait(100, now, now + 1s);
+  };
+  EXPECT_EQ(wait_in_a_stall_after(100, 20ms), 950ms);
+  EXPECT_GT(wait_in_a_stall_after(1, 2s), 850ms);
+  EXPECT_LT(wait_in_a_stall_after(10, 400ms), 500ms);
+  EXPECT_EQ(wait_in_a_stall_after(100, 20ms), 950ms);
+}
+
 TEST(SendGap, FollowsQuickAnswersAndNotOneSlowOne) {
   protocol::SendGap gap;
   EXPECT_EQ(gap.among(1000, 4ms), 0us);

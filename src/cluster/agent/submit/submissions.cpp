@@ -224,7 +224,7 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
   if (admission.position == protocol::Position{}) {
     await_log(source, bundle, has_update, admission.sequence);
   } else {
-    unapplied_.emplace(admission.position, RequestRange{source, header.first, 1, has_update, now});
+    unapplied_.emplace(admission.position, RequestRange{source, header.first, 1, has_update, now, now});
   }
   return {};
 }
@@ -252,7 +252,8 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
       return;
     }
   }
-  unaccepted_.emplace_hint(unaccepted_.end(), sequence, RequestRange{source, request, 1, has_update, since});
+  unaccepted_.emplace_hint(unaccepted_.end(), sequence,
+                           RequestRange{source, request, 1, has_update, since, now()});
 }
 
 protocol::Duration Submissions::Source::longest_wait(protocol::Time now) const {
@@ -361,6 +362,7 @@ void Submissions::answer(RequestRange range, protocol::Position first) const {
   if (!source) return;
   const protocol::Time time = now();
   source->queue_deadline_.note_applied(time - range.accepted_at, time);
+  source->queue_deadline_.note_answered(time - range.taken_at, time);
   while (!source->unanswered_.empty() && source->unanswered_.front().last < range.request + range.count)
     source->unanswered_.pop_front();
   while (range.count > 0) {

@@ -97,7 +97,8 @@ class Submissions {
     std::uint64_t request = 0;
     std::uint32_t count = 0;
     bool has_updates = false;
-    protocol::Time since;  ///< When the first arrived.
+    protocol::Time since;       ///< When the first arrived.
+    protocol::Time taken_at{};  ///< By the host.
     protocol::Time accepted_at = since;
   };
   struct Taking {

@@ -121,7 +121,10 @@ void Root::note_commit(const Batch& batch, Time now) {
   ledger.apply(batch);
   if (!batch.controls.empty()) config.adopt(ledger.effective_settings());
   intake_.note_commit();
+  slowdown_.note_commit(batch, now - batch_at_, intake_.overflowed(), now);
   pacer_.note_batch(batch, now - batch_at_);
+  pacer_.make_room_for(slowdown_.bytes(), slowdown_.quickest_commit());
+  writers_.make_room_for(slowdown_.work());
   writers_.note_commit(batch, now - batch_at_, now);
   waves_.note_commit(ledger, queued_at_, batch_at_, now);
 }

@@ -12,6 +12,7 @@
 #include "cluster/protocol/coordinator/trimmer.hpp"
 #include "cluster/protocol/flow/intake.hpp"
 #include "cluster/protocol/flow/pacer.hpp"
+#include "cluster/protocol/flow/slowdown.hpp"
 #include "cluster/protocol/flow/waves.hpp"
 #include "cluster/protocol/flow/writers.hpp"
 
@@ -83,6 +84,7 @@ class Root : private RootState {
   Trimmer trimmer_;
   LoadWatch load_;
   Intake intake_;
+  Slowdown slowdown_;
   Pacer pacer_;
   Writers writers_;
   Waves waves_;

@@ -23,11 +23,16 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
     small_commit_time_ += (commit_time - small_commit_time_) / 4;
     last_small_commit_time_ = commit_time;
   }
+  // Under load no batch is small. If one of half the size took as long, the store is slow whatever it writes.
+  if (slow_commits_ > 0 && bytes < largest_slow_.bytes * 3 / 5 && commit_time > largest_slow_.took * 9 / 10)
+    small_commit_time_ = std::min(commit_time, largest_slow_.took);
+  small_commit_time_ = std::min(small_commit_time_, bytes > 2 * small ? commit_time : Duration::max());
   const bool slow = bytes > 2 * small && commit_time > config_.queue_time + 2 * small_commit_time_;
   // A disk that suddenly slows gets only one small batch, which the smoothed time barely shows.
   fills_the_store_ =
       bytes > 2 * small &&
       commit_time > config_.queue_time / 2 + 2 * std::max(small_commit_time_, last_small_commit_time_);
+  if (slow && (slow_commits_ == 0 || bytes > largest_slow_.bytes)) largest_slow_ = {bytes, commit_time};
   slow_commits_ = slow ? slow_commits_ + 1 : 0;
   const bool tree_has_room = !applied_ || batch.previous.offset < *applied_ + window() / 2;
   is_starting_ = is_starting_ && batch_bytes_ < config_.batch_bytes;
@@ -38,8 +43,7 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   } else if (!tree_has_room && large_.empty() && !batch.runs.empty() && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
   } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
-    batch_bytes_ =
-        std::min({8 * config_.batch_bytes, kMaxFrameBytes / 4, batch_bytes_ + batch_bytes_ / 4 + 1});
+    batch_bytes_ = std::min(most_batch_bytes(), batch_bytes_ + batch_bytes_ / 4 + 1);
   }
 }
 
@@ -61,11 +65,17 @@ void Pacer::note_batch(const Batch& batch, Duration commit_time) {
   bytes_per_work_ = std::min(bytes_per_work_ + (latest - bytes_per_work_) / 8, 2 * latest);
 }
 
+void Pacer::make_room_for(std::uint64_t bytes, Duration least_commit_time) {
+  small_commit_time_ = std::max(small_commit_time_, least_commit_time);
+  batch_bytes_ = std::max(batch_bytes_, std::min(2 * bytes, most_batch_bytes()));
+  least_window_ = 4 * bytes;
+}
+
 std::uint64_t Pacer::window() const {
   const auto least = static_cast<std::uint64_t>(static_cast<double>(config_.burst_work) * bytes_per_work_);
   const std::uint64_t drained = recent_.empty() ? 0 : progress_ - recent_.front().second;
-  return std::max(
-      {least, std::min(drained, config_.cache_bytes / 4), large_.empty() ? 0 : window_before_large_});
+  return std::max({least, least_window_, std::min(drained, config_.cache_bytes / 4),
+                   large_.empty() ? 0 : window_before_large_});
 }
 
 std::uint64_t Pacer::room(const LogPoint& head) const {

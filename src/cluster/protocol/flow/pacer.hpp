@@ -27,6 +27,9 @@ class Pacer {
   /// `applied` is the offset that every responsive member has reached, if there is one.
   void note_applied(std::optional<std::uint64_t> applied, Time now);
   void note_batch(const Batch& batch, Duration commit_time);
+  /// Until the next call, batches and the window have room to catch up with so many bytes for each commit.
+  /// `least_commit_time` is what a batch of any size is known to take just now.
+  void make_room_for(std::uint64_t bytes, Duration least_commit_time);
   /// Bytes that may follow `head` now. A batch may overshoot this by one run.
   [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
   /// How far the log may run ahead of the slowest member.
@@ -37,12 +40,19 @@ class Pacer {
   [[nodiscard]] std::uint64_t batch_bytes() const { return batch_bytes_; }
 
  private:
+  struct Commit {
+    std::uint64_t bytes = 0;
+    Duration took{};
+  };
   struct LargeBatch {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
   };
 
   [[nodiscard]] std::uint64_t small_batch_bytes() const { return config_.batch_bytes / 16 + 1; }
+  [[nodiscard]] std::uint64_t most_batch_bytes() const {
+    return std::min<std::uint64_t>(8 * config_.batch_bytes, kMaxFrameBytes / 4);
+  }
   void fit_batch_size(const Batch& batch, Duration commit_time);
   /// The window holds the batch in the tree and the next, so it grows only if it spans more than two commits.
   [[nodiscard]] Duration lag() const {
@@ -56,11 +66,13 @@ class Pacer {
   Duration small_commit_time_{};
   Duration last_small_commit_time_{};
   unsigned slow_commits_ = 0;  ///< In a row.
+  Commit largest_slow_;        ///< Of those.
   bool fills_the_store_ = false;
   std::optional<std::uint64_t> applied_;
   std::uint64_t progress_ = 0;                         ///< The sum of its advances.
   std::deque<std::pair<Time, std::uint64_t>> recent_;  ///< Samples of that, over lag().
   std::deque<LargeBatch> large_;                       ///< Those that are not yet applied.
+  std::uint64_t least_window_ = 0;
   std::uint64_t window_before_large_ = 0;
   std::uint64_t earned_ = 0;   ///< The writers' half, less what they have used.
   double bytes_per_work_ = 1;  ///< Of recent batches.

@@ -2,8 +2,8 @@
 //
 // - A client whose backlog is what its usual load would leave has met a slow moment. Time in which nothing
 //   moved is not counted against it, as far as the second within which a verdict is due allows.
-// - A verdict also waits for the host's replica. While that is slow, it leaves less of the second for waiting
-// here.
+// - A verdict also waits for the root, the store and the host's replica. While those are slow, they leave
+//   less of the second for waiting here.
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted.
@@ -58,6 +58,15 @@ class QueueDeadline {
     applying_ += (std::min(took, kSteadyWait) - applying_) * weight.count() / kApplyingMemory.count();
   }
 
+  /// The host has answered some of the client's records, `took` after it had taken them.
+  void note_answered(Duration took, Time now) {
+    const Duration weight =
+        std::min(now - std::exchange(answered_at_, now), took > answering_ ? kUsualGap : kAnsweringMemory);
+    // One stall says little about the next answer.
+    answering_ += (std::min(took, 2 * answering_ + kFloodWait) - answering_) * weight.count() /
+                  kAnsweringMemory.count();
+  }
+
   void note_refusal(Time now) {
     flooding_ = true;
     refused_at_ = now;
@@ -70,7 +79,8 @@ class QueueDeadline {
     const bool surging = static_cast<double>(bytes) > kSmallBacklog + 2 * usual_ * seconds(now - since);
     // The root holds records for a slow replica about as long again.
     const Duration steady = std::clamp(kSteadyWait + kFloodWait - 2 * applying_, kFloodWait, kSteadyWait);
-    return surging ? kSurgeWait : steady + std::min(stalled(now), kLongestStall);
+    const Duration left = std::max(2 * kFloodWait, kVerdictDue - 3 * answering_ / 2);
+    return surging ? kSurgeWait : std::min(steady + std::min(stalled(now), kLongestStall), left);
   }
 
   /// Whether that backlog waits on, though longest_wait() has passed.
@@ -84,6 +94,8 @@ class QueueDeadline {
  private:
   /// As long as a verdict within 1 s allows.
   static constexpr Duration kLongestWaitForLargeRuns = std::chrono::milliseconds(800);
+  static constexpr Duration kVerdictDue = std::chrono::seconds(1);
+  static constexpr Duration kAnsweringMemory = std::chrono::milliseconds(400);
   static constexpr Duration kFloodMemory = std::chrono::seconds(1);
   static constexpr Duration kApplyingMemory = std::chrono::milliseconds(700);
   /// Room comes with each commit, so this much of a gap is no stall.
@@ -94,8 +106,10 @@ class QueueDeadline {
     return stalled_ + std::max(now - moved_at_ - kUsualGap, Duration{});
   }
 
-  double usual_ = 0;     ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
-  Duration applying_{};  ///< Smoothed.
+  double usual_ = 0;      ///< Bytes that were taken promptly. It fades over a second, and so is a rate.
+  Duration applying_{};   ///< Smoothed.
+  Duration answering_{};  ///< Likewise.
+  Time answered_at_ = kLongAgo;
   Time applied_at_ = kLongAgo;
   Time measured_at_ = kLongAgo;
   Time moved_at_ = kLongAgo;

@@ -59,6 +59,7 @@ std::uint64_t Writers::next_credit(bool backlog, Time now) {
     const std::uint64_t slack = 2 * credit_ * root_.config.queue_time.count() / horizon().count();
     credit_ = std::max(credit_ + slack, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
   }
+  credit_ = std::max(credit_, least_total_credit_ / std::max<std::size_t>(1, writers_.size()));
   return credit_;
 }
 

@@ -23,6 +23,8 @@ class Writers {
   std::uint64_t next_credit(bool backlog, Time now);
   /// After the ledger has applied the batch, whose commit `took` so long.
   void note_commit(const Batch& batch, Duration took, Time now);
+  /// Until the next call, the credit has room to catch up with so much work for each commit.
+  void make_room_for(std::uint64_t work) { least_total_credit_ = 4 * work; }
   void note_complete(const LogPoint& complete);
   /// For a healthy position that is ahead of what is complete.
   void note_healthy(Position healthy);
@@ -50,6 +52,7 @@ class Writers {
   LogPoint complete_;
   LogPoint healthy_;
   std::uint64_t credit_ = 0;
+  std::uint64_t least_total_credit_ = 0;
   Duration commit_time_{};  ///< Smoothed.
   Time faded_at_ = kLongAgo;
   Time backlog_at_ = kLongAgo;
