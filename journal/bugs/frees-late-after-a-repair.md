@@ -17,3 +17,5 @@ machine, now had all of its 36 timed repairs within 2 s. That is too few to rule
 **Test** `tests/cases/members/frees-late-after-a-crowded-restart`, which is expected to fail.
 
 **Cost** None.
+
+Since [starvation is allowed for](starved-coordinators-find-no-root.md), one run of the fifteen members took 8.3 s, and lost no quorum on the way.

@@ -33,3 +33,6 @@
 - With two spinners on each core, most short trials still had refusals.
 
 **Test** `tests/cases/members/healthy-cluster-refuses-a-torrent`, which is expected to fail, shows the refusals when flushes suddenly take 0.1 s.
+
+Batches now [grow at once, and stay large](slow-store-shrinks-batches.md), and the simulator carries that load through sudden commits of 0.12 s. The case still fails: its flushes
+make commits of 0.3 s, in which 3.6 MB arrive, and a batch holds 2 MiB.

@@ -1,4 +1,4 @@
-# A load's file can crowd its own host's heartbeats out of a very slow uplink (open)
+# A load's file can crowd its own host's heartbeats out of a very slow uplink
 
 **Found by** The test of `load-refused-through-a-slow-uplink.md`.
 
@@ -6,11 +6,12 @@
 
 **Cause** Files have connections of their own. They fill the link's queue, and the lost heartbeats are sent again too late.
 
-**Fix** [Pacing files](../paced-files.md) ended the silences at 300 kbit/s, but not at 80 or 40. The likely reason is that three coordinators' handshakes and first windows alone overflow such a queue. Give small packets a queue of their own, or load through another host.
+**Fix** [Pacing files](../paced-files.md) ended the silences at 300 kbit/s. Three more changes end them at 40:
 
-**Test** `tests/cases/store/load-crowds-out-heartbeats`, which is expected to fail, and races.
+- A file's window starts at 1 KiB. On a near link it grows slowly at first, since a shaper lets its first kilobytes through at once. TLS records are no larger than the window.
+- A coordinator stays with the file's origin for as long as bytes come.
+- The other coordinators wait behind that one for as long as it gets bytes. They used to turn to the origin too.
 
-**Cost** None.
+**Test** `tests/cases/store/load-crowds-out-heartbeats`.
 
-**Tried since** Parts of the file that reach a coordinator now count as the loader's sign of life, and a handshake that advances is not dropped. At 40 kbit/s the case still fails:
-the file's connection times out, and the load is refused all the same.
+**Cost** A file takes three more round trips on a far link, and more on a near one.

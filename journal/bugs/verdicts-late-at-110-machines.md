@@ -30,3 +30,6 @@ A second attempt counted the whole time of an answer. It passed the case, but in
 **Cost** The case has 6,100 to 7,200 refusals of 21,600, where it had about 5,000.
 
 **Open** `tests/cases/members/verdicts-late-on-a-quick-host`, which is expected to fail, has one slow replica and three quick ones. On a busy machine 4% of its verdicts took 1 to 1.8 s.
+
+Since then the wait in the agent also leaves time for answers that stay slow. And a replica whose last batch took long counts as stuck only after up to 550 ms, so it keeps
+setting the pace. With five copies on four cores, both cases then passed 5 of 5, where `verdicts-late-just-over-capacity` had passed 1. Such a replica holds writers 275 ms longer if it does stop.

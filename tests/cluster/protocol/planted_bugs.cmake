@@ -104,7 +104,8 @@ plant_bug(keeps_every_client log/client_table.cpp "++spans_ > kMaxSpans" "++span
 plant_bug(waits_longer_in_each_epoch coordinator/coordinator.cpp "quiet_since_ = std::min(quiet_since_, now - patience());"
   "quiet_since_ = now - patience() + Duration(1000 * head.epoch.value);"
   "aged: a takeover" age --hosts 6 --clients 250000)
-plant_bug(never_reparents host/parent_finder.cpp "end = reach_ + 1;" "end = 1;"
+plant_bug(never_reparents host/parent_finder.cpp "attach.link = link_;"
+  "attach.link = link_; if (seated_ && rank(peer) != 0) return;"
   "a healthy host|late|updates stopped" ${drills})
 plant_bug(names_late coordinator/member_watch.cpp "missing.since + config_.name_after" "missing.since + 2 * config_.name_after"
   "late: a victim was not named" ${drills})

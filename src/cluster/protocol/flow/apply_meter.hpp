@@ -15,11 +15,13 @@ class ApplyMeter {
     const double weight = std::min(1.0, std::chrono::duration<double>(now - measured_at_) / stuck_after_);
     busy_ += weight * ((behind_ ? 1 : 0) - busy_);
     measured_at_ = now;
+    if (applied.batches != applied_batches_ && behind_) last_step_ = now - advanced_at_;
     if (applied.batches != applied_batches_ || !behind_) advanced_at_ = now;
     applied_batches_ = applied.batches;
     behind_ = applied.batches < received.batches;
     // A replica that has stopped must not stop the writers, any more than a silent host does.
-    const bool responsive = now - advanced_at_ < stuck_after_;
+    // One that is known to take long over each batch has not stopped, and would get ever longer ones.
+    const bool responsive = now - advanced_at_ < std::clamp(4 * last_step_, stuck_after_, 2 * stuck_after_);
     return {.applied = responsive ? std::optional(applied.offset) : std::nullopt,
             .applying_us = applying_.measure(received.position, applied.position, now),
             .grace_us = grace_.measure(applied.position, passed, now),
@@ -53,6 +55,7 @@ class ApplyMeter {
   std::uint64_t applied_batches_ = 0;
   bool behind_ = false;
   Time advanced_at_;
+  Duration last_step_{};
   Time measured_at_;
   double busy_ = 0;  ///< The share of recent time in which a batch was waiting.
   Stopwatch applying_;
