@@ -1,5 +1,9 @@
 #include "cluster/io/slowness.hpp"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -22,6 +26,14 @@ constexpr int kRoundTripsOfHandshake = 4;
 constexpr auto kWordLasts = 2s;
 
 }  // namespace
+
+milliseconds round_trip_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const std::chrono::microseconds quickest(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+  return std::min(std::chrono::floor<milliseconds>(quickest), kLongestRoundTrip);
+}
 
 milliseconds StarvationGauge::measure(const CoreTimes& times, milliseconds passed) {
   const CoreTimes before = std::exchange(last_, times).value_or(times);

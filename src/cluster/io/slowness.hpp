@@ -3,7 +3,7 @@
 //
 // - Starvation. Each agent asks the kernel how long its event loop waits for a core, and tells its peers. A
 //   process that is paused does not wait for one, so a pause earns nothing.
-// - Distance, which is the round trip of TCP's handshake.
+// - Distance, which is the quickest round trip that TCP has seen.
 #pragma once
 
 #include <atomic>
@@ -17,6 +17,11 @@
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
+
+inline constexpr std::chrono::milliseconds kLongestRoundTrip{2000};
+
+/// The quickest that this socket has seen, up to that limit. Zero for a Unix socket.
+std::chrono::milliseconds round_trip_of(int socket);
 
 /// Turns one thread's waits for a core into the time that its messages may be late.
 class StarvationGauge {

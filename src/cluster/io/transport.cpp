@@ -34,7 +34,6 @@ constexpr auto kRedialPause = 50ms;
 // a link recover within a second of the heal.
 constexpr auto kDialTimeout = 700ms;
 constexpr auto kUnacknowledgedTimeout = 1500ms;
-constexpr auto kLongestRoundTrip = 2000ms;
 
 constexpr auto kRivalMemory = 5s;
 
@@ -67,14 +66,6 @@ std::optional<asio::ip::address> peer_address(Connection::Socket& socket) {
   if (::getpeername(socket.native_handle(), peer.data(), &size) != 0 || peer.data()->sa_family == AF_UNIX)
     return std::nullopt;
   return peer.address();
-}
-
-/// Zero for a Unix socket.
-std::chrono::milliseconds round_trip_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::min(std::chrono::floor<std::chrono::milliseconds>(info.tcpi_rtt * 1us), kLongestRoundTrip);
 }
 
 }  // namespace
@@ -304,7 +295,8 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
   socket.set_option(tcp::no_delay(true), ignored);
   const auto source = peer_address(socket);
   if (!source) socket.set_option(asio::socket_base::send_buffer_size(kUnixBufferBytes), ignored);
-  const auto round_trip = round_trip_of(socket.native_handle());
+  const int descriptor = socket.native_handle();
+  const auto round_trip = round_trip_of(descriptor);
   const auto timeout_ms = static_cast<unsigned>((kUnacknowledgedTimeout + 4 * round_trip).count());
   ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
   const auto trust_changes = tls_.changes();
@@ -316,7 +308,7 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                                                .opened = Clock::now(),
                                                .trust_changes = trust_changes,
                                                .source = source,
-                                               .round_trip = round_trip};
+                                               .socket = descriptor};
   if (dialled) {
     slowness_.note_round_trip(*dialled, round_trip);
     peer.spared_until = peer.opened + slowness_.handshake_allowance(*dialled);
@@ -406,7 +398,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   check_home(peer, from);
   directory_.note_hearsay(from);
   if (from.id < coordinators_) shut_out_.clear();
-  slowness_.note_round_trip(from.id, peer.round_trip);
+  slowness_.note_round_trip(from.id, round_trip_of(peer.socket));
   // The first answer may take as long as the handshake did.
   peer.spared_until = Clock::now() + std::min<Clock::duration>(Clock::now() - peer.opened,
                                                                kDialTimeout + slowness_.allowance(from.id));
@@ -631,6 +623,12 @@ void Transport::drop_strangers() {
 void Transport::sweep() {
   drop_strangers();
   review_certificates();
+  // What a handshake met may have been a queue, and not distance.
+  for (const auto& [key, peer] : peers_) {
+    if (!peer.member || slowness_.round_trip(*peer.member) == 0ms) continue;
+    slowness_.note_round_trip(*peer.member,
+                              std::min(slowness_.round_trip(*peer.member), round_trip_of(peer.socket)));
+  }
   if (const auto now = Clock::now(); now - last_idle_check_ >= kIdleTimeout) {
     last_idle_check_ = now;
     std::vector<MemberId> idle;

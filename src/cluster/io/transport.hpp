@@ -119,7 +119,7 @@ class Transport {
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
     std::optional<asio::ip::address> source;
     Clock::time_point spared_until{};  ///< By reset().
-    std::chrono::milliseconds round_trip{};
+    int socket = -1;                   // The connection owns it.
   };
 
   void dial(MemberId to, std::chrono::milliseconds pause);
