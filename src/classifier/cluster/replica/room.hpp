@@ -22,7 +22,8 @@ inline constexpr std::uint64_t kSmallestTable = 8 * kRoomUnit;
 class RoomLimits {
  public:
   RoomLimits(const Domain& domain, const cluster::Config& config)
-      : heap_(std::min<std::uint64_t>(config.heap_bytes, domain.counters().heap_bytes)),
+      : heap_(domain.counters().heap_bytes),
+        heap_in_file_(config.heap_bytes),
         cap_(config.retired_limit_bytes),
         agent_(cluster::ResumeState::find(domain)) {
     // A coordinator has that region beside its heap.
@@ -60,12 +61,13 @@ class RoomLimits {
 
  private:
   // A domain that is in use outlasts a restart with a lower heap_bytes, and the other members' do not.
+  // The agent's word counts, since this process may have read the file before the heap was raised.
   std::uint64_t heap_now() const {
-    const std::uint64_t lowered = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
-    return lowered != 0 ? std::min(heap_, lowered) : heap_;
+    const std::uint64_t told = agent_ != nullptr ? agent_->heap_bytes.load(std::memory_order_relaxed) : 0;
+    return std::min(heap_, told != 0 ? told : heap_in_file_);
   }
 
-  std::uint64_t heap_, cap_;
+  std::uint64_t heap_, heap_in_file_, cap_;
   std::uint64_t regions_ = 3 * kExtentUnitBytes;
   const cluster::ResumeState* agent_;
 };
