@@ -82,9 +82,9 @@ class Writer {
   // The choice makes no difference: with either, the totals are exact wherever the writer is killed.
   enum class Company : std::uint8_t { kShared, kOnlyInserter };
 
-  // The processor is the calling thread's, in the table's domain.
-  Writer(const Table& table, Processor& processor, Company /*company*/ = Company::kShared)
-      : table_(table), processor_(processor) {}
+  // The processor is the calling thread's, in the table's domain. Throws Error for a table that `gracetree
+  // agent` keeps, which only a RuleClient may change.
+  Writer(const Table& table, Processor& processor, Company company = Company::kShared);
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
   ~Writer();

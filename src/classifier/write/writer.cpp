@@ -70,6 +70,15 @@ std::string_view describe(const Result& result) {
 }
 
 // What is left after this is retired by the next change of any writer.
+Writer::Writer(const Table& table, Processor& processor, Company /*company*/)
+    : table_(table), processor_(processor) {
+  const Domain& domain = table.domain();
+  if (domain.membership().state == Membership::State::standalone) return;
+  if (const auto owner = domain.owner(); owner && owner->application == "classifier")
+    throw Error("the table of domain " + std::string(domain.name()) +
+                " is a cluster's; change it with a RuleClient");
+}
+
 Writer::~Writer() {
   for (int tries = 0;
        unsettled_ && tries < 1000 && settle() == Status::over_limit && !processor_.in_section(); ++tries) {
