@@ -28,7 +28,7 @@ class NoRoom : public std::runtime_error {
 };
 
 // `piece` is the first. The text goes through a file in memory, so that it is read as any rule file is.
-std::vector<RuleLine> receive_rules(const cluster::Config& config, Call& call, v1::LoadPiece piece,
+std::vector<RuleLine> receive_rules(std::uint64_t heap_bytes, Call& call, v1::LoadPiece piece,
                                     const ReadPiece& read) {
   const std::uint32_t step = std::max(piece.options().step(), 1U);
   const std::chrono::milliseconds timeout = timeout_of(piece.options().scope());
@@ -38,10 +38,10 @@ std::vector<RuleLine> receive_rules(const cluster::Config& config, Call& call, v
   for (;;) {
     const std::string& text = piece.text();
     bytes += text.size();
-    if (bytes > memory_for_rules(config)) {
+    if (bytes > memory_for_rules(heap_bytes)) {
       throw NoRoom(
           fmt::format("this server takes a rule file of up to {} MB; raise heap_bytes in the cluster file",
-                      memory_for_rules(config) / 1'000'000));
+                      memory_for_rules(heap_bytes) / 1'000'000));
     }
     call.require_wanted();
     call.hold_memory(bytes, timeout);
@@ -56,7 +56,7 @@ std::vector<RuleLine> receive_rules(const cluster::Config& config, Call& call, v
   const std::string path = fmt::format("/proc/self/fd/{}", fileno(file.get()));
   try {
     return read_rule_file(path, step, [&](std::uint64_t rules) {
-      if (rules * kMinRuleBytes > config.heap_bytes)
+      if (rules * kMinRuleBytes > heap_bytes)
         throw NoRoom("the rules are larger than the host's heap; raise heap_bytes in the cluster file");
       call.require_wanted();
       call.hold_memory(bytes + rules * kBytesOfLine, timeout);  // The text's share stays, for the details.
@@ -177,7 +177,7 @@ v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first,
   v1::Loaded out;
   std::vector<RuleLine> lines;
   try {
-    lines = receive_rules(host.config(), call, first, read);
+    lines = receive_rules(host.heap_bytes(), call, first, read);
   } catch (const NoRoom& error) {
     fill(*out.mutable_receipt(),
          {.effect = Effect::kRefused, .rejection = Rejection::kNoRoom, .reason = error.what()});

@@ -93,7 +93,7 @@ void serve(const Serving& serving) {
   const Limits limits = raise_limits();
   Callers callers(config, index);
   ServedHost host(config, index, callers);
-  MemoryBudget memory(memory_for_rules(config));
+  MemoryBudget memory(memory_for_rules(config.heap_bytes));
   Sockets sockets(limits.connections);
   Calls calls(callers, sockets, memory, limits.calls);
   Calls heartbeats(callers, sockets, memory, limits.calls);

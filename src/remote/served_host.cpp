@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
 
 namespace gracetree::remote {
 namespace {
@@ -139,9 +140,21 @@ cluster::Session ServedHost::open_agent(const Call& call, const v1::Scope& scope
   return {config_, host_, {.timeout = timeout_of(scope), .stop = &stop}};
 }
 
+Domain ServedHost::open_domain() const {
+  return Domain::open(config_.members[host_].domain,
+                      {.create = false, .housekeeping = false, .log_reports = false});
+}
+
+std::uint64_t ServedHost::heap_bytes() const try {
+  const Domain domain = open_domain();
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain);
+  return std::max<std::uint64_t>(config_.heap_bytes, agent != nullptr ? agent->heap_bytes.load() : 0);
+} catch (const std::exception&) {
+  return config_.heap_bytes;
+}
+
 bool ServedHost::is_fresh() const try {
-  const cluster::Staleness staleness(Domain::open(
-      config_.members[host_].domain, {.create = false, .housekeeping = false, .log_reports = false}));
+  const cluster::Staleness staleness(open_domain());
   return staleness.get().value_or(kFresh) < kFresh;
 } catch (const std::exception&) {
   return false;

@@ -15,8 +15,8 @@ enum class Need : std::uint8_t { kRead, kWriteAny, kWrite, kAdminister };
 classifier::RuleScope admit(const Call& call, const v1::Scope& scope, Need need);
 std::chrono::milliseconds timeout_of(const v1::Scope& scope);
 // The limit of the server's MemoryBudget, and of a load's text.
-inline std::uint64_t memory_for_rules(const cluster::Config& config) {
-  return std::max<std::uint64_t>(config.heap_bytes, 1 << 30);
+inline std::uint64_t memory_for_rules(std::uint64_t heap_bytes) {
+  return std::max<std::uint64_t>(heap_bytes, 1 << 30);
 }
 // At most about what a copy of the table takes, with the text that is printed from it at a time.
 std::uint64_t memory_of_listing(const classifier::Table& table);
@@ -29,7 +29,8 @@ class ServedHost {
   ServedHost(const cluster::Config& config, cluster::MemberIndex host, Callers& callers)
       : config_(config), host_(host), callers_(callers) {}
 
-  const cluster::Config& config() const { return config_; }
+  // The heap may have been raised since the server read its cluster file.
+  std::uint64_t heap_bytes() const;
   Sessions& sessions() { return sessions_; }
 
   // These three admit the call. The table is the one of the scope's id, or else the one that has its name
@@ -65,6 +66,7 @@ class ServedHost {
   Service connect(Call& call, const classifier::RuleScope& scope, std::optional<classifier::TableId> id,
                   std::chrono::milliseconds timeout);
   std::optional<Connection> take_unused(const Key& key);
+  Domain open_domain() const;
   bool is_fresh() const;
 
   const cluster::Config& config_;
