@@ -36,7 +36,7 @@ class Witness final : public cluster::Replica {
     return verdict;
   }
   void advance_to(std::istream& in, Position position) override {
-    Entry{"gap"};
+    Entry("gap")("position", position);
     stock_->advance_to(in, position);
   }
 
