@@ -187,7 +187,7 @@ class Replica {
   [[nodiscard]] virtual LogTime proposal_due() const { return LogTime::max(); }
   /// Called on the root from that time on, between batches. The record may be lost, or logged after others
   /// that this replica has not seen. So it must carry its conditions, and be proposed again while it is due.
-  /// While the root's replica lags, it is also called on another member, with the root's time, due or not.
+  /// While the root's replica lags, it is also called on another member, by the root's clock.
   virtual std::optional<Proposal> propose(LogTime /*now*/) { return std::nullopt; }
   /// Called on coordinators when the switch is the next record. The result is dropped before decide() gets
   /// that record. With none, proposals wait for the switch.

@@ -103,8 +103,10 @@ TEST_F(Rivals, AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom) {
   config_.save(file_);
   const Ran up = run_gracetree(folder_, "up --cluster " + file_);
   ASSERT_EQ(up.code, 0) << up.err;
-  const ChangeReceipt heard = clients_[0].catch_up();
-  ASSERT_TRUE(heard) << heard.reason;
+  std::vector<RuleLine> lines;
+  for (std::uint32_t number = 1; number <= 64; ++number) lines.push_back({{number, host_match(number)}});
+  const ChangeReceipt loaded = clients_[0].load(lines, {.rule_bytes = kMaxRuleBytes});
+  EXPECT_EQ(loaded.rejection, Rejection::kNoRoom) << loaded.reason;
   std::vector<RuleEdit> edits = {{Operation::kInsert, 1, host_match(1)}};
   const std::string record = clients_[0].encode(edits).update;
   EXPECT_LT(decode_change(record, edits).value_or(kAmpleRoom).room, config_.heap_bytes);
@@ -137,8 +139,9 @@ TEST_F(Rivals, AClientThatOutlastsItsHostsDomainLearnsOfLargerBlocks) {
   ASSERT_EQ(run_gracetree(folder_, "up --cluster " + file_).code, 0);
   const ChangeReceipt enlarged = RuleClient(config_, host).submit({.number = 50, .bytes = kMaxRuleBytes});
   ASSERT_TRUE(enlarged) << enlarged.reason;
-  const ChangeReceipt heard = clients_[0].catch_up();
-  ASSERT_TRUE(heard) << heard.reason;
+  // The client may have heard of the new domain by now.
+  const ChangeReceipt first = clients_[0].submit(replacements);
+  ASSERT_TRUE(first || first.rejection == Rejection::kOutgrown) << first.reason;
   const ChangeReceipt receipt = clients_[0].submit(replacements);
   EXPECT_TRUE(receipt) << receipt.reason;
 }

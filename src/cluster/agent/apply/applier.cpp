@@ -98,7 +98,7 @@ void Applier::pass_applied() {
 void Applier::propose(LogTime now, std::function<void(const std::optional<Proposal>&)> finished) {
   enqueue([this, now, finished = std::move(finished)] {
     std::optional<Proposal> proposal;
-    if (resume_.restoring == 0 && resume_.started == resume_.finished)
+    if (resume_.restoring == 0 && resume_.started == resume_.finished && replica_.proposal_due() <= now)
       attempt("propose a record", [&] { proposal = replica_.propose(now); });
     asio::post(context_.io, [finished, proposal = std::move(proposal)] { finished(proposal); });
   });

@@ -58,7 +58,8 @@ bool ReplicaFeed::can_deliver(const Waiting& next) const {
 
 void ReplicaFeed::reclaim() {
   const Position through = std::min(reclaimable_, has_readers_ ? passed_ : in_hand());
-  if (through <= reclaimed_ || restoring()) return;
+  // A restore waits for the batches that the driver has, and those may be waiting for these frees.
+  if (through <= reclaimed_ || (restoring() && unapplied_.empty())) return;
   reclaimed_ = through;
   driver_.reclaim(through);
 }
