@@ -142,9 +142,16 @@ class Agent::Impl {
     const protocol::Frame frame = message.share();
     const bool sound = coordinator_ && protocol::is_for_coordinator(*frame)
                            ? coordinator_->machine().receive(from, frame, now())
-                           : host_.receive(from, frame);
+                           : doubts_the_log() || host_.receive(from, frame);
     poll_soon();
     if (!sound) throw Malformed("a message that does not decode");
+  }
+
+  // The others may have begun a log on empty disks. Only the store can tell, and a new replica that had
+  // followed that log would later count as a copy of lost changes.
+  bool doubts_the_log() {
+    awaits_store_ = awaits_store_ && coordinator_ && !coordinator_->is_serving();
+    return awaits_store_;
   }
 
   void arriving(MemberIndex peer) {
@@ -286,6 +293,7 @@ class Agent::Impl {
   Transport transport_;
   Requests requests_{io_, transport_};
   DomainClaim claim_;
+  bool awaits_store_ = folder_.identity().lineage != 0 && claim_.resume.point().batches == 0;
   Verdicts verdicts_;
   Context context_;
   Gateway gateway_;

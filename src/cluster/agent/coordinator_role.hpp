@@ -24,6 +24,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void tick();
   /// As of the last tick. `awaits_checkpoint` is the checkpointer's.
   void describe(NodeStatus& status, bool awaits_checkpoint) const;
+  [[nodiscard]] bool is_serving() const { return status_.is_root || store_->health().serving; }
   [[nodiscard]] std::string find_vanished_file() const { return store_->find_vanished_file(); }
 
  private:
