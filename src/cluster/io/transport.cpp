@@ -27,6 +27,8 @@ constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
 constexpr auto kGreetingTimeout = 10s;
 constexpr auto kSweepPeriod = 1s;
+// It counts for the link and again for the name, and a silent host must still be named within 2 s.
+constexpr auto kMostForStarvedHost = 200ms;
 constexpr auto kIdleTimeout = 10s;
 constexpr auto kRedialPause = 50ms;
 
@@ -357,8 +359,11 @@ void Transport::receive(Peer& peer, Frame frame) {
   if (channel == Channel::kIntroduction) return directory_.note_hearsay(Greeting::decode(frame.body).from);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
-  if (channel == Channel::kStarved)
-    return slowness_.note_starvation(*peer.member, take<std::uint32_t>(frame.body) * 1ms);
+  if (channel == Channel::kStarved) {
+    const std::chrono::milliseconds asked(take<std::uint32_t>(frame.body));
+    const bool is_host = *peer.member >= coordinators_;
+    return slowness_.note_starvation(*peer.member, is_host ? std::min(asked, kMostForStarvedHost) : asked);
+  }
   if (channel == Channel::kGreeting || channel > Channel::kReply)
     throw Malformed("a frame of an unknown type");
   if (!link_up(*peer.member)) return;
