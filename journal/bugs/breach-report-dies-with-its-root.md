@@ -12,4 +12,4 @@
 
 **Cost** A fenced agent exits about 0.1 s later.
 
-**Limit** The agent still gives up after 5.5 s with no root. The breach is then only in the agents' logs.
+**Longer outages** Once a root has said that the breach is uncommitted, the agent goes on until a log has it. `tests/cases/operator/breach-alert-may-not-fire` shows that.

@@ -5,7 +5,7 @@ namespace gracetree::protocol {
 
 namespace {
 
-/// How many times a fenced host tells the coordinators that it is alive, unless one has logged that.
+/// How many times a fenced host tells the coordinators that it is alive, if no root answers.
 constexpr unsigned kBreachAnnouncements = 55;
 
 }  // namespace
@@ -191,7 +191,8 @@ void HostMachine::finish(Departure why, Time now) {
 }
 
 void HostMachine::note_breach_logged(const Refuse& refuse) {
-  if (refuse.reason == Reason::kFenced && !refuse.uncommitted) breach_announcements_ = 0;
+  // A root that cannot commit may die with the news, so this host keeps it until a log does.
+  if (refuse.reason == Reason::kFenced) breach_announcements_ = refuse.uncommitted ? UINT32_MAX : 0;
 }
 
 void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
