@@ -6,7 +6,7 @@
 
 **Cause.** The log listed it under its old id too, and that one was asked as well.
 
-**Fix.** A name that has joined is asked only under the ids that it has joined with.
+**Fix.** A name that has joined is asked only under the ids that it has joined with, and one that has left under its highest.
 
 **Test.** `tests/cases/operator/host-listed-twice-after-a-restore`, which failed before.
 

@@ -1,7 +1,6 @@
 #include "cluster/agent/survey.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/ledger.hpp"
@@ -51,12 +50,13 @@ Surveyor::Surveyor(Context& context, Domain domain, const Replica& replica)
     if (ledger == nullptr)
       throw Error(context_.member().name + " has not caught up with the log, so it does not know the hosts");
     std::map<MemberId, std::string> names;
-    std::set<std::string_view> joined;
-    for (const protocol::Member& host : ledger->members()) joined.insert(host.identity.name);
-    // A host that has left keeps its counts. A log that was put back may list a member under an old id too.
+    // A host that has left keeps its counts. A log that was put back may list a name under an older id too.
+    std::map<std::string_view, MemberId> left;
     for (const auto& [id, host] : ledger->roster().hosts()) {
-      if (host.has_joined && !joined.contains(host.name)) names[id] = host.name;
+      if (host.has_joined) left[host.name] = id;
     }
+    for (const protocol::Member& host : ledger->members()) left.erase(host.identity.name);
+    for (const auto& [name, id] : left) names[id] = name;
     for (const protocol::Member& host : ledger->members()) names[host.identity.address] = host.identity.name;
     give(names);
   };
