@@ -53,7 +53,7 @@ The frame parser, the lone log's large records and `down` were not timed.
 - After a huge change of like rules, lookups use the index until the next plan. A table whose plan passes the limit on memory stays uncompiled.
 - Before a remote load's switch, writers are held for one round trip to its client. A server takes fewer than 1,000 calls under a hard limit of 10,160 open files.
 - A static destructor that polls for closures without a barrier now waits for good. One that blocks gets them after 2 s.
-- A starved member that dies is dropped, named or replaced up to 6 s later for each step. So is any member while the root is starved, and for 12 s after. A round trip over 250 ms adds twice the excess to that link's timeouts.
+- A starved coordinator that dies is dropped or replaced up to 6 s later for each step. So is any member while the root is starved, and for 12 s after. A round trip over 250 ms adds twice the excess to that link's timeouts.
 - A file's first window is 1 KiB, not 8, so a transfer takes three more round trips. Making or deleting a table through a server takes one more.
 - A 0.6.0 client's load, rollback or deletion is refused beside other writers of that table.
 - A full heap is reported 0.7 s later.

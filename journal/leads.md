@@ -48,5 +48,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Remote | An old client's `CreateTable`, and a delayed `AddHosts`, may outlive the caller |
 | Input | `comment ""#7"" dst 1.1.1.1` is read as an empty comment and a remark |
 | Checks | The simulator treats a cache that is the last copy as a failure, and the agent never sets `HostStart::history` |
+| Checks | The recorded history does not check the causes `NONE`, `OUTGROWN` and `SESSION_ENDED`, or compare interrupted replays. A forgery that lacks material only prints |
+| Stores | Beside a coordinator whose disk hangs, small loads take about 6.5 s, since hosts go on asking it. An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |

@@ -1,5 +1,7 @@
 #include "cluster/protocol/host/checkpoint_policy.hpp"
 
+#include <numeric>
+
 namespace gracetree::protocol {
 namespace {
 
@@ -95,7 +97,10 @@ bool CheckpointPolicy::should_write(const CheckpointerNews& own, const Ledger& l
     return false;
   }
   if (!due_since_) due_since_ = now;
-  const Duration delay = any_writing ? kLongestWrite : 2 * rank * config_.link_timeout;
+  // A writer whose disk hangs is waited for only until half of the log's remaining room has gone.
+  const std::uint64_t tail = applied.offset - own.newest.value_or(CheckpointFile{}).point.offset;
+  const bool can_wait = tail < std::midpoint(config_.checkpoint_bytes, config_.log_limit);
+  const Duration delay = any_writing && can_wait ? kLongestWrite : 2 * rank * config_.link_timeout;
   const bool pauses = now - started_at_ < config_.link_timeout &&
                       applied.offset < started_offset_ + config_.log_limit / kPausesInLog;
   if (now - *due_since_ < delay || pauses) return false;
