@@ -6,8 +6,8 @@
 
 **Cause.** `gracetree_open` always created the domain, with the default sizes, and C had no other call.
 
-**Fix.** A domain with a member's generated name is created only as a member's. `gracetree_open_existing` serves those that are named by hand.
+**Fix.** `gracetree_open` creates no domain with a member's generated name. `Domain::open` still does, since a program's own agent may call it. `gracetree_open_existing` serves those that are named by hand.
 
 **Test.** `tests/cases/members/c-reader-before-its-agent-keeps-the-host-down`.
 
-**Cost.** No ordinary domain can be made in `/dev/shm` with a name such as `host0-5f3a09c1`.
+**Cost.** From C, no domain can be made in `/dev/shm` with a name such as `host0-5f3a09c1`.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "api/c_handles.hpp"
+#include "host/segment/segment.hpp"
 
 struct gracetree_domain {
   gracetree::Domain domain;
@@ -124,9 +125,13 @@ const char* gracetree_last_error(void) { return last_error.data(); }
 
 gracetree_domain* gracetree_open(const char* name, const gracetree_options* options) {
   return or_zero([&] {
-    const Options converted = options == nullptr ? Options{} : from_c(*options);
-    return new gracetree_domain{name == nullptr ? Domain::anonymous(converted)
-                                                : Domain::open(name, converted)};
+    Options converted = options == nullptr ? Options{} : from_c(*options);
+    if (name == nullptr) return new gracetree_domain{Domain::anonymous(converted)};
+    // Only a member's agent knows its domain's sizes, and no agent is written in C.
+    std::error_code no_such_folder;
+    converted.create = !host::Segment::is_named_as_member(name) ||
+                       !std::filesystem::equivalent(converted.directory, kDefaultDirectory, no_such_folder);
+    return new gracetree_domain{Domain::open(name, converted)};
   });
 }
 

@@ -126,12 +126,6 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
   if (file_.get() < 0) {
     if (errno != ENOENT) throw_errno("cannot open " + path.string(), errno);
     if (!options.create || vouched) throw Error("there is no domain at " + path.string());
-    // Only the agent knows the domain's sizes.
-    std::error_code no_such_folder;
-    if (options.membership.state == Membership::State::standalone && is_named_as_member(name_of(path)) &&
-        std::filesystem::equivalent(directory_, kDefaultDirectory, no_such_folder))
-      throw Error("there is no domain at " + path.string() +
-                  ", and one that is named as a cluster's member is made by its agent");
     return Found::none;
   }
   const struct stat status = file_.examine(path);
