@@ -101,6 +101,11 @@ class AtEachStep : public ::testing::TestWithParam<std::tuple<const char*, Blow>
     Child neighbour([&] { work(name.get(), false, false, 1); });
     Child victim([&] {
       set_trap(step, skips, blow == Blow::kill ? SIGKILL : SIGSTOP);
+      if (std::string_view(step).starts_with("survey.")) {
+        const Domain own = Domain::open(name.get(), role(false));
+        const Processor seen(own, "surveyor");
+        for (int i = 0; i <= skips; ++i) EXPECT_FALSE(own.snapshot().processors.empty());
+      }
       work(name.get(), true, true, 2);
     });
     const bool adopting = std::strncmp(step, "adopt.", 6) == 0 || std::strncmp(step, "death.", 6) == 0;
