@@ -42,6 +42,23 @@ Both series show a cost of about a tenth in going offline and online, and in rem
 
 The frame parser, the lone log's large records and `down` were not timed.
 
+A third series timed b4496c3f. The waits were 9.8, 1.8 and 6.1 s, and 7.1, 1.1 and 4.4 s. Lookups in the nested set were slower in every run, by about a sixth; the cause is not known.
+
+| Path | Figure | 0.6.0 | b4496c3f |
+|---|---|---|---|
+| Durable job | p50 until in force, ms | 3.9, 2.4, 3.4 | 3.3, 2.2, 2.8 |
+| | p99 | 10.7, 9.8, 10.5 | 10.6, 6.4, 8.2 |
+| qsbr | Offline and online, ns | 33.1, 32.5, 32.8 | 37.7, 35.4, 35.9 |
+| `rcu_retire` | ns | 123, 103, 190 | 180, 186, 196 |
+| fw1_10k | M lookups/s | 39.6, 39.2, 37.1 | 25.5, 39.5, 23.8 |
+| | `rte_acl` beside it | 7.3, 8.0, 6.4 | 5.7, 8.1, 2.7 |
+| nested:10000 | M lookups/s | 4.6, 4.4, 4.4 | 3.3, 3.7, 3.7 |
+| Local | A change of 100,000 edits, s | 0.15, 0.14, 0.16 | 0.17, 0.16, 0.19 |
+| Remote | A million lookups, s | 1.29, 1.18, 1.36 | 1.34, 1.44, 1.52 |
+| Three coordinators | A waiting writer's p50, ms | 2.06, 2.10, 2.46 | 2.03, 2.08, 2.81 |
+| | A flood, M changes/s | 1.20, 1.21, 1.04 | 1.14, 1.14, 0.79 |
+| | 100 changes of 0.8 MB, s | 1.84, 1.75, 2.00 | 1.80, 1.97, 2.70 |
+
 ## Availability
 
 - **A crashed host's reboot holds every free until a fence,** unless `machines_are_never_cloned` is set. The promise of 2 s gives way there to the first promise.
@@ -56,5 +73,5 @@ The frame parser, the lone log's large records and `down` were not timed.
 - A starved coordinator that dies is dropped or replaced up to 6 s later for each step. So is any member while the root is starved, and for 12 s after. A round trip over 250 ms adds twice the excess to that link's timeouts.
 - A file's first window is 1 KiB, not 8, so a transfer takes three more round trips. Making or deleting a table through a server takes one more.
 - A 0.6.0 client's load, rollback or deletion is refused beside other writers of that table.
-- A full heap is reported 0.7 s later.
+- A full heap is reported 0.7 s later. At a cap of 8 MiB, 5,000 rules of 4 KiB took 8.4 s to expire, where they took 0.2 and passed the cap.
 - Members of 0.6.0 and 0.7.0 do not talk to each other.

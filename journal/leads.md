@@ -43,7 +43,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Host | Past 64 cores, a first use on a stack of 16 KiB still calls hwloc. A chain of three helpers, each waiting for a newer, may still starve the fork hook. A fencing program's children outlive a SIGKILL of the agent |
 | Protocol | Five clusters that were started at once on one crowded core had no quorum after 50 s. Throttling the root's link under large changes usually deposed it |
 | Protocol | Once, on a crowded machine, a takeover just after the standbys had rejoined etcd took 6 s. Try `FAULTS='power-loss-everywhere long-root-from-standbys'` with the case `failing-disks` |
-| Protocol | At a load of about 200 on 32 cores, `HostFault.CostsOnlyTime/Wipe` failed in two builds at the same moment, each with an unasked takeover and no early or lost free. At about 110, `verdicts-late-under-flood-of-large-changes` once saw 1.4 s |
+| Protocol | At a load of about 200 on 32 cores, `HostFault.CostsOnlyTime/Wipe` failed in two builds at the same moment, each with an unasked takeover and no early or lost free. Beside other builds, it and `KillAgentsAndAWriter` later missed a bound together once more. At about 110, `verdicts-late-under-flood-of-large-changes` once saw 1.4 s |
 | Commands | A host with a full disk stays `leaving` and refuses `host join`. A host that was added again once refused its own earlier domain |
 | Remote | An old client's `CreateTable`, and a delayed `AddHosts`, may outlive the caller |
 | Input | `comment ""#7"" dst 1.1.1.1` is read as an empty comment and a remark |
