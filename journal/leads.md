@@ -16,7 +16,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | `synchronize` is refused with `kRetiredLimit` behind its own client's waiting record. With standard input or output closed, `rules apply` may use one of the client's descriptors. The rule client's C interface was only read |
 | Reports | A coordinator's failing replica raises no report at the root. A library client beside an agent of 0.4.0 is told no cause |
-| Commands | A revoked host's `status` blames the coordinators. A left host that is short of memory may stay `leaving` after a reboot |
+| Commands | A left host that is short of memory may stay `leaving` after a reboot |
 | Commands | A kept `revoked/` may refuse a new cluster's earlier certificates |
 | Stores | Slow disks, a join of etcd over a slow link, and SQLite's pages past the stated room |
 | Commands | The unit's new lines have not run under systemd |
@@ -46,7 +46,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Protocol | At a load of about 200 on 32 cores, `HostFault.CostsOnlyTime/Wipe` failed in two builds at the same moment, each with an unasked takeover and no early or lost free. Beside other builds, it and `KillAgentsAndAWriter` later missed a bound together once more. At about 110, `verdicts-late-under-flood-of-large-changes` once saw 1.4 s |
 | Commands | A host with a full disk stays `leaving` and refuses `host join`. A host that was added again once refused its own earlier domain |
 | Remote | An old client's `CreateTable`, and a delayed `AddHosts`, may outlive the caller |
-| Input | `comment ""#7"" dst 1.1.1.1` is read as an empty comment and a remark |
 | Checks | The simulator treats a cache that is the last copy as a failure, and the agent never sets `HostStart::history` |
 | Checks | The recorded history does not check the causes `NONE`, `OUTGROWN` and `SESSION_ENDED`, or compare interrupted replays. A forgery that lacks material only prints |
 | Stores | Beside a coordinator whose disk hangs, small loads take about 6.5 s, since hosts go on asking it. An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |

@@ -132,6 +132,9 @@ std::optional<std::string_view> Records::next_line() {
   if (!comment_.empty() && has_bare_note(text_))
     throw InputError(
         R"(this # may be part of the rule's comment; put that in double quotes, as in comment "#7")");
+  if (text_.ends_with('"') && comment_.find('"') != std::string_view::npos)
+    throw InputError(
+        R"(this # may be part of the rule's comment; within double quotes, write a quote as \")");
   if (text_.find_first_not_of(" \t") == std::string_view::npos) {
     open_lists_ += int{comment_.starts_with(kListBegins)} - int{comment_.starts_with(kListEnds)};
     return std::string_view();
