@@ -250,10 +250,8 @@ class Mirror:
 
     def keep_only(self, rules: set[str]) -> None:
         withdrawn = [number for number, rule in self.loaded.items() if rule not in rules]
-        for number in withdrawn:
-            del self.loaded[number]
-        if withdrawn:  # If this fails, they expire.
-            self.edit([f"delete {number}" for number in withdrawn])
+        if withdrawn and self.edit([f"delete {number}" for number in withdrawn]):
+            self.loaded = {number: rule for number, rule in self.loaded.items() if rule in rules}
 
     def store(self, rules: list[str]) -> None:
         """The table's rules are renewed first, so that they outlast a load that is slow or refused."""

@@ -2,8 +2,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <iostream>
 #include <regex>
+#include <span>
 #include <vector>
 
 #include "cli/command.hpp"
@@ -16,13 +18,37 @@ std::vector<CommandRegistration::Add>& commands() {
   return all;
 }
 
-void read_numbers_as_decimal(CLI::App& command) {
+// CLI11 gives an option the next word even if that is an option, as it is after an unset shell variable.
+std::string check_value(const std::string& word) {
+  return word.starts_with("--") ? fmt::format("the value is missing before {:?}", word) : "";
+}
+
+void read_words_as_typed(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (type.starts_with("UINT") || type.starts_with("INT"))
       option->transform(decimal(type.find("SIZE") != std::string::npos));
+    if (option->nonpositional() && option->get_expected_min() > 0) option->check(check_value);
+    // With extra arguments, CLI11 would read a word in square brackets as a list.
+    if (option->get_positional() && option->get_allow_extra_args() && option->get_expected_max() > 1)
+      option->expected(option->get_expected_max(), option->get_expected_max())
+          ->take_all()
+          ->allow_extra_args(false);
   }
-  for (CLI::App* inner : command.get_subcommands({})) read_numbers_as_decimal(*inner);
+  for (CLI::App* inner : command.get_subcommands({})) read_words_as_typed(*inner);
+}
+
+// In CLI11's order, the last first. "--name=" gets its empty value, for CLI11 would take the next word.
+std::vector<std::string> words_of(std::span<char* const> typed) {
+  std::vector<std::string> words;
+  bool are_options = true;
+  for (const std::string_view word : typed) {
+    are_options = are_options && word != "--";
+    words.emplace_back(word);
+    if (are_options && word.starts_with("--") && word.find('=') == word.size() - 1) words.emplace_back();
+  }
+  std::ranges::reverse(words);
+  return words;
 }
 
 // Where the command is missing or misspelt, names those that there are.
@@ -75,10 +101,10 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", GRACETREE_VERSION);
   app.require_subcommand(1);
   for (const auto add : commands()) add(app);
-  read_numbers_as_decimal(app);
+  read_words_as_typed(app);
   app.failure_message(explain);
   try {
-    app.parse(argc, argv);
+    app.parse(words_of({argv + std::min(argc, 1), argv + argc}));
     if (!std::cout.flush() || std::ferror(stdout) != 0) throw std::runtime_error("cannot write the output");
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
