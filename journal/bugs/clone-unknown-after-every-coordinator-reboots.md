@@ -32,4 +32,4 @@ a true reboot on a disk that was put back from a backup would then need a fence,
 **Test** `tests/cases/members/clone-unknown-after-every-coordinator-reboots` and `fence-program-confirms-a-reboot`; `Fencing.*` and `ProofOfRestart.*`.
 
 **Cost** By default, frees no longer flow within 2 s of a crashed host's reboot: they wait for a fence. A host that leaves as it shuts down pays nothing.
-A fencing program that ignores `returned` powers off a host that has just rebooted, which then needs a fence by hand.
+A fencing program that ignores `returned` powers off a host that has just rebooted.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/members/fence-program-runs-for-an-evident-clone`.
 
-**Cost.** A program that powers off such a host leaves the fence to an operator.
+**Cost.** A program that powers off such a host is [asked again](host-that-crashes-twice-is-never-fenced.md), and then believed.

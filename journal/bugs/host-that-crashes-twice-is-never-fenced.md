@@ -1,13 +1,15 @@
-# `fence_program` is not run for a host that crashes, reboots and dies again (open)
+# `fence_program` was not run for a host that crashed, rebooted and died again
 
-**Found by** a tester of the fixes. 0.6.0 fences it.
+**Found by** a tester of the fixes, before any release had them.
 
-**Symptom.** If the second crash comes before the first incarnation is fenced, every free is held until `gracetree host fence`.
+**Symptom.** If the second crash came before the first incarnation was fenced, every free was held until `gracetree host fence`.
 
-**Cause.** A reboot [is no longer taken on trust](clone-unknown-after-every-coordinator-reboots.md), so the name has two silent incarnations.
+**Cause.** A reboot [is no longer taken on trust](clone-unknown-after-every-coordinator-reboots.md), so the name had two silent incarnations. An original and its
+clone that are both cut off look the same, and powering off one would not do.
 
-**Fix.** None that is safe. An original and its clone that are both cut off look the same. The program would power off one, and frees would pass the other's readers. `machines_are_never_cloned` avoids the state. The root's log now gives the reason and the command.
+**Fix.** The program is asked two questions in turn. With `returned` it confirms that at most one such machine runs. Then it powers that one off. Neither
+incarnation is fenced before both answers.
 
-**Test.** `tests/cases/members/host-that-crashes-twice-is-never-fenced`, marked as open.
+**Test.** `tests/cases/members/host-that-crashes-twice-is-never-fenced`, and `Fencing.AHostThatFallsSilentAgainIsChosenUnlessItIsKnownForAClone`.
 
-**Cost.** None.
+**Cost.** A program that ignores `returned` is believed, as any fence is. Beside a clone that the coordinators cannot see, its word is false.

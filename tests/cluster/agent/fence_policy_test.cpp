@@ -83,10 +83,18 @@ TEST_F(Fencing, ASharedNameIsChosenOnlyIfItsMachineSeemsToHaveRebooted) {
   EXPECT_THAT(watch(1min), ElementsAre("host1"));
 }
 
+TEST_F(Fencing, AHostThatFallsSilentAgainIsChosenUnlessItIsKnownForAClone) {
+  reboot(1);
+  reboot(2);
+  silence(4);
+  silence(5);
+  status_.members[2].cloned = true;
+  EXPECT_THAT(watch(1min), ElementsAre("host1"));
+}
+
 TEST_F(Fencing, AnEarlierIncarnationThatAnswersIsNoReturn) {
   reboot(1);
   silence(4);
-  EXPECT_THAT(watch(1min), IsEmpty());
   status_.members[1].silent_for.reset();
   EXPECT_THAT(watch(1min), IsEmpty());
 }

@@ -12,11 +12,13 @@ constexpr std::chrono::seconds kLongestBreak{1};
 
 using Namesakes = std::vector<const protocol::MemberStatus*>;
 
+bool answers(const protocol::MemberStatus* member) { return !member->silent_for; }
+
 bool seem_one_machine(const protocol::MemberStatus& member, const Namesakes& namesakes) {
   const auto has_returned = [&](const auto* other) {
-    return !other->silent_for && member.joined_at < other->joined_at;
+    return answers(other) && member.joined_at < other->joined_at;
   };
-  if (namesakes.size() > 1 && std::ranges::none_of(namesakes, has_returned)) return false;
+  if (std::ranges::any_of(namesakes, answers) && std::ranges::none_of(namesakes, has_returned)) return false;
   const auto evidence = Evidence::parse(member.identity.evidence);
   return std::ranges::all_of(namesakes, [&](const auto* other) {
     return other == &member ||
@@ -34,7 +36,6 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
   const auto may_be_chosen = [&](const protocol::MemberStatus* member) {
     return member->silent_for && seem_one_machine(*member, incarnations.at(member->identity.name));
   };
-  const auto answers = [](const protocol::MemberStatus* member) { return !member->silent_for; };
   std::size_t answering = 0;
   for (const auto& [name, namesakes] : incarnations)
     answering +=

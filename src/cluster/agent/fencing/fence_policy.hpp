@@ -5,10 +5,9 @@
 // - While most of the fleet is silent, the fault is more likely the root's, or the network's, and no silence
 //   counts. Hosts that any root has had powered off count as silent until they are back.
 // - While the log is lost nobody is chosen, since any host's memory may be the last copy.
-// - A name that two machines are known to share is never chosen, since the program could confirm the wrong
-// one.
-//   A host that seems to have rebooted is chosen while it answers, and counts as silent, since the program
-//   may power it off.
+// - A name that two machines are known to share is never chosen, since the program could confirm the
+//   wrong one. The earlier incarnation of a host that seems to have rebooted is chosen. That host counts as
+//   silent even while it answers, since the program may power it off.
 #pragma once
 
 #include <map>

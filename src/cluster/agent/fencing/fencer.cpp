@@ -18,6 +18,10 @@ std::set<std::string> listed_hosts(const Directory& directory) {
   return names;
 }
 
+bool precedes(const protocol::MemberStatus& earlier, const protocol::MemberStatus& later) {
+  return earlier.identity.name == later.identity.name && earlier.joined_at < later.joined_at;
+}
+
 }  // namespace
 
 Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
@@ -44,22 +48,28 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
         name);
   }
   for (auto& [incarnation, attempt] : attempts_)
-    follow(incarnation, attempt, std::ranges::count(due, incarnation, &protocol::Identity::incarnation) > 0);
+    follow(attempt, std::ranges::count(due, incarnation, &protocol::Identity::incarnation) > 0);
   std::erase_if(attempts_, [&](const auto& each) {
     const auto& attempt = each.second;
     if (attempt.program) return false;
     if (attempt.confirmed) return status.is_root && !members.contains(each.first);
     return Clock::now() - attempt.started > context_.logged.fence_after.load();
   });
-  for (const auto* host : due) {
-    if (!attempts_.contains(host->incarnation)) start(*host, status);
+  for (const auto& member : status.members) {
+    const auto incarnation = member.identity.incarnation;
+    if (is_gone(member, status)) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
+    if (std::ranges::count(due, &member.identity) > 0 && !attempts_.contains(incarnation))
+      start(member, status);
   }
   if (policy_.most_are_silent() && !was_holding_back) {
     context_.log.warn("most hosts are silent, so the fencing program is run for none");
   }
 }
 
-void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus& status) {
+void Fencer::start(const protocol::MemberStatus& silent, const protocol::ClusterStatus& status) {
+  const auto comes_first = [&](const auto& other) { return precedes(other, silent) && !is_confirmed(other); };
+  if (std::ranges::any_of(status.members, comes_first)) return;
+  const auto& host = silent.identity;
   const auto& config = context_.config;
   const auto running = std::count_if(attempts_.begin(), attempts_.end(),
                                      [](const auto& each) { return each.second.program.has_value(); });
@@ -85,9 +95,8 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
-  attempt.returned = std::ranges::count(status.members, host.name, [](const auto& each) {
-                       return std::string_view(each.identity.name);
-                     }) > 1;
+  attempt.returned =
+      std::ranges::any_of(status.members, [&](const auto& other) { return precedes(silent, other); });
   if (attempt.returned) arguments.emplace_back("returned");
   context_.log.warn("running the fencing program for {}", member.name);
   try {
@@ -98,7 +107,7 @@ void Fencer::start(const protocol::Identity& host, const protocol::ClusterStatus
   }
 }
 
-void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt, bool is_due) {
+void Fencer::follow(Attempt& attempt, bool is_due) {
   if (attempt.program) {
     const auto status = attempt.program->exit_status();
     if (!status && Clock::now() - attempt.started < kProgramTimeout) return;
@@ -108,11 +117,22 @@ void Fencer::follow(protocol::Incarnation incarnation, Attempt& attempt, bool is
     context_.log.warn("the fencing program {} that {} is off",
                       attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
   }
-  // A program that has powered off the machine which returned may have hit a clone, and left the original
-  // running.
   if (attempt.returned && !is_due) attempt.confirmed = false;
-  if (attempt.returned && Clock::now() - attempt.ended < kSilenceShowsWithin) return;
-  if (attempt.confirmed) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
+}
+
+bool Fencer::is_confirmed(const protocol::MemberStatus& member) const {
+  const auto attempt = attempts_.find(member.identity.incarnation);
+  return attempt != attempts_.end() && attempt->second.confirmed;
+}
+
+bool Fencer::is_gone(const protocol::MemberStatus& member, const protocol::ClusterStatus& status) const {
+  if (!is_confirmed(member)) return false;
+  const Attempt& attempt = attempts_.at(member.identity.incarnation);
+  return !attempt.returned || std::ranges::any_of(status.members, [&](const auto& later) {
+    if (!precedes(member, later)) return false;
+    if (!later.silent_for) return Clock::now() - attempt.ended >= kSilenceShowsWithin;
+    return is_confirmed(later) && !attempts_.at(later.identity.incarnation).returned;
+  });
 }
 
 }  // namespace gracetree::cluster

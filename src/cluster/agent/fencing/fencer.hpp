@@ -1,4 +1,8 @@
 // Runs the configured fencing program for hosts that stay silent, and fences those that it confirms are off.
+//
+// An incarnation that seems to have rebooted may instead have a clone. The program's word on it is only that
+// at most one such machine runs. So it is fenced once that machine is accounted for too: a later incarnation
+// still answers, or the program has since powered the host off.
 #pragma once
 
 #include <map>
@@ -28,8 +32,11 @@ class Fencer {
     Clock::time_point ended;
   };
 
-  void start(const protocol::Identity& host, const protocol::ClusterStatus& status);
-  void follow(protocol::Incarnation incarnation, Attempt& attempt, bool is_due);
+  void start(const protocol::MemberStatus& silent, const protocol::ClusterStatus& status);
+  void follow(Attempt& attempt, bool is_due);
+  [[nodiscard]] bool is_confirmed(const protocol::MemberStatus& member) const;
+  [[nodiscard]] bool is_gone(const protocol::MemberStatus& member,
+                             const protocol::ClusterStatus& status) const;
 
   Context& context_;
   protocol::Coordinator& coordinator_;
