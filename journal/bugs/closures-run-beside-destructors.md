@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/host/closures-run-beside-destructors`.
 
-**Cost.** [A destructor that waits without a barrier hangs](destructor-waits-for-closures-without-a-barrier.md).
+**Cost.** [A destructor that waited without a barrier hung](destructor-waits-for-closures-without-a-barrier.md).

@@ -1,15 +1,18 @@
-# A static destructor that waits for closures without a barrier hangs (open, if it polls)
+# A static destructor that waited for closures without a barrier hung
 
-**Found by** the author of [the fix that causes it](closures-run-beside-destructors.md).
+**Found by** the author of [the fix that caused it](closures-run-beside-destructors.md).
 
-**Symptom.** A pool's destructor waits until its deleters have run, and never returns. After 2 s a line on standard error names the cure, which is to call `barrier()` or `rcu_barrier()` there.
+**Symptom.** A pool's destructor waited until its deleters had run, and never returned. On 0.6.0 it returns after 2 s.
 
 **Cause.** No closure began during exit without a barrier.
 
-**Fix.** After 2 s of exit, closures and handlers run one at a time while all of the program's threads are in futex waits with no time limit. That covers condition variables, futures, latches and joins.
+**Fix.** Closures and handlers run once the exit seems stuck. After 2 s that means that every thread is blocked with no time limit, or that the exiting one goes
+round a loop and comes back to the same stack and registers. A loop that counts differs in those, and one that reads the clock usually leaves the reading on its
+stack. Any other wait is taken for stuck after 15 s, and any exit after 90 s.
 
-A loop that polls still hangs. `while (out != 0) sleep()` and `while (now() < end) sleep()` make the same system calls, with the same registers and stack, and a closure that ran in the second could use a destroyed object. Holding the exiting thread meanwhile does not bring those objects back. Running the pending closures before the first destructor would run them after `main`'s own objects have gone.
+**Test.** `tests/cases/host/destructor-waits-for-closures-without-a-barrier` and `destructor-blocks-until-its-closures-run`.
 
-**Test.** `tests/cases/host/destructor-blocks-until-its-closures-run`, and for the loop `destructor-waits-for-closures-without-a-barrier`, marked as open.
+**On the way.** Running the pending closures before the first destructor would run them after `main`'s own objects have gone.
 
-**Cost.** A wait with no limit that only a signal or another process would end also lets closures run.
+**Cost.** Some waits take 15 s, where 0.6.0 took 2. Up to six sleeps of a looping destructor are cut short by `SIGURG`.
+[A long wait for something else](closures-run-in-an-exit-that-waits-15-s.md) also lets closures run.

@@ -13,4 +13,4 @@ without a barrier.
 
 **On the way.** Releasing them only at the cap mended the writer, but not the other wait.
 
-**Cost.** Such an exit takes 2 s. [The other wait hangs again](destructor-waits-for-closures-without-a-barrier.md).
+**Cost.** Such an exit takes 2 s. [The other wait hung again](destructor-waits-for-closures-without-a-barrier.md).

@@ -56,7 +56,7 @@ bool exit_excuses_cap() noexcept {
 void explain_slow_exit() noexcept {
   static constinit std::atomic<bool> explained{false};
   constexpr std::string_view kText =
-      "gracetree: closures are pending at exit; a destructor that polls for them must call barrier() or "
+      "gracetree: closures are pending at exit; a destructor that waits for them should call barrier() or "
       "rcu_barrier()\n";
   if (exit_is_slow() && !explained.exchange(true))
     std::ignore = write(STDERR_FILENO, kText.data(), kText.size());

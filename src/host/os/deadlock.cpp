@@ -20,8 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kThreads = "/proc/self/task";
+constexpr std::string_view kSleeps = "\nvoluntary_ctxt_switches:";
 constexpr Duration kHoldLasts = 50ms;
-constexpr Duration kVerdictLasts = 100us;  // since a look takes far longer than most closures
 
 constinit std::array<std::atomic<pid_t>, 1024> library_threads{};
 constinit std::array<std::atomic<Instant>, 1024> held_until{};  // by the remainder of a thread's id
@@ -29,6 +29,8 @@ constinit std::array<std::atomic<Instant>, 1024> held_until{};  // by the remain
 std::atomic<Instant>& hold_of(pid_t thread) {
   return held_until[static_cast<std::size_t>(thread) % held_until.size()];
 }
+
+fs::path path_of(pid_t thread) { return fs::path(kThreads) / std::to_string(thread); }
 
 std::string status_of(const fs::path& thread) {
   std::string status;
@@ -44,13 +46,16 @@ bool is_library_thread(const fs::path& thread, const std::string& status) {
 }
 
 // Throws if the thread has ended.
-std::string sleeps_in(const std::string& status) {
-  return status.substr(status.find("\nvoluntary_ctxt_switches"));
+std::string sleeps_in(const std::string& status) { return status.substr(status.find(kSleeps)); }
+
+std::ifstream system_call_of(const fs::path& thread) {
+  std::ifstream file(thread / "syscall");
+  file.imbue(std::locale::classic());
+  return file;
 }
 
 bool waits_without_limit(const fs::path& thread, bool children_are_blocked) {
-  std::ifstream file(thread / "syscall");
-  file.imbue(std::locale::classic());
+  std::ifstream file = system_call_of(thread);
   long call = 0;
   std::uint64_t word = 0, operation = 0, value = 0, limit = 0;
   if (!(file >> call >> std::hex >> word >> operation >> value >> limit)) return false;
@@ -59,14 +64,14 @@ bool waits_without_limit(const fs::path& thread, bool children_are_blocked) {
   return call == SYS_futex && limit == 0 && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET);
 }
 
-// The program's threads, with how often each has slept. Nothing if one of them can go on by itself.
+// The program's other threads, with how often each has slept. Nothing if one of them can go on by itself.
 std::optional<std::string> list_sleepers(const fs::path& first, bool children_are_blocked) {
   std::string sleepers;
   for (const fs::path& thread : fs::directory_iterator(kThreads)) {
     const std::string status = status_of(thread);
-    if (thread != first &&
-        (is_library_thread(thread, status) || status.find("\nState:\tZ") != std::string::npos ||
-         now() < hold_of(std::stoi(thread.filename())).load()))
+    if (thread == first || is_library_thread(thread, status) ||
+        status.find("\nState:\tZ") != std::string::npos ||
+        now() < hold_of(std::stoi(thread.filename())).load())
       continue;
     if (!waits_without_limit(thread, children_are_blocked)) return std::nullopt;
     sleepers += thread.string() + sleeps_in(status);
@@ -91,19 +96,35 @@ LibraryThreadMark::~LibraryThreadMark() {
 
 void note_held_at_cap() noexcept { hold_of(gettid()) = now() + kHoldLasts; }
 
+Activity activity_of(pid_t thread) {
+  const std::string status = status_of(path_of(thread));
+  if (status.find("\nState:\tR") != std::string::npos || status.find("\nState:\tD") != std::string::npos)
+    return Activity::working;
+  long call = 0;
+  system_call_of(path_of(thread)) >> call;
+  return call == SYS_clock_nanosleep || call == SYS_nanosleep ? Activity::sleeping : Activity::waiting;
+}
+
+std::uint64_t count_sleeps(pid_t thread) {
+  const std::string status = status_of(path_of(thread));
+  const std::size_t label = status.find(kSleeps);
+  return label != std::string::npos ? std::stoull(status.substr(label + kSleeps.size())) : 0;
+}
+
+bool others_are_blocked(pid_t first, bool children_are_blocked) {
+  const std::optional<std::string> sleepers = list_sleepers(path_of(first), children_are_blocked);
+  return sleepers && sleepers == list_sleepers(path_of(first), children_are_blocked);
+}
+
 bool program_is_deadlocked(pid_t first, bool children_are_blocked) noexcept try {
-  static constinit std::atomic<Instant> known_until{};
-  static constinit std::atomic<std::size_t> deadlocked_wait{0};
-  if (now() < known_until.load()) return true;
-  const fs::path path = fs::path(kThreads) / std::to_string(first);
-  if (!waits_without_limit(path, children_are_blocked)) return false;
-  const std::size_t wait = std::hash<std::string>{}(sleeps_in(status_of(path)));
-  if (wait == deadlocked_wait) {
-    known_until = now() + kVerdictLasts;
-    return true;
-  }
-  const std::optional<std::string> sleepers = list_sleepers(path, children_are_blocked);
-  if (!sleepers || sleepers != list_sleepers(path, children_are_blocked)) return false;
+  static constinit std::atomic<std::uint64_t> deadlocked_wait{0};
+  const std::uint64_t wait = count_sleeps(first);
+  const auto is_in_that_wait = [&] {
+    return waits_without_limit(path_of(first), children_are_blocked) && count_sleeps(first) == wait;
+  };
+  if (!is_in_that_wait()) return false;
+  if (wait == deadlocked_wait) return true;
+  if (!others_are_blocked(first, children_are_blocked) || !is_in_that_wait()) return false;
   deadlocked_wait = wait;
   return true;
 } catch (const std::exception&) {

@@ -7,27 +7,38 @@
 #include <utility>
 
 #include "host/os/clock.hpp"
-#include "host/os/deadlock.hpp"
+#include "host/os/exit_watch.hpp"
 
 namespace gracetree::host {
 namespace {
 
 constexpr Duration kPatience = 1s;
-constexpr Duration kSlowAfter = 2s;
 
 // Each side changes its own word and then reads the other's, so at least one sees the other.
 constinit std::atomic<bool> closed{false};
 constinit std::atomic<Instant> slow_from{Instant::max()};
-constinit std::atomic<pid_t> exiting_thread{0};
 constinit std::atomic<int> passes{0};
 constinit thread_local int own_passes = 0;
+
+// Never destroyed, since the watch is used until the process has ended.
+constinit union Lasting {
+  std::optional<ExitWatch> watch;
+
+  constexpr Lasting() : watch() {}
+  Lasting(const Lasting&) = delete;
+  Lasting& operator=(const Lasting&) = delete;
+  ~Lasting() {}  // NOLINT(modernize-use-equals-default)
+} lasting;
+constinit std::atomic<bool> watch_in_use{false};
 
 void close_gate() noexcept {
   if (closed.exchange(true)) return;
   for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
     back_off(now() - begin, kPatience);
-  exiting_thread = gettid();
-  slow_from = now() + kSlowAfter;
+  while (watch_in_use.exchange(true)) sleep_for(1ms);
+  lasting.watch.emplace();
+  watch_in_use = false;
+  slow_from = now() + kExitIsSlowAfter;
 }
 
 void open_gate() noexcept {
@@ -47,6 +58,7 @@ struct Sentinel {
   pthread_atfork(nullptr, nullptr, [] {
     open_gate();
     passes = own_passes;
+    watch_in_use = false;
   });
   watch_first_thread();
 }
@@ -80,8 +92,10 @@ ExitPass::ExitPass() noexcept {
 
 // One at a time, since the first may end the deadlock.
 bool ExitPass::ends_deadlock(bool children_are_blocked) const noexcept {
-  return exit_is_slow() && passes == own_passes &&
-         program_is_deadlocked(exiting_thread, children_are_blocked);
+  if (slow_from.load() == Instant::max() || passes != own_passes || watch_in_use.exchange(true)) return false;
+  const bool stuck = lasting.watch && lasting.watch->is_stuck(children_are_blocked);
+  watch_in_use = false;
+  return stuck;
 }
 
 ExitPass::~ExitPass() {

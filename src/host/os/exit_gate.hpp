@@ -3,9 +3,7 @@
 // The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
 // than the first calls exit(), the gate closes later: after the destructors of what was made since
 // watch_exit().
-// However long the exit lasts, the gate stays closed, since a slow destructor looks just like one that polls
-// for that code's effect. The code still runs for a barrier, or if none of the program's threads could go on
-// without it.
+// The code still runs for a barrier, or if the exit is stuck without it: see exit_watch.hpp.
 #pragma once
 
 namespace gracetree::host {

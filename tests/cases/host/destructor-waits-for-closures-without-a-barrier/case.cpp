@@ -1,0 +1,57 @@
+// A static destructor takes long, with deleters pending. They must run if it waits for them, and not
+// otherwise.
+#include "case.hpp"
+
+#include <condition_variable>
+#include <gracetree/rcu.hpp>
+
+using namespace gracetree;
+
+constexpr int kObjects = 100;
+
+struct Pool {
+  std::string way;
+  std::atomic<int> out{kObjects};
+  std::atomic<bool> flushed{false};
+  std::mutex mutex;
+  std::condition_variable unused;
+
+  void poll() {
+    std::unique_lock lock(mutex);
+    while (out != 0) {
+      if (way == "polls-yielding") {
+        std::this_thread::yield();
+      } else if (way == "polls-with-timeouts") {
+        unused.wait_for(lock, 10ms);
+      } else {
+        usleep(1000);
+      }
+    }
+  }
+
+  ~Pool() {
+    rcu_default_domain().unlock();
+    const auto end = std::chrono::steady_clock::now() + 4s;
+    if (way.starts_with("polls")) poll();
+    if (way == "counts")
+      for (int i = 0; i < 80; ++i) usleep(50'000);
+    if (way == "reads-the-clock")
+      while (std::chrono::steady_clock::now() < end) usleep(1000);
+    if (way.starts_with("awaits")) {
+      std::thread([this] { sleep(way == "awaits-a-thread" ? 4 : 25), flushed = true; }).detach();
+      while (!flushed && out != 0) usleep(1000);
+    }
+    if (way == "sleeps") std::this_thread::sleep_for(17s);
+    std::printf("%s: %d deleters ran\n", way.c_str(), kObjects - out);
+    finish(out != (way.starts_with("polls") ? 0 : kObjects));
+  }
+};
+
+int main(int, char** words) {
+  static Pool pool;
+  pool.way = words[1];
+  if (pool.way == "polls-as-another-user" && setuid(65534) != 0) set_up_failed("setuid");
+  if (pool.way == "polls-beside-a-timer") std::thread([] { sleep(1000); }).detach();
+  rcu_default_domain().lock();
+  for (int i = 0; i < kObjects; ++i) rcu_retire(new int, [](int* object) { delete object, --pool.out; });
+}
