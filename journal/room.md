@@ -25,5 +25,5 @@ blocks that a batch had retired pinned its spans, and were freed only after it. 
 that one, and their frees run. Each record then has the whole cap to itself, and the judge checks that it fits there, span by span. The same
 histories then showed a packing that stopped after its first 256 moves. None of 60 stops now.
 
-**What is left.** A replica that is short in these ways reports `replica-failed` until a grace period has passed. A client of 0.4.0 sends
+**What is left.** While frees are held, packing frees nothing, so the replica uses an [overdraft](bugs/change-waits-for-held-frees-near-the-room.md). A client of 0.4.0 sends
 records of format 3, which are judged as before.

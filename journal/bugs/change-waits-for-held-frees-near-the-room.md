@@ -1,21 +1,22 @@
-# Near both the room and the cap, a change can wait for held frees
+# Near both the room and the cap, a change waited for held frees
 
 **Found by** the suite that fills the room.
 
-**Symptom.** While frees are held, a change under the cap is accepted, and healthy members report `replica-failed` until frees flow again. They then
-apply it.
+**Symptom.** While frees were held, a change under the cap was accepted, and healthy members reported `replica-failed` until frees flowed again.
 
-**Cause.** Two things take heap that the log cannot count. A small load beside a full table takes up to 8 MiB of what is set aside for the cap, until
-the old table is freed. And replacements can spread rules of several sizes over more spans than they count for, which a member mends by moving them,
-with a grace period.
+**Cause.** Three things take heap that the log did not count. A small load beside a full table takes up to 8 MiB of what is set aside for the cap, until
+the old table is freed. Replacements can spread rules over more spans than they count for. And a heap under 1 GiB lends spans to compiled forms.
+A member mends the last two by moving rules and dropping the forms, which takes a grace period.
 
-**Fix.** For the first: a replaced table counts as [held room](deleted-tables-fill-the-heap-behind-a-stall.md), and what that takes past the room comes off the cap.
-The second has no fix.
+**Fix.** A replaced table counts as [held room](deleted-tables-fill-the-heap-behind-a-stall.md), and what that takes past the room comes off the cap.
+For the rest, a member's domain has an overdraft: as much address space again as its heap, which allocations leave alone. A record that finds the heap full twice
+has the tables packed, and may then use it until frees next flow. So may a load that can no longer be refused. What the log accepts during one hold fits in an empty heap, and so in the overdraft.
 
-**Test.** `tests/cases/classifier/change-waits-for-held-frees-near-the-room` shows the first. `fill_room.py` ends the stall
-for a change that waits.
+**Test.** The cases `change-waits-for-held-frees-near-the-room`, `scattered-rules-make-a-change-wait` and `small-heaps-forest-makes-a-change-wait`.
 
-**On the way.** Refusing the small load would take away the one way to empty a full table. Setting 8 MiB more aside would leave a heap of 32 MiB
-almost no room, and [room.md](../room.md) has why a true bound on spreading leaves none.
+**On the way.** [room.md](../room.md) has why a true bound on spreading leaves no room. Packing early loses the race with a stall that follows another at once.
+A heap that is simply larger is spread over in the same way.
 
-**Cost.** After such a load, writers are refused sooner until its frees have run.
+**Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment has twice the length, all of it a hole. During such a hold a host takes
+more memory than `heap_bytes`, but at most half of what its control group has free. A domain that is kept from an earlier release has no overdraft until it is made anew,
+nor has one that is made under `ulimit -v` or `-f`.

@@ -15,7 +15,7 @@ table that is past the room a whole cap on top. A load for a later revision is b
 `Room.LeavesSpansForASmallLoadUnderAnyCap`, `Room.OfATableThatAnEarlierReleaseLeftPastItStillBoundsAChange` and
 `Load.ForARevisionThatIsYetToComeIsBuiltBeforeItIsCalledReady`. The rollback's extra room has no test.
 
-**On the way.** A heap under 32 MiB cannot spare the spans, so a load there may still be refused. A load that has no room when it is staged,
+**On the way.** A heap under 32 MiB cannot spare the spans, and [borrows them](least-heap-refuses-a-load-that-has-room.md). A load that has no room when it is staged,
 and gets it before its switch, is still built only at the switch.
 
 **Cost.** Up to 7 MiB less room under a cap below 8 MiB.

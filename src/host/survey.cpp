@@ -77,8 +77,8 @@ Counters read_counters(const Tracker& tracker) {
   counters.nesting_errors = header.nesting_errors.load(kRelaxed);
   counters.stalls = header.stalls.load(kRelaxed);
   counters.hurries = header.hurry_count.load(kRelaxed);
-  counters.heap_bytes = tracker.segment.heap.size();
-  counters.heap_used_bytes = tracker.heap.frontier().bytes();
+  counters.heap_bytes = tracker.heap.capacity();
+  counters.heap_used_bytes = std::min(tracker.heap.frontier().bytes(), counters.heap_bytes);
   counters.housekeeper_cpu = Duration{header.housekeeper_cpu_ns.load(kRelaxed)};
   for (std::size_t i = 0; i < counters.latency_buckets.size(); ++i) {
     counters.latency_buckets[i] = header.latency_buckets[i].load(kRelaxed);

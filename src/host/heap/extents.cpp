@@ -7,13 +7,13 @@ namespace gracetree::host {
 
 Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
                              Racy<BlockVersion>& record) noexcept {
-  if (bytes > size_) return Status::heap_full;
+  if (bytes > capacity()) return Status::heap_full;
   const auto length = static_cast<std::uint32_t>((bytes - 1) / kSpanBytes + 1);
   for (const Instant begin = now();; back_off(now() - begin, 10ms)) {
     const Frontier before = frontier();
     std::uint32_t head = find_run(length, {0, before.spans});
     Frontier after{std::max(before.spans, head + length), before.region_units};
-    if (after.bytes() > size_) {
+    if (head + length > withheld(before).first) {
       const SpanRun annex = annexed();
       head = find_run(length, annex);
       after = before;
@@ -61,7 +61,7 @@ std::optional<Use> Heap::cession_of(std::uint32_t span) const noexcept {
 // Nothing is given up until the extent has every span up to the regions, and from then on nothing can fail.
 Heap::Cession Heap::cede(std::uint32_t units, ActorId actor, Racy<BlockVersion>& record) noexcept {
   if (extend_regions(units)) return Cession::made;
-  if (units * Frontier::kUnitBytes > size_) return Cession::refused;
+  if (units * Frontier::kUnitBytes > capacity()) return Cession::refused;
   const Frontier before = frontier();
   const Frontier after{spans_beside(before.region_units), before.region_units};
   const std::uint32_t first = spans_beside(units);

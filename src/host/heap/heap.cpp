@@ -17,7 +17,8 @@ Heap::Heap(Segment& segment)
       size_(segment.heap.size()),
       offset_(static_cast<std::uint64_t>(segment.heap.data() - segment.base())),
       class_words_(segment.class_spans.size() / kSizeClasses),
-      extent_charge_(segment.shape().retired_limit / 4) {}
+      extent_charge_(segment.shape().retired_limit / 4),
+      overdraft_spans_(segment.holdings.header->overdraft_spans) {}
 
 Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<BlockVersion>& record) noexcept {
   Request request{{size_class, allocator.pool}, allocator, record};
@@ -188,7 +189,7 @@ Census Heap::census() const noexcept {
 }
 
 HeapUsage Heap::usage() const noexcept {
-  HeapUsage usage{.capacity_bytes = size_,
+  HeapUsage usage{.capacity_bytes = capacity(),
                   .region_bytes = frontier().region_units * Frontier::kUnitBytes -
                                   std::uint64_t{annexed().size()} * kSpanBytes,
                   .block_bytes = census().bytes};

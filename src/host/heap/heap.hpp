@@ -22,6 +22,9 @@
 //
 // A region that is no longer read can be annexed: the spans that lie wholly in it get a word, as if they had
 // been emptied. Any other span among the regions has no word or is ceded, so nothing else need record this.
+//
+// A cluster member's heap has an overdraft: spans just below the regions that are no part of its capacity,
+// and that a process takes only while it allows itself to. No argument for safety depends on that limit.
 #pragma once
 
 #include <algorithm>
@@ -159,7 +162,9 @@ class Heap {
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
-  std::uint64_t capacity() const noexcept { return size_; }
+  std::uint64_t capacity() const noexcept { return size_ - std::uint64_t{overdraft_spans_} * kSpanBytes; }
+  // Lets this process take up to so much of the overdraft. Returns the earlier figure, which at first is 0.
+  std::uint64_t allow_overdraft(std::uint64_t bytes) noexcept { return allowed_overdraft_.exchange(bytes); }
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Takes the spans that lie wholly in a region. A later call must give the same bytes, or more.
   void annex(std::span<const std::byte> region) noexcept;
@@ -225,6 +230,9 @@ class Heap {
   std::uint32_t spans_beside(std::uint32_t units) const noexcept {
     return static_cast<std::uint32_t>((size_ - units * Frontier::kUnitBytes) / kSpanBytes);
   }
+  // The part of the overdraft that must not be taken.
+  SpanRun withheld(Frontier frontier) const noexcept;
+  bool is_withheld(std::uint32_t span) const noexcept;
 
   // extents.cpp
   std::optional<Use> cession_of(std::uint32_t span) const noexcept;
@@ -241,6 +249,8 @@ class Heap {
   std::uint64_t offset_;
   std::size_t class_words_;
   std::uint64_t extent_charge_;
+  std::uint32_t overdraft_spans_;
+  std::atomic<std::uint64_t> allowed_overdraft_ = 0;
 };
 
 inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor,

@@ -16,6 +16,18 @@ void add_range(std::vector<std::span<std::byte>>& ranges, std::span<std::byte> r
 
 }  // namespace
 
+SpanRun Heap::withheld(Frontier frontier) const noexcept {
+  const std::uint32_t end = spans_beside(frontier.region_units);
+  const auto allowed =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(allowed_overdraft_ / kSpanBytes, overdraft_spans_));
+  return {end - (overdraft_spans_ - allowed), end};
+}
+
+bool Heap::is_withheld(std::uint32_t span) const noexcept {
+  const SpanRun run = withheld(frontier());
+  return span >= run.first && span < run.end;
+}
+
 // Finds the request more room, trying the cheap ways first.
 Status Heap::supply(Request& request) noexcept {
   if (take_spare(request) || reclaim(request, Reach::nearby)) return Status::ok;
@@ -56,6 +68,7 @@ bool Heap::take_spare(Request& request) noexcept {
   for (std::uint32_t first = 0; first < end; first += 64) {
     for (std::uint64_t left = spare_bits(first).load(); left != 0; left &= left - 1) {
       const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
+      if (is_withheld(span)) continue;
       if ((spare_bits(span).fetch_and(~bit(span)) & bit(span)) == 0) continue;
       const SpanWord word = span_word(span);
       if (word.format().cut_up() || !empty(span, word.format())) continue;
@@ -73,7 +86,7 @@ bool Heap::take_spare(Request& request) noexcept {
 Status Heap::grow(Request& request) noexcept {
   const Frontier before = frontier();
   const Frontier after{before.spans + 1, before.region_units};
-  if (after.bytes() > size_) return Status::heap_full;
+  if (after.spans > withheld(before).first) return Status::heap_full;
   if (!commit(before.spans, request.format)) return Status::memory_full;
   if (move_frontier(before, after)) {
     step("grow.reserved");
@@ -98,7 +111,7 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
     const std::uint32_t span = all[place];
     const SpanWord word = span_word(span);
     const Format found = word.format();
-    if (found == request.format) continue;
+    if (found == request.format || is_withheld(span)) continue;
     if (found.cut_up() && reach != Reach::all) {
       const std::uint64_t all_groups = kClasses[found.size_class()].all_groups;
       if ((spans_[span].hints.load(kRelaxed) & all_groups) != all_groups) continue;
@@ -214,7 +227,7 @@ bool Heap::hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record)
 
 bool Heap::extend_regions(std::uint32_t units) noexcept {
   for (Frontier before = frontier(); before.region_units < units; before = frontier()) {
-    if (units * Frontier::kUnitBytes > size_) return false;
+    if (units * Frontier::kUnitBytes > capacity()) return false;
     const Frontier after{std::min(before.spans, spans_beside(units)), units};
     for (std::uint32_t span = after.spans; span < before.spans; ++span) {
       if (cession_of(span) != Use::live && frontier().region_units < units) return false;
@@ -249,7 +262,7 @@ SpanRun Heap::annexed() const noexcept {
 // Committing changes no contents, so it needs no claim on the spans.
 bool Heap::reserve(std::size_t bytes) const {
   const Frontier used = frontier();
-  const auto end = static_cast<std::uint32_t>(used.spans + (size_ - used.bytes()) / kSpanBytes);
+  const std::uint32_t end = withheld(used).first;
   const auto takeable = [&](std::uint32_t span) {
     return span >= used.spans || (spare_bits(span).load() & bit(span)) != 0;
   };

@@ -63,6 +63,7 @@ struct HoldingsHeader {
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
+  std::uint32_t overdraft_spans;      // of Shape::spans; see heap.hpp. Fixed at creation, since version 5
   std::array<StructureRecord, kMaxStructures> structures;
 };
 

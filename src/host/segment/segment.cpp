@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,6 +39,20 @@ Shape shape_for(const Options& options, bool anonymous, std::size_t cores) {
           .cores = static_cast<std::uint32_t>(cores),
           .fanout = static_cast<std::uint16_t>(options.fanout),
           .cap_may_rise = options.membership.state != Membership::State::standalone};
+}
+
+bool is_unlimited(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+}
+
+// A limit that was set for the heap alone must not keep the domain from being made.
+std::uint32_t overdraft_spans(const Options& options, std::uint32_t spans) {
+  constexpr std::uint32_t kMostSpans = kMaxHeapBytes / kSpanBytes;
+  const bool is_members = options.membership.state != Membership::State::standalone;
+  return is_members && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_FSIZE)
+             ? std::min(spans, kMostSpans - spans)
+             : 0;
 }
 
 [[noreturn]] void throw_unmapped(std::size_t bytes) {
@@ -190,6 +205,8 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   const bool is_placed = !lean && purpose != Purpose::default_domain;
   const std::vector<unsigned> cores = is_placed ? cores_in_topology_order() : cores_in_cheap_order();
   Shape shape = shape_for(options, path.empty(), cores.size());
+  const std::uint32_t overdraft = overdraft_spans(options, shape.spans);
+  shape.spans += overdraft;
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
@@ -203,6 +220,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   if (!lean && !commit_records()) throw_errno(what, errno);
   initialise(shape, options, cores);
   holdings.header->purpose = purpose;
+  holdings.header->overdraft_spans = overdraft;
   if (path.empty()) return true;
   mark_in_use();
   begin_use(path, purpose);

@@ -192,6 +192,19 @@ TEST(Load, AMembersOwnShortageIsThrown) {
   member.expect_no_leak();
 }
 
+TEST(Load, ARollbackTakesAWholeSnapshotOfMain) {
+  Member member;
+  Conditions conditions = in_table(kMainTable);
+  conditions.held_rule = HeldRule::kOrdinary;
+  member.load(image_of(file_of({10})), conditions);
+  member.load(image_of(file_of({20})), conditions);
+  const auto rules = contents(member.table);
+  const std::string with_held_room = member.snapshot();
+  member.load(image_of(file_of({30})), conditions);
+  EXPECT_TRUE(member.load(with_held_room, conditions, true).took_effect());
+  EXPECT_EQ(contents(member.table), rules);
+}
+
 TEST(Load, ARollbackRestoresEverythingAndCountsWhatItDiscards) {
   Member member;
   member.load(image_of(file_of({10, 20}), 256));

@@ -96,6 +96,10 @@ void TableList::write(std::ostream& out) const {
   out << body;
 }
 
+void TableList::skip(std::istream& in) {
+  if (in.peek() == kFormat) read(in);
+}
+
 TableList TableList::read(std::istream& in) {
   const int format = in.peek();
   if (format != kFormat && format != kFormatWithoutCounters) return {};

@@ -39,6 +39,9 @@ struct TableList {
   void write(std::ostream& out) const;
   // Throws FormatError.
   static TableList read(std::istream& in);
+  // Passes over the list in a whole snapshot that serves as a rollback's image. Stored rollbacks that have a
+  // list of the earlier format were refused for it, so that is left.
+  static void skip(std::istream& in);
 };
 
 }  // namespace gracetree::classifier

@@ -8,6 +8,7 @@
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/room.hpp"
 
 namespace gracetree::classifier {
@@ -91,6 +92,7 @@ void TableReplica::end_batch() {
 
 void TableReplica::release(Position through) {
   store_->release(through);
+  close_overdraft(commons_.domain);
   commons_.counters.tend();
 }
 
@@ -99,7 +101,20 @@ void TableReplica::allow_counters() {
 }
 
 void TableReplica::give_back(Position failed) {
-  if (store_->give_back(failed) || commons_.counters.take_shortage()) drop_uncounted();
+  const std::optional<Status> refusal = store_->give_back();
+  const bool lacked_counter = commons_.counters.take_shortage();
+  if (refusal == Status::heap_full || lacked_counter) return make_room(failed);
+  if (refusal) drop_uncounted();
+}
+
+void TableReplica::make_room(Position failed) {
+  drop_uncounted();
+  // The first shortage may pass with the frees that are on their way.
+  const bool is_first = std::exchange(commons_.short_at, failed) != failed;
+  if (is_first) return;
+  commons_.pack_tables(id_);
+  // Nothing bounds what waits only for the readers of a host that is behind, so that host waits too.
+  if (commons_.reclaimed <= Position{commons_.domain.gate()}) open_overdraft(commons_.domain);
 }
 
 void TableReplica::drop_uncounted() {
@@ -127,6 +142,7 @@ std::uint64_t TableReplica::take_stock() {
 [[gnu::flatten]] std::uint64_t TableReplica::replace(const cluster::Record& record,
                                                      const Conditions& conditions, const RuleEdit& edit) {
   if (has_taken_effect(record) || (conditions.retired_reserve && !sizes_.get())) return 0;
+  commons_.reclaimed = record.reclaimed;
   const std::uint64_t revision = store_->replace(conditions, edit, record);
   if (revision == 0) return 0;
   tell_observer(record.position, revision);
@@ -206,6 +222,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
   if (!may_have(after.counters)) return rejected(Rejection::kTooManyCounters, verdict.value);
 
+  commons_.reclaimed = record.reclaimed;
   const JudgedChange change = judge_.change();
   for (const Edit& edit : change.edits) raise_largest_block(edit.bytes);
   if (commons_.options.before_edit) {

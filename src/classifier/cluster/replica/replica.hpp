@@ -24,12 +24,15 @@ struct Commons {
   Domain domain;
   ReplicaOptions options;
   SharedState& main;
+  std::function<void(TableId needy)> pack_tables;  // as RuleStore::pack()
   History history{domain};
   CounterKeeper counters{domain};
   HeldRoom held{main.held_room};
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
+  cluster::Position reclaimed{};  // of the last record that needed heap
+  cluster::Position short_at{};   // the last record that found the heap full
 };
 
 // The calls are as in cluster::Replica.
@@ -56,6 +59,9 @@ class TableReplica {
   cluster::Verdict decide_legacy(const cluster::Record& record);
   void end_batch();
   void give_back(cluster::Position failed);
+  // After the record has found the heap full. Not for use within a batch.
+  void make_room(cluster::Position failed);
+  void pack(Packing which) { store_->pack(which); }
   // Frees what a host holds for any table and the room does not count. Not for use within a batch.
   void drop_uncounted();
   void release(cluster::Position through);

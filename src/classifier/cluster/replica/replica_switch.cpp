@@ -1,7 +1,9 @@
 // Replaces or copies the whole table: loads, rollbacks, snapshots and restores.
 #include "classifier/cluster/replica/applied_position.hpp"
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -35,7 +37,8 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
     const std::shared_ptr<StagedRules> next = store_->stage();
     if (!gate) {
       next->build_snapshot(image);
-    } else if (!next->build_load(image, {.is_next = [] { return true; }})) {
+    } else if (!next->build_load(image, {.is_next = [] { return true; },
+                                         .pack_tables = [this] { commons_.pack_tables(id_); }})) {
       throw Error("the checkpoint's rules must be built again");
     }
     next->finish();
@@ -88,7 +91,9 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
                                        std::stop_token stop) {
   const auto stage = std::make_shared<Stage>(Stage{file.load, file.is_rollback, store_->stage()});
   set_stage(stage);
+  const auto is_next = [&] { return file.is_next && file.is_next(); };
   try {
+    if (file.is_rollback && id_ == kMainTable) TableList::skip(contents);
     ImageReader image(contents, file.time);
     if (commons_.options.compact) image.gather_deadlines();
     shared_.bytes_beside = bytes_of_others();
@@ -104,9 +109,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       stage->rules->abandon();
       return cluster::Readiness::kReady;
     }
-    const auto is_next = [&] { return file.is_next && file.is_next(); };
     const LoadContext context{conditions.value_or(Conditions{}).retired_reserve.value_or(0), std::move(stop),
-                              is_next};
+                              is_next, [this] { commons_.pack_tables(id_); }};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
@@ -117,6 +121,9 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     }
   } catch (const FormatError&) {
     stage->malformed = true;
+  } catch (const HeapFull&) {
+    if (is_next()) open_overdraft(commons_.domain);
+    throw;
   }
   return cluster::Readiness::kReady;
 }

@@ -43,7 +43,11 @@ struct LoadContext {
   std::uint64_t retired_reserve = 0;  // as in Conditions
   std::stop_token stop;
   std::function<bool()> is_next;  // as in cluster::StagedFile
+  std::function<void()> pack_tables = {};
 };
+
+// Which of a table's sizes of block are gathered at the bottom of the heap.
+enum class Packing : std::uint8_t { kAll, kScattered };
 
 // The calling thread's processor for all the stores of a domain. That thread must also drop it.
 std::shared_ptr<Processor> replica_processor(const Domain& domain);
@@ -95,9 +99,11 @@ class RuleStore {
   // Calls `before_waiting` first, if another thread has the table's lock.
   virtual void begin_batch(const std::function<void()>& before_waiting) = 0;
   virtual void end_batch() = 0;
-  // After the end of a batch in which this record threw: frees what it can for the next try. False unless
-  // the store itself refused the record.
-  virtual bool give_back(cluster::Position /*failed*/) { return false; }
+  // After the end of a batch in which a record threw: frees what that try has left. Gives the store's own
+  // refusal of the record, if any.
+  virtual std::optional<Status> give_back() { return std::nullopt; }
+  // On any thread, outside its batches.
+  virtual void pack(Packing /*which*/) {}
 
   // The rest is for use within a batch.
 

@@ -4,6 +4,7 @@
 
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "host/os/clock.hpp"
 
@@ -13,9 +14,11 @@ TableSet::TableSet(const Domain& domain, ReplicaOptions options)
     : TableSet(domain, open_main_table(domain, options), options) {}
 
 TableSet::TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options)
-    : commons_{domain, std::move(options), main.shared},
+    : commons_{domain, std::move(options), main.shared, [this](TableId needy) { pack(needy); }},
       main_(std::make_shared<TableReplica>(commons_, std::move(main))),
-      tables_{{kMainTable, main_}} {}
+      tables_{{kMainTable, main_}} {
+  close_overdraft(domain);
+}
 
 void TableSet::open() {
   const std::lock_guard lock(mutex_);
@@ -104,9 +107,17 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
   charge_directory(directory.peak);
   return {};
+} catch (const HeapFull&) {
+  commons_.reclaimed = record.reclaimed;
+  main_->make_room(record.position);
+  throw;
 } catch (const Error&) {
   main_->drop_uncounted();
   throw;
+}
+
+void TableSet::pack(TableId needy) {
+  for (const auto& [id, table] : share_all()) table->pack(id == needy ? Packing::kAll : Packing::kScattered);
 }
 
 void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {

@@ -38,6 +38,8 @@ class TableSet {
   // The constructor may not open the named tables: it runs before the Agent has checked that no other runs.
   void open();
   TableList list();
+  // Any table's scattered rules may have the spans that another needs, and a new index needs a run of them.
+  void pack(TableId needy);
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
   Rejection judge(const cluster::Record& record, const Conditions& conditions) const;

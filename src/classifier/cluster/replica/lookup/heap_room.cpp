@@ -108,13 +108,7 @@ void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
   if (!was_short && bytes_in_use(domain) + next <= heap.heap_bytes) return;
   if (domain.barrier(keeps_gate_shut(load) ? kShortWait : 2s) != Status::ok || load.stop.stop_requested())
     return;
-  {
-    const std::lock_guard editing(edit_mutex_);
-    if (!table_.exists()) return;
-    Processor processor(domain, kPackerName, Admission::exempt);
-    if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
-    pack_rules(table_, processor, shared_);
-  }
+  load.pack_tables();
   (void)domain.barrier(2s);
 }
 
@@ -129,13 +123,18 @@ void HeapRoom::note_switch(std::uint64_t gate) {
   old_tables_.add(table_.domain(), retiring_bytes_, gate);
 }
 
-void HeapRoom::give_back(Position position, Status refusal) {
+void HeapRoom::settle() {
   const std::lock_guard editing(edit_mutex_);
   Processor processor(table_.domain(), kPackerName, Admission::exempt);
+  (void)TableAccess::sole_writer(table_, processor).settle();
+}
+
+void HeapRoom::pack(Packing which) {
+  const std::lock_guard editing(edit_mutex_);
+  if (!table_.exists()) return;
+  Processor processor(table_.domain(), kPackerName, Admission::exempt);
   if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
-  drop_compiled_forms(table_);
-  if (refusal == Status::heap_full && std::exchange(short_at_, position) == position)
-    pack_rules(table_, processor, shared_);
+  pack_rules(table_, processor, shared_, which);
 }
 
 }  // namespace gracetree::classifier

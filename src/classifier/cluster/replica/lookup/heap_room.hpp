@@ -25,10 +25,10 @@ class HeapRoom {
   void await(std::uint64_t next, const LoadContext& load);
   // On the staging thread. Throws Error if earlier tables keep the room.
   void make_for_load(std::uint64_t next, const LoadContext& load);
-  // Frees what it can for the record's next try. The applier's own frees may be queued behind the record
-  // itself, so another processor does it. The first shortage of heap may pass with the frees that are on
-  // their way.
-  void give_back(cluster::Position position, Status refusal);
+  // Frees what a failed try has left. The applier's own frees may be queued behind the record itself, so
+  // another processor does it.
+  void settle();
+  void pack(Packing which);
 
   // Before the live table is retired under this gate.
   void note_switch(std::uint64_t gate);
@@ -54,7 +54,6 @@ class HeapRoom {
   std::atomic<std::uint64_t> retiring_bytes_ = 0;  // the footprint of the table before this one
   std::atomic<bool> build_was_short_ = false;
   std::atomic<bool> restore_was_short_ = false;
-  std::optional<cluster::Position> short_at_;  // the last record that found the heap full
 };
 
 }  // namespace gracetree::classifier

@@ -203,10 +203,9 @@ void LookupStore::end_batch() {
   if (!refusal_) compiler_->notify();
 }
 
-bool LookupStore::give_back(Position failed) {
-  const auto status = std::exchange(refusal_, std::nullopt);
-  if (status) room_.give_back(failed, *status);
-  return status.has_value();
+std::optional<Status> LookupStore::give_back() {
+  if (refusal_) room_.settle();
+  return std::exchange(refusal_, std::nullopt);
 }
 
 [[gnu::noinline]] Replacer& LookupStore::begin_run() {

@@ -40,7 +40,8 @@ class LookupStore final : public RuleStore {
 
   void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
-  bool give_back(cluster::Position failed) override;
+  std::optional<Status> give_back() override;
+  void pack(Packing which) override { room_.pack(which); }
 
   Totals totals_in_batch() const override;
   void prefetch(std::span<const RuleEdit> edits) override;

@@ -7,7 +7,9 @@
 #include "classifier/cluster/replica/lookup/packer.hpp"
 
 #include <map>
+#include <set>
 
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/table/upgrade.hpp"
 #include "classifier/write/editor.hpp"
 
@@ -92,12 +94,18 @@ void move_down(const Table& table, Processor& processor, SharedState& shared, St
   }
 }
 
+bool are_scattered(std::span<const IndexEntry> rules, std::size_t bytes) {
+  std::set<std::uint64_t> spans;
+  for (const IndexEntry& rule : rules) spans.insert(rule.held.offset() / kExtentUnitBytes);
+  return (spans.size() - 1) * (kExtentUnitBytes / bytes) >= rules.size();
+}
+
 }  // namespace
 
 void free_fillers(const Domain& domain, SharedState& shared) { free_fillers_below(domain, shared, {}); }
 
 // No section is needed between moves: nobody else retires rules, indexes and tables.
-void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
+void pack_rules(const Table& table, Processor& processor, SharedState& shared, Packing which) {
   const Domain& domain = table.domain();
   const Index index = table.index();
   if (!index) return;
@@ -109,13 +117,16 @@ void pack_rules(const Table& table, Processor& processor, SharedState& shared) {
     }
   }
   const Structure structure = TableAccess::header(table).root_in(domain.base())->structure;
+  const std::uint64_t overdraft = close_overdraft(domain);  // or the fillers would take it all
   for (auto& [bytes, rules] : by_size) {
+    if (which == Packing::kScattered && !are_scattered(rules, bytes)) continue;
     const Line line = fill_heap(domain, processor, shared, structure, bytes, rules);
     free_fillers_below(domain, shared, line);
     std::erase_if(rules, [line](const IndexEntry& rule) { return line.is_above(rule.held); });
     move_down(table, processor, shared, structure, line, rules);
     free_fillers(domain, shared);
   }
+  allow_overdraft(domain, overdraft);
 }
 
 }  // namespace gracetree::classifier

@@ -6,13 +6,14 @@
 // an index.
 #pragma once
 
+#include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "gracetree/processor.hpp"
 
 namespace gracetree::classifier {
 
 // For the table's only writer, outside sections. The spans come free after a grace period of this host's.
-void pack_rules(const Table& table, Processor& processor, SharedState& shared);
+void pack_rules(const Table& table, Processor& processor, SharedState& shared, Packing which);
 
 // Undoes what a packing that was killed has left. It must come before the table is next switched.
 void free_fillers(const Domain& domain, SharedState& shared);

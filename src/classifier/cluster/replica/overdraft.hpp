@@ -1,0 +1,26 @@
+// What the log accepts while frees are held fits in an empty heap. A member's own may be taken up by
+// scattered rules and dropped compiled forms, whose spans come back only once frees flow. So until then a
+// record that finds the heap full may use the overdraft, which is as large as the heap.
+#pragma once
+
+#include "classifier/cluster/replica/room.hpp"
+#include "host/os/memory_limits.hpp"
+#include "host/segment/attachment.hpp"
+
+namespace gracetree::classifier {
+
+// As Heap::allow_overdraft().
+inline std::uint64_t allow_overdraft(const Domain& domain, std::uint64_t bytes) {
+  return host::Attachment::of(domain).tracker.heap.allow_overdraft(bytes);
+}
+
+inline void open_overdraft(const Domain& domain) { allow_overdraft(domain, host::MemoryLimits().room() / 2); }
+
+// A small load counts on a quarter of the heap being at least the smallest table. A lesser heap always
+// borrows that much.
+inline std::uint64_t close_overdraft(const Domain& domain) {
+  const bool is_tiny = host::Attachment::of(domain).tracker.heap.capacity() / 4 < kSmallestTable;
+  return allow_overdraft(domain, is_tiny ? kSmallestTable : 0);
+}
+
+}  // namespace gracetree::classifier
