@@ -74,6 +74,8 @@ struct Context {
   /// If set, it is told of each batch that the replica is given.
   std::function<void(const std::shared_ptr<const protocol::Batch>&)> note_delivery;
   Logged logged{config};
+  /// Records that clients made before this may count on a larger heap than the member has now.
+  protocol::Time heap_lowered_at{};
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   /// What other members know this one by. `self` is only its place in this cluster file.

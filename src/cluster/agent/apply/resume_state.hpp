@@ -44,6 +44,10 @@ struct ResumeState {
   std::atomic<std::int64_t> current_at;
   /// What the domain has beside that heap; see most_cache_bytes().
   std::atomic<std::uint64_t> cache_bytes;
+  /// The latest agent's own heap_bytes, and when an agent last started with less, in the unit of
+  /// `current_at`.
+  std::atomic<std::uint64_t> configured_heap;
+  std::atomic<std::int64_t> heap_lowered_at;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

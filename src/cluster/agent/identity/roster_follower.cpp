@@ -5,6 +5,13 @@
 
 namespace gracetree::cluster {
 
+RosterFollower::RosterFollower(Context& context, ResumeState& resume) : context_(context), resume_(resume) {
+  if (context.config.heap_bytes < resume.configured_heap)
+    resume.heap_lowered_at = now().time_since_epoch().count();
+  resume.configured_heap = context.config.heap_bytes;
+  context.heap_lowered_at = protocol::Time(protocol::Duration(resume.heap_lowered_at.load()));
+}
+
 void RosterFollower::follow(const protocol::Ledger* ledger) {
   if (ledger == nullptr) return;
   if (ledger->roster().changed_at() != followed_) follow_hosts(*ledger);

@@ -8,7 +8,7 @@ namespace gracetree::cluster {
 
 class RosterFollower {
  public:
-  RosterFollower(Context& context, ResumeState& resume) : context_(context), resume_(resume) {}
+  RosterFollower(Context& context, ResumeState& resume);
 
   /// Cheap unless the ledger's hosts have changed. A null ledger changes nothing.
   void follow(const protocol::Ledger* ledger);
