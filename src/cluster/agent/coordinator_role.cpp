@@ -66,6 +66,8 @@ CoordinatorRole::~CoordinatorRole() = default;
 void CoordinatorRole::tick() {
   status_ = coordinator_->status(now());
   context_.is_root = status_.is_root;
+  // Scrapers now see another root's counts, and would take these for new reports if they came back.
+  if (!status_.is_root && status_.root) report_counts_.clear();
   // With several hosts, what is in force follows from their reports, which must not wait for a flush.
   context_.loop.share(context_.config.coordinator_count() == 1 && status_.members.size() == 1);
   summary_.reset();
