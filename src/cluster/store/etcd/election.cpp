@@ -72,7 +72,12 @@ void Elector::run() {
 }
 
 void Elector::stand_while_leaderless() {
+  doubts_leader_ = false;
   Findings found = look();
+  if (leader_found_ && std::ranges::count(found, Role::kFollower, &Finding::role) == 0 && !can_read()) {
+    doubts_leader_ = true;
+    found = look();
+  }
   auto waits_since = Clock::now();
   for (int tries = 0; const auto rank = rank_among(found); found = look()) {
     const auto turn =
@@ -85,6 +90,29 @@ void Elector::stand_while_leaderless() {
       stand(found[self_].electorate);
     }
     if (!alarm_.sleep(kTurn)) return;
+  }
+}
+
+bool Elector::can_read() {
+  look_began_ = Clock::now();
+  look_lasts_ = kShortestLook + slack_;
+  try {
+    clients_[self_]->read(longest_look_);
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+// The kernel answers for a process that is starved or waits for its disk, so only a cut fails this.
+bool Elector::accepts_peers(Coordinator member) const {
+  const Member& target = config_.members[member];
+  try {
+    const Stream stream(target, target.etcd_peer_port, nullptr, look_began_ + longest_look_,
+                        [this] { return look_is_over(); });
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
   }
 }
 
@@ -141,8 +169,10 @@ Elector::Finding Elector::examine(Coordinator member) {
   });
   do {
     try {
-      note(clients_[member]->leads(longest_look_) ? Role::kLeader : Role::kLeaderless);
-      if (found.role == Role::kLeader || !goes_on()) break;
+      const bool leads = clients_[member]->leads(longest_look_);
+      if (leads && doubts_leader_ && !accepts_peers(member)) break;
+      note(leads ? Role::kLeader : Role::kLeaderless);
+      if (leads || !goes_on()) break;
       clients_[member]->read(longest_look_);
       note(Role::kFollower);
     } catch (const LocalFailure&) {

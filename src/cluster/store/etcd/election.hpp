@@ -19,7 +19,8 @@ namespace gracetree::cluster::etcd {
 bool hasten_election(const Config& config, MemberIndex self);
 
 /// Has this coordinator's member stand for election when it has no leader, and could win. That is when:
-///  - no member says that it leads, or the leader's disk is far slower than a quorum's;
+///  - no member says that it leads, or the leader's disk is far slower than a quorum's, or its port for peers
+///    cannot be reached;
 ///  - no member can read, as one could that reaches a leader which this coordinator does not;
 ///  - another voter answers.
 /// Members stand in the order of the cluster file, and each waits twice as long after each try.
@@ -50,6 +51,8 @@ class Elector {
 
   void run();
   void stand_while_leaderless();
+  bool can_read();
+  [[nodiscard]] bool accepts_peers(Coordinator member) const;
   Findings look();
   Finding examine(Coordinator member);
   void note_answer();
@@ -69,6 +72,7 @@ class Elector {
 
   // Of the look that is under way, which has a thread for each member.
   Clock::time_point look_began_;
+  bool doubts_leader_ = false;         // A member says that it leads, and yet this one cannot read.
   std::chrono::milliseconds slack_{};  // Added to its times, for this machine's own slowness.
   std::chrono::milliseconds longest_look_{};
   std::atomic<Clock::duration> look_lasts_{};
