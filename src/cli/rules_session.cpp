@@ -107,12 +107,12 @@ RulesSession::RulesSession(const RulesOptions& options)
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
   try {
-    // Such an agent drops the connection at each request, and cannot say why.
+    // The client sends such an agent no record, and a receipt cannot say why.
     const auto folder = cluster::FolderIdentity::read_own(config, host);
     if (folder && folder->is_of_earlier_release()) {
       std::cerr << fmt::format(
-          "gracetree: an earlier release wrote the folder of {}. If its agent still runs, requests time "
-          "out until the cluster's agents have been restarted\n",
+          "gracetree: an earlier release wrote the folder of {}. If its agent still runs, changes are "
+          "refused until the cluster's agents have been restarted\n",
           config.members[host].name);
     }
     service_ = service::connect_to_host(config, host, options.timeout(), options.scope);

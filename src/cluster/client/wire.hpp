@@ -6,6 +6,7 @@
 
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/io/greeting.hpp"
 #include "cluster/protocol/long_bytes.hpp"
 #include "gracetree/cluster_types.hpp"
 #include "gracetree/membership.hpp"
@@ -153,16 +154,19 @@ struct AgentState {
   }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
-                progress.applied, progress.in_force, progress.freed, progress.healthy, hosts);
+                progress.applied, progress.in_force, progress.freed, progress.healthy, hosts, kWireVersion);
   }
   static AgentState decode(std::string_view in) {
-    return {take<Membership::State>(in),
-            take<std::uint8_t>(in) != 0,
-            take<Incarnation>(in),
-            take<std::uint64_t>(in),
-            {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in),
-             in.empty() ? Position{} : take<Position>(in)},
-            in.empty() ? 0 : take<std::uint32_t>(in)};
+    AgentState state{take<Membership::State>(in),
+                     take<std::uint8_t>(in) != 0,
+                     take<Incarnation>(in),
+                     take<std::uint64_t>(in),
+                     {take<Position>(in), take<Position>(in), take<Position>(in), take<Position>(in),
+                      in.empty() ? Position{} : take<Position>(in)},
+                     in.empty() ? 0 : take<std::uint32_t>(in)};
+    // An earlier release would log a record of this one and reject it, and a later replay would apply it.
+    if (in.empty() || take<std::uint32_t>(in) < kWireVersion) state.takes_records = false;
+    return state;
   }
 };
 

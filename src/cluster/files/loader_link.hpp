@@ -6,12 +6,14 @@
 
 #include "cluster/io/files.hpp"
 #include "cluster/io/frames.hpp"
+#include "cluster/io/greeting.hpp"
 #include "gracetree/cluster_loader.hpp"
 
 namespace gracetree::cluster {
 
 inline constexpr const char* kLoaderSocket = "loader.sock";
-inline constexpr std::uint32_t kLoaderWireVersion = 3;
+/// It rises with the members' own, since a load's header becomes a record that they must all judge alike.
+inline constexpr std::uint32_t kLoaderWireVersion = kWireVersion;
 inline constexpr std::string_view kNoLoadToRollBack = "there has been no load to roll back";
 
 enum class LoaderFrame : std::uint8_t {
