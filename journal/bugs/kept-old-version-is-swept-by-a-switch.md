@@ -8,7 +8,7 @@ but they held live rules by then. After further insertions none of the loaded ru
 **Cause.** A rule is a block of its table's structure. A kept version stayed one, so the sweep after a switch freed it.
 
 **Fix.** The writer sets the block apart in its word of the side table, in the section that unlinked it, and so before any sweep. The sweep leaves such blocks
-and moves their span to the common pool, so a caller that never frees them holds no structure's record. A writer that is killed before the mark has told nobody of the block,
+and [gives up their span](killed-keep-old-writer-pins-spans.md), so a caller that never frees them holds no structure's record. A writer that is killed before the mark has told nobody of the block,
 and the sweep frees it.
 
 **Test.** `tests/cases/classifier/kept-old-version-is-swept-by-a-switch`.

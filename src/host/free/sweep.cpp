@@ -71,7 +71,7 @@ class Sweep {
   }
 
   // False if a draft or a claimed free is left in the span. Blocks that are set apart take the span with them
-  // to the common pool, so that the structure ends whether or not they are ever freed.
+  // out of the pool, so that the structure ends whether or not they are ever freed.
   bool sweep_span(std::uint32_t span, Format format) {
     const std::uint32_t blocks = kClasses[format.size_class()].blocks;
     bool clean = true;
@@ -93,8 +93,8 @@ class Sweep {
     if (clean && any_set_apart) {
       // The word is read first, so a late swap cannot take the span from the pool's next structure.
       const SpanWord word = heap_.span_word(span);
-      clean =
-          word.format() == format && tracker_.structures.current(structure_) && heap_.make_common(span, word);
+      clean = word.format() == format && tracker_.structures.current(structure_) &&
+              heap_.change_pool(span, word, Pool::orphaned);
     }
     heap_.hint_span(span);
     if (clean) heap_.disown(span);

@@ -91,6 +91,8 @@ bool Heap::search_hinted(Request& request, std::uint32_t end) noexcept {
     const Format found = format(span);
     return found.formatted() && found.size_class() == request.format.size_class() && found != request.format;
   };
+  const Pool pool = request.format.pool();
+  const Format orphaned{request.format.size_class(), Pool::orphaned};
   const std::uint32_t words = (end + 63) / 64;
   const std::uint32_t start = request.cursor().span() / 64;
   for (std::uint32_t i = 0; i < words; ++i) {
@@ -98,6 +100,8 @@ bool Heap::search_hinted(Request& request, std::uint32_t end) noexcept {
     Word& bits = class_bits(request.format.size_class(), first);
     for (std::uint64_t left = bits.load(); left != 0; left &= left - 1) {
       const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
+      if (const SpanWord word = span_word(span); word.format() == orphaned && pool != Pool::common)
+        change_pool(span, word, pool);
       if (of_other_pool(span)) continue;
       if (search_span(span, request)) return true;
       bits.fetch_and(~bit(span));

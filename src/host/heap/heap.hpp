@@ -125,7 +125,7 @@ class Heap {
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
   SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
-  // The format cannot change while a block of the span is not free, except by make_common().
+  // The format cannot change while a block of the span is not free, except by change_pool().
   Format format(std::uint32_t span) const noexcept { return span_word(span).format(); }
   // These are for a block that is not free.
   std::uint64_t bytes(BlockId block) const noexcept {
@@ -154,10 +154,10 @@ class Heap {
   bool empty(std::uint32_t span, Format format, std::uint32_t& last_in_use) const noexcept;
   // Takes an empty span from its pool, and offers it to all.
   void disown(std::uint32_t span) noexcept;
-  // Moves a span that is cut up, with its blocks, to the common pool. False if its word has changed.
-  bool make_common(std::uint32_t span, SpanWord word) noexcept {
-    const Format common{word.format().size_class(), Pool::common};
-    return swap_if(spans_[span].word, word.bits(), word.formatted_as(common).bits());
+  // Moves a span that is cut up, with its blocks, to another pool. False if its word has changed.
+  bool change_pool(std::uint32_t span, SpanWord word, Pool pool) noexcept {
+    const Format next{word.format().size_class(), pool};
+    return swap_if(spans_[span].word, word.bits(), word.formatted_as(next).bits());
   }
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;

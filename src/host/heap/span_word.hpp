@@ -6,8 +6,9 @@
 namespace gracetree::host {
 
 // The blocks of one structure, or with Pool::common those of none. Pool::ceded is for the extents that
-// regions take over, and is no structure's.
-enum class Pool : std::uint32_t { common = 0, ceded = (1U << 18) - 1 };
+// regions take over, and is no structure's. Nor is Pool::orphaned, whose spans have outlived theirs and await
+// another.
+enum class Pool : std::uint32_t { common = 0, orphaned = (1U << 18) - 2, ceded = (1U << 18) - 1 };
 
 // Link 63..46, formatted 7, class 6..0. The link is a Pool, or in an extent's tail the number of its head.
 class Format {
