@@ -320,9 +320,9 @@ Status Editor::mark_dead(const IndexEntry& entry) {
   const bool own = life.birth() == epoch_ + 1;
   const bool entered = begin() && (own ? lock_.kept() : touch(entry.position, entry.held));
   if (!entered || !version.change_lifetime(life, life.until(epoch_ + 1))) return Status::conflict;
-  // No lookup can see such a version, and each later edit of its rule would pass it. A processor's frees may
-  // wait behind the change's own gate, though.
-  if (!own || how_.disposal.gate != 0) return Status::ok;
+  // No lookup can see such a version, and each later edit of its rule would pass it. A replica's frees may
+  // wait behind the change's own gate, though, and its judge merges such edits.
+  if (!own || (how_.disposal.gate != 0 && lock_.has(Workspace::kFirm))) return Status::ok;
   if (!touch(entry.position, entry.held)) return Status::conflict;
   has_vacated_ = true;
   return vacate({entry.position, entry.held}) == Status::conflict ? Status::conflict : Status::ok;
