@@ -6,22 +6,31 @@ namespace gracetree::sim {
 void Machine::extend_cache() {
   const std::uint64_t stretch = world_.setup.cache_stretch;
   if (stretch == 0 || is_coordinator() || disk_full) return;
-  if (replica_.point.offset / stretch != disk_.cache.point.offset / stretch)
-    old_disk_.cache = std::exchange(disk_.cache, replica_);
+  if (replica_.point.offset / stretch == disk_.cache.point.offset / stretch) return;
+  const Ledger* ledger = host_->ledger();
+  const bool is_seen = ledger != nullptr && ledger->point().position >= replica_.point.position;
+  old_disk_.cache = std::exchange(disk_.cache, replica_);
+  old_disk_.cache_history = std::exchange(disk_.cache_history, is_seen ? ledger->history() : History{});
+  old_disk_.cache_given_up = std::exchange(disk_.cache_given_up, false);
 }
 
-LogPoint Machine::open_cache() {
+void Machine::open_cache(HostStart& start) {
   cache_verdict_.reset();
   Replica& cache = disk_.cache;
-  if (replica_.point.batches > 0 || cache.point.batches == 0) return {};
+  if (replica_.point.batches > 0 || cache.point.batches == 0) return;
   if (world_.events.chance(world_.setup.bad_caches)) {
     const std::uint64_t fault = world_.events.below(3);
     cache.half_restored = fault == 0;
     ++cache.digest;
-    if (fault > 0) ++cache.point.hash;
+    if (fault > 0) {
+      fork_cache();
+      disk_.cache_given_up = true;
+    }
     if (fault == 2) cache.point.batches += 1'000'000;
   }
-  return cache.point;
+  start.cached = cache.point;
+  start.stands_by_cache = !disk_.cache_given_up;
+  start.history = disk_.cache_history;
 }
 
 void Machine::replay_cache() {
@@ -31,10 +40,10 @@ void Machine::replay_cache() {
 }
 
 void Machine::finish_replay() {
-  const bool is_damaged = disk_.cache.half_restored;
-  if (!is_damaged && !cache_verdict_) return later(5ms, [this] { finish_replay(); });
-  if (is_damaged || cache_verdict_ != CacheVerdict::kConfirmed) {
-    disk_.cache = {};
+  if (!cache_verdict_) return later(5ms, [this] { finish_replay(); });
+  const bool is_last_copy = cache_verdict_ == CacheVerdict::kLastCopy;
+  if (disk_.cache.half_restored || (!is_last_copy && cache_verdict_ != CacheVerdict::kConfirmed)) {
+    if (!is_last_copy) disk_.cache = {};
     return host_->restored(std::nullopt);
   }
   world_.trace(name_, "has replayed its cache");

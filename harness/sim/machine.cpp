@@ -111,9 +111,9 @@ void Machine::start_agent() {
                           .port = 7410,
                           .site = setup.sites == 0 ? "" : "site" + std::to_string(world_.site_of(address_)),
                           .heap_bytes = heap_bytes};
-  host_ =
-      Host::create(setup.config, {identity, replica_.point, replica_.half_restored, reading_, open_cache()},
-                   *this, clock());
+  HostStart start{identity, replica_.point, replica_.half_restored, reading_};
+  open_cache(start);
+  host_ = Host::create(setup.config, start, *this, clock());
   if (is_coordinator()) {
     checkpointer_.emplace(Checkpointer{{setup.config, address_}});
     coordinator_ = Coordinator::create(setup.config, address_, world_.events.draw(), *this, clock());

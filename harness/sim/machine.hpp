@@ -37,6 +37,13 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     ++replica_.point.hash;
     replica_.point.position.value += more_records;
   }
+  /// While the agent is down: makes the replay of its cache fail.
+  void damage_cache() { disk_.cache.half_restored = true; }
+  /// While the agent is down: makes its cache one of another history.
+  void fork_cache() {
+    ++disk_.cache.point.hash;
+    ++disk_.cache_history.value;
+  }
   void pause();
   void resume();
   void stall_reader(bool stalled);
@@ -66,6 +73,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] HostState state() const { return state_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  [[nodiscard]] const Replica& cache() const { return disk_.cache; }
   /// How far the replica has been told to free.
   [[nodiscard]] Position released() const override { return released_; }
   [[nodiscard]] const Ledger& ledger() const { return *host_->ledger(); }
@@ -99,6 +107,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     std::set<Incarnation> incarnations;
     Replica checkpoint;
     Replica cache;  ///< A host's. It is damaged if it is half restored.
+    History cache_history;
+    bool cache_given_up = false;  ///< The operator knows that it is of another history.
   };
   struct Checkpointer {
     CheckpointPolicy policy;
@@ -172,7 +182,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void tick();
   void tick_checkpointer();
   void extend_cache();
-  LogPoint open_cache();
+  void open_cache(HostStart& start);
   void finish_replay();
   [[nodiscard]] CheckpointerNews checkpointer_news() const;
   void keep_checkpoint(const Replica& replica);

@@ -14,6 +14,6 @@ kept as `N.abandoned` and `N.abandoned-log`. Nothing that is set aside replaces 
 
 **Test.** `tests/cases/store/cache-gives-way-to-older-copy-of-log`, with three coordinators and with one.
 
-**What is left.** A host that returns only after the other history has been trimmed past its cache cannot compare the two, and takes the cache for an old one.
+**What was left.** [A log that was trimmed past the cache, and a replay that fails](cache-gives-way-to-trimmed-log.md).
 
 **Cost.** Putting only the coordinators back on purpose now needs `down --drop-replicas` on the hosts, also after a reboot.

@@ -109,14 +109,18 @@ void HostRole::start(const protocol::LogPoint& checkpoint) {
                                   membership_.state() == State::joined,
                                   applier_.cached(),
                                   {context_.is_coordinator() ? 0 : folder_.identity().lineage},
-                                  applier_.stands_by_cache()},
+                                  applier_.stands_by_cache(),
+                                  replica_.history_of(applied.batches > 0 ? applied : applier_.cached())},
                                  *this, now());
   if (membership_.state() == State::leaving) host_->leave();
   context_.poll_soon();
 }
 
 bool HostRole::receive(MemberIndex from, const protocol::Frame& frame) {
-  return !host_ || host_->receive(from, frame, now());
+  if (!host_) return true;
+  const bool is_sound = host_->receive(from, frame, now());
+  replica_.note_seen(host_->ledger());
+  return is_sound;
 }
 
 void HostRole::arriving(MemberIndex peer) {

@@ -19,6 +19,14 @@ class ReplicaRole {
   [[nodiscard]] const MemberFiles& files() const { return files_; }
   [[nodiscard]] CheckpointShelf& shelf() { return files_.shelf; }
 
+  [[nodiscard]] protocol::History history_of(const protocol::LogPoint& point) const {
+    return cache_ ? cache_->history_of(point) : protocol::History{};
+  }
+  /// To be called whenever the host's ledger may have advanced.
+  void note_seen(const protocol::Ledger* ledger) {
+    if (cache_ && ledger != nullptr) cache_->note_seen({ledger->history(), ledger->point().position});
+  }
+
   /// To be called before each poll of the host, which is null while there is none.
   void poll(protocol::Host* host);
   /// To be called ten times a second.

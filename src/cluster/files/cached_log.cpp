@@ -20,7 +20,23 @@ CachedLog::CachedLog(fs::path folder) : folder_(std::move(folder)) {
     std::istringstream(name) >> bounds.after >> dash >> end.batches >> dash >> end.position.value >> dash >>
         end.offset >> dash >> end.hash;
     if (folder_ / name == path_of(bounds)) files_.emplace(end.batches, bounds);
+    Seen seen;
+    std::istringstream(name) >> seen.position.value >> dash >> seen.history.value;
+    if (folder_ / name == path_of(seen) && seen.position >= seen_.position) seen_ = seen;
   }
+}
+
+fs::path CachedLog::path_of(const Seen& seen) const {
+  return folder_ / fmt::format("{}-{}.history", seen.position.value, seen.history.value);
+}
+
+void CachedLog::set_seen(const Seen& seen) {
+  if (fs::exists(path_of(seen_))) {
+    fs::rename(path_of(seen_), path_of(seen));
+  } else {
+    DraftFile(folder_).rename_to(path_of(seen));
+  }
+  seen_ = seen;
 }
 
 fs::path CachedLog::path_of(const Bounds& bounds) const {
@@ -30,6 +46,9 @@ fs::path CachedLog::path_of(const Bounds& bounds) const {
 }
 
 void CachedLog::add(const Stretch& stretch) {
+  // Files that lie ahead may be of a history that was given up.
+  for (auto ahead = files_.upper_bound(stretch.after); ahead != files_.end(); ahead = files_.erase(ahead))
+    remove_file(path_of(ahead->second));
   std::string bytes;
   for (const protocol::Delivery& batch : stretch.batches) {
     put(bytes, static_cast<std::uint32_t>(batch.frame()->size()));

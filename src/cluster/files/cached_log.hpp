@@ -22,6 +22,12 @@ class CachedLog {
     std::vector<protocol::Delivery> batches;
   };
 
+  /// The log that the host followed had this history at this position.
+  struct Seen {
+    protocol::History history;
+    protocol::Position position;
+  };
+
   /// Lists the folder.
   explicit CachedLog(fs::path folder);
 
@@ -34,6 +40,10 @@ class CachedLog {
   /// Removes the files that hold nothing after that many batches.
   void drop_through(std::uint64_t batches);
 
+  /// Lets a root judge a cache whose batches it has trimmed. It is kept in the name of an empty file.
+  [[nodiscard]] const Seen& seen() const { return seen_; }
+  void set_seen(const Seen& seen);
+
  private:
   struct Bounds {
     std::uint64_t after = 0;
@@ -41,11 +51,13 @@ class CachedLog {
   };
 
   [[nodiscard]] fs::path path_of(const Bounds& bounds) const;
+  [[nodiscard]] fs::path path_of(const Seen& seen) const;
   [[nodiscard]] const Bounds* following(const protocol::LogPoint& point) const;
   /// Up to `most` batches of the file that follows `start`. Throws unless each extends the one before.
   std::vector<protocol::Delivery> read_after(protocol::LogPoint start, std::size_t most) const;
 
   fs::path folder_;
+  Seen seen_;
   std::multimap<std::uint64_t, Bounds> files_;  // By the number of batches at their end.
 };
 

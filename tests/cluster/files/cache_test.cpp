@@ -386,5 +386,71 @@ TEST_P(ForeignHostCaches, AreSetAsideOnceTheirChangesAreGivenUp) {
 
 INSTANTIATE_TEST_SUITE_P(Lengths, ForeignHostCaches, testing::Values(0, 100));
 
+/// Only host 1's cache has the last changes, and nobody has given them up.
+class LastCopies : public LostHistory {
+ protected:
+  void SetUp() override {
+    LostHistory::SetUp();
+    back_up_coordinators();
+    rig_.start_all();
+    write("lost", 11);
+    ASSERT_TRUE(eventually([&] { return stretches().size() >= 3; }));
+    rig_.lose_power();
+    put_coordinators_back();
+    keep_later_changes(folder());
+  }
+
+  /// Starts the others with a log that has been trimmed past host 1's cache.
+  void trim_the_other_history() {
+    start_the_others();
+    ASSERT_TRUE(rig_.joins(rig_.host(0)));
+    Client client(rig_.config, rig_.host(0), {.timeout = 60s});
+    for (const HostStatus& host : client.status().hosts) {
+      if (host.name == rig_.config.members[host_].name) client.fence(host.name, host.incarnation);
+    }
+    for (int i = 0; i < 100; ++i) rig_.submit("#");
+    rig_.make_the_log_small();
+    client.set_setting("checkpoint_bytes", std::to_string(rig_.config.checkpoint_bytes));
+    client.set_setting("log_limit_bytes", std::to_string(rig_.config.log_limit_bytes));
+    rig_.trim();
+    rig_.lose_power();  // No member can then serve the trimmed batches from memory.
+    start_the_others();
+  }
+
+  void expect_loss_to_be_reported() {
+    const auto cached = std::pair(checkpoints_in(folder()), stretches());
+    rig_.start(host_);
+    Client client(rig_.config, rig_.host(0), {.timeout = 60s});
+    const auto state = [&] { return rig_[host_].agent->status().state; };
+    EXPECT_TRUE(eventually([&] { return !client.status().log_lost.empty() || state() == "joined"; }));
+    EXPECT_FALSE(eventually([&] { return state() == "joined"; }, 2s));
+    EXPECT_EQ(std::pair(checkpoints_in(folder()), stretches()), cached);
+  }
+};
+
+TEST_F(LastCopies, DoNotGiveWayToALogThatWasTrimmedPastThem) {
+  trim_the_other_history();
+  expect_loss_to_be_reported();
+  EXPECT_TRUE(eventually([&] { return replica().text().find("lost 0 ") != std::string::npos; }));
+}
+
+TEST_F(LastCopies, AreSetAsideIfTheirHistoryIsNotKnown) {
+  for (const std::string& name : list_directory(folder() / "cached-log")) {
+    if (name.ends_with(".history")) fs::remove(folder() / "cached-log" / name);
+  }
+  fs::path cached = checkpoints_in(folder()).back();
+  trim_the_other_history();
+  rig_.start(host_);
+  ASSERT_TRUE(rig_.joins(host_));
+  EXPECT_TRUE(eventually([&] { return fs::exists(cached.replace_extension("abandoned")); }));
+}
+
+TEST_F(LastCopies, DoNotGiveWayIfTheirReplayFails) {
+  const fs::path last = folder() / "cached-log" / stretches().back();
+  flip_byte(last, fs::file_size(last) - 500);
+  start_the_others();
+  expect_loss_to_be_reported();
+}
+
 }  // namespace
 }  // namespace gracetree::cluster

@@ -244,19 +244,26 @@ void Applier::replay_cache(Finished finished) {
   }
   enqueue([this, finished = std::move(finished)] {
     // Not an attempt(), whose failure is reported and refuses loads. A checkpoint takes the cache's place.
-    bool worked = true;
+    std::exception_ptr failure;
     try {
       replay();
     } catch (...) {
-      worked = false;
+      failure = std::current_exception();
       if (!stop_.raised()) context_.log.warn("cannot use the cache: {}", current_failure());
     }
     call_ = nullptr;
+    if (!failure) return finish_catching_up(true, finished);
+
+    // Even a cache that cannot be used shows whether the log has lost changes.
     std::unique_lock lock(mutex_);
-    // An old checkpoint may still share chunks with the new one.
-    if (!worked && !stop_.raised() && cache_verdict_ != protocol::CacheVerdict::kTooOld) cache_->discard();
+    cache_judged_.wait(lock, [this] { return cache_verdict_ || stop_.raised(); });
+    const auto verdict = cache_verdict_.value_or(protocol::CacheVerdict::kTooOld);
     lock.unlock();
-    finish_catching_up(worked, finished);
+    if (verdict == protocol::CacheVerdict::kLastCopy)
+      attempt("restore the changes that the log has lost", [&] { std::rethrow_exception(failure); });
+    // An old checkpoint may still share chunks with the new one.
+    if (!stop_.raised() && verdict != protocol::CacheVerdict::kTooOld) cache_->discard(verdict);
+    finish_catching_up(false, finished);
   });
 }
 
@@ -275,7 +282,7 @@ bool Applier::is_cache_confirmed(bool wait) {
   if (stop_.raised()) throw Error("the agent is stopping");
   if (cache_verdict_ == protocol::CacheVerdict::kTooOld)
     throw Error("the cluster's log starts after its end");
-  if (cache_verdict_ == protocol::CacheVerdict::kForeign) throw Error("it is of another history");
+  if (cache_verdict_ == protocol::CacheVerdict::kForeign) throw Error("the log is not known to extend it");
   return cache_verdict_.has_value();
 }
 

@@ -37,6 +37,8 @@ HostCache::HostCache(Context& context, MemberFiles& files, const fs::path& folde
     log_.emplace(folder / kLogFolder);
     if (const auto held = files.shelf.held(); !held.empty()) view_.newest = held.front().checkpoint;
     if (view_.newest) found_ = {*view_.newest, log_->reach(view_.newest->point)};
+    if (found_) cached_through_ = found_->end.position;
+    if (cached_through_ <= log_->seen().position) found_history_ = log_->seen().history;
   } catch (const Error& error) {
     context.log.warn("doing without a cache: {}", error.what());
     return;
@@ -113,8 +115,14 @@ void HostCache::note_restored(const CheckpointFile& checkpoint) {
   changed_.notify_one();
 }
 
-void HostCache::discard() {
+void HostCache::note_seen(const CachedLog::Seen& seen) {
   const std::lock_guard lock(mutex_);
+  seen_ = seen;
+}
+
+void HostCache::discard(protocol::CacheVerdict verdict) {
+  const std::lock_guard lock(mutex_);
+  verdict_ = verdict;
   news_ = {.discard = true};
   view_ = {};
   stirred_ = true;
@@ -144,9 +152,12 @@ void HostCache::run() {
 void HostCache::step(const News& news, const View& view) {
   const std::lock_guard lock(disk_mutex_);
   must_discard_ = must_discard_ || news.discard;
+  const bool follows_log = news.restored || view.open_after != 0;
   if (must_discard_) {
+    if (verdict_ == protocol::CacheVerdict::kLastCopy && !follows_log) return;
     wanted_.reset();
-    if (given_up_) set_aside();
+    cached_through_ = {};
+    if (verdict_ != protocol::CacheVerdict::kConfirmed) set_aside();
     files_.shelf.clear();
     log_->drop_through(UINT64_MAX);
     must_discard_ = false;
@@ -159,7 +170,11 @@ void HostCache::step(const News& news, const View& view) {
     wanted_ = {.checkpoint = *news.restored, .file = news.restored_file, .restored = true};
     renewed_at_ = Clock::now();
   }
-  for (const CachedLog::Stretch& stretch : news.stretches) log_->add(stretch);
+  if (follows_log) name_history_through(cached_through_);
+  for (const CachedLog::Stretch& stretch : news.stretches) {
+    name_history_through(stretch.batches.back().point().position);
+    log_->add(stretch);
+  }
   // Until it has applied a batch, the replica may yet be restored from what is here.
   if (!view.newest || (view.open_after == 0 && !wanted_)) return;
 
@@ -186,6 +201,18 @@ void HostCache::step(const News& news, const View& view) {
   if (wanted_) needed_after = std::min(needed_after, wanted_->checkpoint.point.batches);
   log_->drop_through(needed_after);
   if (wanted_) fetch_checkpoint();
+}
+
+// The ledger may be behind a checkpoint that was restored. A later step then tries again.
+void HostCache::name_history_through(protocol::Position position) {
+  cached_through_ = std::max(cached_through_, position);
+  if (cached_through_ <= named_through_) return;
+  std::unique_lock lock(mutex_);
+  const CachedLog::Seen seen = seen_;
+  lock.unlock();
+  if (seen.position <= named_through_) return;
+  log_->set_seen(seen);
+  named_through_ = seen.position;
 }
 
 void HostCache::set_aside() {
@@ -221,6 +248,7 @@ void HostCache::choose_checkpoint(const View& view, bool is_usable) {
 void HostCache::fetch_checkpoint() {
   const FileId& file = wanted_->checkpoint.file;
   if (files_.store.is_flushed(file)) {
+    name_history_through(wanted_->checkpoint.point.position);
     shelve(files_, wanted_->checkpoint, StopFlag());
     wanted_.reset();
     problem_.clear();

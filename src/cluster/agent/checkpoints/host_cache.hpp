@@ -3,8 +3,7 @@
 //
 // - It is only a cache. Nothing waits for it to be written, and any failure merely shortens it.
 // - Yet a cache that the log does not extend may be the last copy of accepted changes. It gives way only
-// after
-//   `down --drop-replicas`, and is then kept under another name.
+//   after `down --drop-replicas`, and is then kept under another name. So is one that the root cannot judge.
 // - Every host ends its stretches of the log at the same batches. So hosts that lose power together ask for
 //   the rest from the same point, and can pass it on to each other.
 // - It holds no switch. After a load it starts again from the next checkpoint.
@@ -15,6 +14,7 @@
 
 #include "cluster/files/cached_log.hpp"
 #include "cluster/files/member_files.hpp"
+#include "cluster/protocol/host/host.hpp"
 
 namespace gracetree::cluster {
 
@@ -33,6 +33,10 @@ class HostCache {
   [[nodiscard]] const std::optional<Contents>& found() const { return found_; }
   /// As protocol::HostStart::stands_by_cache.
   [[nodiscard]] bool outranks_log() const { return !given_up_; }
+  /// As protocol::HostStart::history, for a host that starts at `point`.
+  [[nodiscard]] protocol::History history_of(const protocol::LogPoint& point) const {
+    return found_ && found_->end == point ? found_history_ : protocol::History{};
+  }
   /// Visits the batches after that checkpoint. Throws if one cannot be read.
   void replay(const std::function<void(const protocol::Delivery&)>& visit);
 
@@ -42,12 +46,15 @@ class HostCache {
   void append(const protocol::Delivery& batch);
   /// The log names this checkpoint as its newest.
   void note_checkpoint(const CheckpointFile& checkpoint);
+  /// The host's ledger has come this far.
+  void note_seen(const CachedLog::Seen& seen);
   /// Whether the host is falling behind the log. No checkpoint is fetched meanwhile.
   void note_lag(bool lags) { lags_ = lags; }
   /// The replica was restored from this checkpoint, so keeping it costs no fetch.
   void note_restored(const CheckpointFile& checkpoint);
-  /// What is on the disk is damaged, or of another history.
-  void discard();
+  /// What is on the disk is of no use. It is deleted if the log extends it, and otherwise set aside.
+  /// A last copy stays in place until the replica follows a log.
+  void discard(protocol::CacheVerdict verdict);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -78,6 +85,7 @@ class HostCache {
   void run();
   void step(const News& news, const View& view);
   void set_aside();
+  void name_history_through(protocol::Position position);
   void choose_checkpoint(const View& view, bool is_usable);
   void fetch_checkpoint();
 
@@ -85,13 +93,17 @@ class HostCache {
   MemberFiles& files_;
   const fs::path folder_;
   std::optional<Contents> found_;
+  protocol::History found_history_;
 
   std::atomic<bool> given_up_ = false;  // The folder has the mark of given_up_changes.hpp.
   std::atomic<bool> lags_ = false;
+  std::atomic<protocol::CacheVerdict> verdict_{};  // As discard() was told.
 
   std::mutex disk_mutex_;         // Guards log_.
   std::optional<CachedLog> log_;  // Empty if the cache cannot be used.
-  std::optional<Wanted> wanted_;  // These four belong to the thread.
+  std::optional<Wanted> wanted_;  // These six belong to the thread.
+  protocol::Position cached_through_;
+  protocol::Position named_through_;  // By this agent. An earlier one may have followed another log.
   Clock::time_point renewed_at_{};
   bool must_discard_ = false;  // Nothing is added until a discard has succeeded.
   std::string problem_;
@@ -101,6 +113,7 @@ class HostCache {
   CachedLog::Stretch open_;
   News news_;
   View view_;
+  CachedLog::Seen seen_;
   bool stirred_ = false;
   bool closing_ = false;
   std::thread thread_;

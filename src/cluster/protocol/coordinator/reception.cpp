@@ -79,6 +79,15 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
     if (!attach.cached) note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogBehind};
   }
+  // Once the host's last batch is gone, only the root that wrote it can be checked, and only if both know it.
+  const bool is_trimmed = have.batches < ledger.trimmed().batches && !root_.log.reaches(have.batches);
+  const bool names_root = attach.history != History{};
+  const bool is_in_log = names_root && ledger.includes(attach.history, have.position);
+  if (is_trimmed && names_root && !is_in_log && !ledger.has_forgotten_root_of(have.position)) {
+    if (!is_confirmed_since_asked(from, now)) return Refuse{.reason = Reason::kBusy};
+    if (!attach.cached) note_lost_log(from, attach.incarnation, now);
+    return Refuse{.reason = Reason::kLogDiffers};
+  }
   ahead_since_.erase(from);
   if (root_.log.reaches(have.batches)) {
     if (root_.log.point(have.batches) == have) return std::nullopt;
@@ -86,11 +95,13 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
     return Refuse{.reason = Reason::kLogDiffers};
   }
   if (!attach.admitted && can_skip_damage(from, attach.incarnation, have.batches))
-    return Refuse{.reason = Reason::kNeedCheckpoint, .start = root_.log.base()};
+    return Refuse{.reason = Reason::kNeedCheckpoint,
+                  .start = root_.log.base(),
+                  .overtaken = attach.cached && is_in_log};
   if (have.batches >= ledger.trimmed().batches) return std::nullopt;
   if (ledger.standing(attach.incarnation).behind && have.position < ledger.reclaimed_by_host() &&
       !attach.cached)
-    return send_to_checkpoint(from, attach, now);
+    return send_to_checkpoint();
   // The log is trimmed past no other member that has begun to read, so this is a late message or a wrong
   // replica.
   const Member* member = ledger.find(attach.incarnation);
@@ -103,20 +114,14 @@ std::optional<Refuse> Reception::check_history(Address from, const Attach& attac
     note_lost_log(from, attach.incarnation, now);
     return Refuse{.reason = Reason::kLogDiffers};
   }
-  Refuse refuse{.reason = Reason::kNeedCheckpoint, .start = ledger.trimmed()};
+  Refuse refuse{
+      .reason = Reason::kNeedCheckpoint, .start = ledger.trimmed(), .overtaken = attach.cached && is_in_log};
   if (!ledger.files().checkpoints().empty()) refuse.checkpoint = ledger.files().checkpoints().back();
   return refuse;
 }
 
-// The member's last batch is gone, so only the root that wrote it can be checked, and only if both know it.
-Refuse Reception::send_to_checkpoint(Address from, const Attach& attach, Time now) {
+Refuse Reception::send_to_checkpoint() const {
   const Ledger& ledger = root_.ledger;
-  const Position have = attach.have.position;
-  if (attach.history != History{} && !ledger.includes(attach.history, have) &&
-      !ledger.has_forgotten_root_of(have)) {
-    note_lost_log(from, attach.incarnation, now);
-    return {.reason = Reason::kLogDiffers};
-  }
   const auto& checkpoints = ledger.files().checkpoints();
   return {.reason = Reason::kNeedCheckpoint,
           .start = checkpoints.empty() ? ledger.trimmed() : checkpoints.back().point,

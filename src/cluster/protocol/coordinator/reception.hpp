@@ -41,7 +41,7 @@ class Reception {
   std::optional<Refuse> check_name(Address from, const Attach& attach, Time now);
   bool is_confirmed_since_asked(Address from, Time now);
   std::optional<Refuse> check_history(Address from, const Attach& attach, Time now);
-  Refuse send_to_checkpoint(Address from, const Attach& attach, Time now);
+  [[nodiscard]] Refuse send_to_checkpoint() const;
   std::optional<Refuse> place_guest(Address from, const Attach& attach, Time now);
   [[nodiscard]] bool can_skip_damage(Address from, Incarnation incarnation, std::uint64_t batches) const;
   /// In `site`, if that has a member which answers.

@@ -16,7 +16,9 @@ HostMachine::HostMachine(const Config& config, const HostStart& start, HostDrive
       driver_(driver),
       admitted_(start.admitted),
       lineage_(start.lineage),
-      log_(start.cached.batches > 0 ? start.cached : start.applied, cache_bytes()),
+      first_point_(start.cached.batches > 0 ? start.cached : start.applied),
+      first_history_(start.history),
+      log_(first_point_, cache_bytes()),
       feed_(config_, driver, start),
       finder_(config_, driver, self_, now),
       sender_(config_, finder_),
@@ -59,6 +61,11 @@ void HostMachine::unreachable(const Address& peer, Time now) {
   if (peer == sender_.direct_route()) retry_now();
 }
 
+History HostMachine::history() const {
+  if (ledger_ && in_step()) return ledger_->history();
+  return log_.head() == first_point_ ? first_history_ : History{};
+}
+
 Time HostMachine::poll(Time now) {
   PollClock clock(now);
   if (!finished()) poll_replica(clock);
@@ -79,7 +86,7 @@ Time HostMachine::poll(Time now) {
                        .admitted = admitted_ || state_ == HostState::kMember,
                        .leaving = is_leaving(),
                        .lineage = lineage_,
-                       .history = ledger_ && in_step() ? ledger_->history() : History{}});
+                       .history = history()});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   if (ledger_) children_.note_standings(*ledger_);

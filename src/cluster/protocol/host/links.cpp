@@ -66,7 +66,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
   const bool too_old = refuse.reason == Reason::kNeedCheckpoint;
   if (about_log && !too_old) feed_.note_other_history();
   if (about_log && feed_.doubts_cache()) {
-    return drop_cache(too_old ? CacheVerdict::kTooOld : CacheVerdict::kForeign,
+    return drop_cache(too_old && refuse.overtaken ? CacheVerdict::kTooOld : CacheVerdict::kForeign,
                       too_old ? refuse.start : LogPoint{}, now);
   }
   const std::string have = std::to_string(log_.head().position.value);

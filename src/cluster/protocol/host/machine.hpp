@@ -126,6 +126,8 @@ class HostMachine final : public Host {
   // Polling.
 
   void poll_replica(PollClock& clock);
+  /// As Attach::history.
+  [[nodiscard]] History history() const;
   [[nodiscard]] bool in_step() const { return ledger_ && ledger_->point() == log_.head(); }
   [[nodiscard]] bool is_only_member() const {
     return state_ == HostState::kMember && in_step() && ledger_ && ledger_->members().size() == 1;
@@ -149,6 +151,8 @@ class HostMachine final : public Host {
   HostDriver& driver_;
   const bool admitted_;
   const Lineage lineage_;
+  const LogPoint first_point_;  ///< Where it began to follow the log.
+  const History first_history_;
   HostState state_ = HostState::kCatchingUp;
   std::string problem_;
   bool fatal_ = false;

@@ -23,10 +23,14 @@ void ReplicaFeed::note_other_history() {
 
 void ReplicaFeed::judge_cache(CacheVerdict verdict) {
   if (cache_ == Cache::kUntried) replay_cache();
-  if (cache_ != Cache::kUnjudged) return;
-  const bool is_kept = verdict == CacheVerdict::kConfirmed || verdict == CacheVerdict::kLastCopy;
-  cache_ = is_kept ? Cache::kConfirmed : Cache::kNone;
-  driver_.cache_judged(verdict);
+  const Cache before = cache_;
+  if (verdict == CacheVerdict::kConfirmed) {
+    if (before == Cache::kUnjudged || before == Cache::kLastCopy) cache_ = Cache::kConfirmed;
+    if (before == Cache::kFailedLastCopy) cache_ = Cache::kFailed;
+  } else if (before == Cache::kUnjudged) {
+    cache_ = verdict == CacheVerdict::kLastCopy ? Cache::kLastCopy : Cache::kNone;
+  }
+  if (before == Cache::kUnjudged) driver_.cache_judged(verdict);
 }
 
 void ReplicaFeed::replay_cache() {
@@ -132,6 +136,7 @@ std::optional<LogPoint> ReplicaFeed::finish_restore(std::optional<Position> head
 
 std::optional<LogPoint> ReplicaFeed::poll(PollClock& clock, std::optional<Position> head) {
   if (cache_ == Cache::kUntried) replay_cache();
+  if (cache_ == Cache::kFailedLastCopy) return std::nullopt;
   if (cache_ == Cache::kFailed) {
     // The newest checkpoint may lie before the cache's end.
     cache_ = Cache::kNone;
@@ -185,7 +190,8 @@ void ReplicaFeed::passed(Position position) {
 void ReplicaFeed::restored(std::optional<LogPoint> point) {
   if (restore_ != Restore::kRunning) return;
   ensure(!point || cache_ != Cache::kUnjudged, "a cache was replayed that the cluster has not confirmed");
-  if (cache_ != Cache::kNone) cache_ = point ? Cache::kNone : Cache::kFailed;
+  const Cache failed = cache_ == Cache::kLastCopy ? Cache::kFailedLastCopy : Cache::kFailed;
+  if (cache_ != Cache::kNone) cache_ = point ? Cache::kNone : failed;
   restore_ = point ? Restore::kDone : Restore::kWanted;
   if (point) applied_ = *point;
   uncounted_through_ = applied_.position;

@@ -31,8 +31,10 @@ class ReplicaFeed {
 
   /// Whether the log that it follows ends at a cached point that the cluster has yet to judge, or whose
   /// replay has just failed.
-  [[nodiscard]] bool doubts_cache() const { return cache_ != Cache::kNone && cache_ != Cache::kConfirmed; }
-  /// Does nothing unless doubts_cache(). After any verdict but kConfirmed, restart_from() must follow.
+  [[nodiscard]] bool doubts_cache() const {
+    return cache_ == Cache::kUntried || cache_ == Cache::kUnjudged || cache_ == Cache::kFailed;
+  }
+  /// The driver hears only the first verdict. After kTooOld or kForeign, restart_from() must follow.
   void judge_cache(CacheVerdict verdict);
   /// The log does not extend the point that the host follows it from. Ends the doubt if the host stands by
   /// its cache.
@@ -63,7 +65,15 @@ class ReplicaFeed {
   [[nodiscard]] Position in_hand() const;
 
   enum class Restore : std::uint8_t { kNone, kWanted, kRunning, kDone };
-  enum class Cache : std::uint8_t { kNone, kUntried, kUnjudged, kConfirmed, kFailed };
+  enum class Cache : std::uint8_t {
+    kNone,
+    kUntried,
+    kUnjudged,
+    kConfirmed,
+    kFailed,
+    kLastCopy,
+    kFailedLastCopy,  ///< No checkpoint takes its place until the log extends it.
+  };
 
   struct Waiting : LogCache::Entry {
     Position reclaimed_through;

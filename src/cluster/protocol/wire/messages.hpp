@@ -238,7 +238,8 @@ struct Refuse {
   std::vector<Identity> namesakes;
   std::optional<CheckpointFile> checkpoint;  ///< With kNeedCheckpoint: the newest logged one.
   std::string application;
-  /// With kNeedCheckpoint: the child is a member, and the log was trimmed past it while it was behind.
+  /// With kNeedCheckpoint: the child is a member, and the log was trimmed past it while it was behind. Or
+  /// `have` is the end of a cache that the log is known to extend.
   bool overtaken = false;
   /// From a coordinator: the least time between a guest's requests to any of them.
   std::uint64_t rest_us = 0;
