@@ -13,7 +13,6 @@ kill.
 
 **Test.** `tests/cases/store/damaged-wal-of-0-5-gives-older-table-at-upgrade`.
 
-**What is left.** A file that was deleted, put back from a copy, or cut exactly at the end of a commit is a sound older log. Only a replica or a cache
-that is ahead notices that.
+**What was left.** [A file that was deleted, put back from a copy, or cut exactly at the end of a commit](older-wal-of-0-5-gives-older-table.md).
 
 **Cost.** A coordinator of an earlier release that was killed in the midst of a commit needs the operator's word too.

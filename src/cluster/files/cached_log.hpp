@@ -16,6 +16,9 @@ namespace gracetree::cluster {
 /// For one thread at a time. Failures throw.
 class CachedLog {
  public:
+  /// Its name in a host's folder.
+  static constexpr const char* kFolder = "cached-log";
+
   /// Consecutive batches.
   struct Stretch {
     std::uint64_t after = 0;  ///< How many batches come before them.

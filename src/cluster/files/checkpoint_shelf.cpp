@@ -27,14 +27,6 @@ std::string read_exactly(std::istream& in, std::size_t bytes) {
   return out;
 }
 
-CheckpointHeader read_header(const fs::path& path) {
-  const auto copy = FileCopy::open(path);
-  BlockInput contents([&, index = std::size_t{0}]() mutable {
-    return index < copy->manifest().chunks().size() ? copy->read(index++) : std::string();
-  });
-  return CheckpointHeader::read(contents);
-}
-
 }  // namespace
 
 void CheckpointHeader::write(std::ostream& out) const {
@@ -53,6 +45,14 @@ CheckpointHeader CheckpointHeader::read(std::istream& in) {
   } catch (const protocol::Malformed& error) {
     throw Malformed(fmt::format("the checkpoint's header cannot be read: {}", error.what()));
   }
+}
+
+CheckpointHeader CheckpointHeader::read(const fs::path& path) {
+  const auto copy = FileCopy::open(path);
+  BlockInput contents([&, index = std::size_t{0}]() mutable {
+    return index < copy->manifest().chunks().size() ? copy->read(index++) : std::string();
+  });
+  return read(contents);
 }
 
 std::vector<Pin> pin_images(FileStore& store, const LastLoads& loads) {
@@ -121,7 +121,7 @@ std::vector<protocol::LogPoint> CheckpointShelf::peek() {
   std::vector<protocol::LogPoint> points;
   for (const protocol::Position position : list()) {
     try {
-      const auto header = read_header(path_of(position));
+      const auto header = CheckpointHeader::read(path_of(position));
       owner_.check(header);
       if (header.point.position == position) points.push_back(header.point);
     } catch (const std::runtime_error&) {
@@ -149,7 +149,7 @@ void CheckpointShelf::open_one(protocol::Position position) {
     if (newer.empty() || newer.front().checkpoint.point.position < position) convert(position);
     return;
   }
-  const auto header = read_header(path);
+  const auto header = CheckpointHeader::read(path);
   owner_.check(header);
   if (header.point.position != position) throw Malformed("its name is not its position");
   const Pin pin = store_.adopt(path);

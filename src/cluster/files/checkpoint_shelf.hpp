@@ -29,6 +29,7 @@ struct CheckpointHeader {
   void write(std::ostream& out) const;
   /// Leaves `in` at the snapshot. Throws Error.
   static CheckpointHeader read(std::istream& in);
+  static CheckpointHeader read(const fs::path& path);
   static void fields(auto& self, auto& visit) {
     visit(self.cluster, self.application, self.point, self.last_loads, self.verdicts);
   }

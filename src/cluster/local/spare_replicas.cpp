@@ -133,7 +133,7 @@ void Confirmation::check_files(const Config& config) {
     if (here == extents.end()) return true;  // That root runs on, with a replica of its own.
     const auto& extent = here->second;
     const bool has_log = config.coordinator_count() == 1
-                             ? is_lone_log_sound(folder, batches)
+                             ? is_lone_log_sound(config, batches)
                              : extent && extent->batches >= batches && extent->is_on_disk(folder);
     return has_log && check_stored_files(folder / "files").empty();
   };

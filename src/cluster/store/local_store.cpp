@@ -20,7 +20,10 @@ constexpr std::uint64_t kMostPagesToRewrite = (32 << 20) / kPageBytes;
 
 class LocalStore : public Store {
  public:
-  explicit LocalStore(std::filesystem::path file) : file_(std::move(file)) { open(); }
+  explicit LocalStore(std::filesystem::path file, std::optional<Peek> peek = {})
+      : file_(std::move(file)), peek_(peek) {
+    open();
+  }
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     const std::lock_guard lock(mutex_);
@@ -59,12 +62,28 @@ class LocalStore : public Store {
 
   std::uint64_t number(const char* sql) { return std::stoull(*run(sql).at(0)); }
 
+  /// SQLite neither reads nor makes a write-ahead log for an immutable file.
+  [[nodiscard]] std::string uri() const {
+    std::string uri = "file:";
+    for (const unsigned char each : file_.native()) uri += fmt::format("%{:02x}", each);
+    const bool is_alone =
+        peek_ && (peek_ == Peek::kWithoutWriteAheadLog || !std::filesystem::exists(file_.string() + "-wal"));
+    return is_alone ? uri + "?mode=ro&immutable=1" : uri;
+  }
+
   void open() {
     database_.reset();
     sqlite3* database = nullptr;
-    const int opened = sqlite3_open(file_.c_str(), &database);
+    const int opened = sqlite3_open_v2(uri().c_str(), &database,
+                                       SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI, nullptr);
     database_.reset(database);
     check(opened);
+    if (peek_) {
+      check(sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
+      run("PRAGMA locking_mode = EXCLUSIVE");
+      must_open_ = false;
+      return;
+    }
     run(fmt::format("PRAGMA page_size = {}", kPageBytes).c_str());
     run("PRAGMA locking_mode = EXCLUSIVE");
     run("PRAGMA auto_vacuum = INCREMENTAL");
@@ -149,6 +168,7 @@ class LocalStore : public Store {
   }
 
   std::filesystem::path file_;
+  std::optional<Peek> peek_;
   std::mutex mutex_;
   bool must_open_ = true;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
@@ -192,6 +212,10 @@ class ViewWithoutIndex : public Store {
 
 std::unique_ptr<Store> view_without_index(Store& local) {
   return std::make_unique<ViewWithoutIndex>(dynamic_cast<LocalStore&>(local));
+}
+
+std::unique_ptr<Store> peek_at_local_store(const std::filesystem::path& file, Peek peek) {
+  return std::make_unique<LocalStore>(file, peek);
 }
 
 void shrink_local_store(Store& local, std::uint64_t bytes) { dynamic_cast<LocalStore&>(local).shrink(bytes); }

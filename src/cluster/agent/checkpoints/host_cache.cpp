@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kLogFolder = "cached-log";
+constexpr const char* kLogFolder = CachedLog::kFolder;
 /// A stretch ends where the log's size passes a multiple of this.
 constexpr std::uint64_t kStretchBytes = 1 << 20;
 /// A disk that falls this far behind leaves a gap.

@@ -12,6 +12,7 @@ namespace {
 
 using protocol::Duration;
 
+constexpr const char* kName = "sightings";
 constexpr std::size_t kEntryBytes = 2 * sizeof(std::uint64_t);
 constexpr std::size_t kHeaderBytes = 16 * kEntryBytes;
 /// Far from overflowing a Time, whatever a damaged file says.
@@ -26,7 +27,7 @@ std::string clock_offsets() {
 }  // namespace
 
 SightingsFile::SightingsFile(const fs::path& folder, std::string_view boot)
-    : path_(folder / "sightings"), header_(fmt::format("1 {}\n{}", boot, clock_offsets())) {
+    : path_(folder / kName), header_(fmt::format("1 {}\n{}", boot, clock_offsets())) {
   header_.resize(kHeaderBytes);
 }
 
@@ -43,6 +44,17 @@ SightingsFile::Times SightingsFile::read() const {
     if (time > -kOldest && time <= uptime) times.emplace(incarnation, time);
   }
   return times;
+}
+
+std::vector<protocol::Incarnation> SightingsFile::incarnations_in(const fs::path& folder) {
+  const std::string bytes = read_file(folder / kName);
+  std::vector<protocol::Incarnation> named;
+  if (!bytes.starts_with("1 ")) return named;
+  for (std::size_t at = kHeaderBytes; at + kEntryBytes <= bytes.size(); at += kEntryBytes) {
+    auto entry = std::string_view(bytes).substr(at);
+    named.push_back({take<std::uint64_t>(entry)});
+  }
+  return named;
 }
 
 void SightingsFile::write(const Times& times) {

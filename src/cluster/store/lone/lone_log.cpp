@@ -8,6 +8,7 @@
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
+#include "cluster/store/lone/later_traces.hpp"
 #include "cluster/store/lone/sqlite_log.hpp"
 
 namespace gracetree::cluster {
@@ -43,6 +44,13 @@ std::string describe_missing_log(const Config& config, const std::string& member
       "it is lost, save what a running host still has with `gracetree rules list --local`, and then start "
       "again with `gracetree down --erase`",
       member, config.directory_of(0).string());
+}
+
+/// A log that has been copied was judged before.
+lone::SqliteLog open_sqlite_log(const Config& config) {
+  const fs::path folder = fs::absolute(config.directory_of(0));
+  const fs::path file = folder / kSqliteFile;
+  return {file, fs::exists(folder / kLogFolder) ? std::nullopt : lone::find_later_trace(config, file)};
 }
 
 class LoneLog : public Store {
@@ -128,7 +136,7 @@ class LoneLog : public Store {
   /// The copy is whole before it has its name, and takes no commit until the old file has lost its own.
   void convert() const {
     const auto file = folder_ / kSqliteFile;
-    lone::SqliteLog old(file);
+    auto old = open_sqlite_log(config_);
     if (!fs::exists(folder_ / kLogFolder)) {
       if (old.head().empty()) refuse_unless_first_start();
       const auto draft = make_draft();
@@ -196,10 +204,11 @@ std::string find_vanished_segment(const fs::path& folder) {
   return fmt::format("segment {} of {} has gone from its disk", missing, (folder / kLogFolder).string());
 }
 
-bool is_lone_log_sound(const fs::path& folder, std::uint64_t batches) {
+bool is_lone_log_sound(const Config& config, std::uint64_t batches) {
+  const fs::path folder = config.directory_of(0);
   try {
     if (fs::exists(folder / kSqliteFile)) {
-      lone::SqliteLog old(folder / kSqliteFile);
+      auto old = open_sqlite_log(config);
       const bool is_sound =
           has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
       old.close();

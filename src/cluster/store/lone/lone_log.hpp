@@ -22,6 +22,6 @@ std::string find_vanished_segment(const std::filesystem::path& folder);
 
 /// Reads the whole log of a stopped coordinator. False also if it has fewer than `batches`, or cannot be
 /// read.
-bool is_lone_log_sound(const std::filesystem::path& folder, std::uint64_t batches);
+bool is_lone_log_sound(const Config& config, std::uint64_t batches);
 
 }  // namespace gracetree::cluster

@@ -87,6 +87,14 @@ class WriteAheadLog {
   std::string bytes_;
 };
 
+void require_acceptance(const fs::path& database, std::string_view doubt) {
+  if (fs::exists(acceptance_of(database))) return;
+  throw Malformed(
+      fmt::format("{} {}. Save what a running host has with `gracetree rules list --local`; then, to go on "
+                  "from the last whole change, create the empty file {}",
+                  write_ahead_log_of(database).string(), doubt, acceptance_of(database).string()));
+}
+
 void refuse_damaged_write_ahead_log(const fs::path& database) {
   const fs::path path = write_ahead_log_of(database);
   if (!fs::exists(path)) return;
@@ -96,16 +104,12 @@ void refuse_damaged_write_ahead_log(const fs::path& database) {
   const auto end = log.end();
   if (end == WriteAheadLog::End::kPastDamage)
     throw Malformed(path.string() + " is damaged, and has commits after the damage");
-  if (end == WriteAheadLog::End::kInDoubt && !fs::exists(acceptance_of(database))) {
-    throw Malformed(
-        fmt::format("{} is cut short or damaged at its end, and may have lost an accepted change. Save what "
-                    "a running host has with `gracetree rules list --local`; then, to go on from the last "
-                    "whole change, create the empty file {}",
-                    path.string(), acceptance_of(database).string()));
-  }
+  if (end == WriteAheadLog::End::kInDoubt)
+    require_acceptance(database, "is cut short or damaged at its end, and may have lost an accepted change");
 }
 
-/// Throws Malformed unless the two agree.
+}  // namespace
+
 protocol::StoreReply read_head_and_ledger(Store& log, const fs::path& file) {
   auto reply = log.execute({.read = {{protocol::kLedgerKey, std::string(protocol::kLedgerKey) + "~"}}});
   try {
@@ -118,11 +122,14 @@ protocol::StoreReply read_head_and_ledger(Store& log, const fs::path& file) {
   return reply;
 }
 
-}  // namespace
-
 // The damage is in SQLite's index, or else the index leads around it.
-SqliteLog::SqliteLog(fs::path file) : file_(std::move(file)) {
+SqliteLog::SqliteLog(fs::path file, const std::optional<std::string>& later_trace) : file_(std::move(file)) {
   refuse_damaged_write_ahead_log(file_);
+  if (later_trace) {
+    require_acceptance(file_,
+                       fmt::format("is missing, old or cut short: {}. Put the right file back if you have it",
+                                   *later_trace));
+  }
   replace_file(acceptance_of(file_), "");  // A kill from here on may leave an empty write-ahead log.
   indexed_ = open_local_store(file_);
   try {

@@ -6,10 +6,14 @@
 
 namespace gracetree::cluster::lone {
 
+/// The head, and the ledger as its value if there is one. Throws Malformed unless the two agree.
+protocol::StoreReply read_head_and_ledger(Store& log, const fs::path& file);
+
 class SqliteLog {
  public:
   /// Throws Malformed if the head, the ledger or the end of SQLite's write-ahead log is seen to be lost.
-  explicit SqliteLog(fs::path file);
+  /// `later_trace` is what find_later_trace() gave.
+  SqliteLog(fs::path file, const std::optional<std::string>& later_trace);
 
   /// Empty if nothing was ever written.
   [[nodiscard]] const std::string& head() const { return start_.head; }
@@ -24,7 +28,7 @@ class SqliteLog {
   fs::path file_;
   std::unique_ptr<Store> indexed_;
   std::unique_ptr<Store> unindexed_;  // Null if the table's own pages are damaged.
-  protocol::StoreReply start_;        // The head, and the ledger as its value if there is one.
+  protocol::StoreReply start_;
 };
 
 }  // namespace gracetree::cluster::lone

@@ -1,0 +1,76 @@
+"""A lone coordinator of 0.5.0 is killed, something befalls its log.sqlite-wal, and it is upgraded."""
+import glob
+import os
+import pathlib
+import signal
+
+from rig.core import CONTROL, folder, gt, until
+from rig.sqlite_log import LOG
+from rig.system import listed, rule, segment, start, state, stop
+
+WAL = pathlib.Path(LOG + "-wal")
+FRAME = 24 + 16384
+
+
+class Release:
+    def __init__(self, prefix):
+        self.prefix, self.rules = prefix, 0
+        self.run("up", "--heap", "64MiB")
+        self.insert()
+
+    def run(self, *words, **options):
+        program = (f"LD_LIBRARY_PATH={self.prefix}/lib", self.prefix + "/bin/gracetree")
+        return gt(*program, *words, program="env", show=False, **options).stdout
+
+    def insert(self):
+        self.rules += 1
+        self.run("rules", "insert", self.rules, rule(self.rules), "--wait")
+
+    def load(self, count):
+        self.rules = count
+        self.run("rules", "load", "-", "--wait", stdin=self.run("rules", "generate", "--count", count, "--actions"))
+
+    def restart_coordinator(self):
+        """Empties the write-ahead log into the database."""
+        stop("coordinator0")
+        self.run("up")
+
+
+def kill(reboot=True):
+    for name in ("coordinator0", "host0"):
+        stop(name, signal.SIGKILL)
+    for name in ("coordinator0", "host0") if reboot else ("host0",):
+        os.unlink(segment(name))
+
+
+def cut_at_first_commit():
+    data = WAL.read_bytes()
+    os.truncate(WAL, next(at for at in range(32, len(data), FRAME) if any(data[at + 4 : at + 8])) + FRAME)
+
+
+def is_refused():
+    return "log.sqlite-accepted" in gt("status", "--host", "coordinator0", ok=False, show=False).stdout
+
+
+def log_files():
+    return {path: pathlib.Path(path).read_bytes() for path in glob.glob(folder("coordinator0") + "/log.*")}
+
+
+def find_fault(release, damage):
+    """The damaged log must be refused and left alone, and the sound one must then open whole."""
+    sound = WAL.read_bytes()
+    if not CONTROL:
+        damage()
+        damaged = log_files()
+        start("coordinator0")
+        until(lambda: state("coordinator0") == "root" or is_refused(), 30, "the log is read")
+        if state("coordinator0") == "root":
+            return "the coordinator goes on from the older log"
+        print(gt("status", "--host", "coordinator0", ok=False, show=False).stdout)
+        stop("coordinator0")
+        if log_files() != damaged:
+            return "the refused log was changed"
+        WAL.write_bytes(sound)
+    if gt("up", ok=False).returncode != 0 or len(listed()) != release.rules:
+        return "the sound log does not open whole"
+    return None
