@@ -67,6 +67,9 @@ void Disk::require_space(Start start) const {
   make_directory(home_);
   if (fs::space(home_).available >= needed) return;
   for (const auto& folder : folders()) remove_spent_files(folder);
+  for (const std::string& name : list_directory(home_)) {
+    if (name.starts_with(kSetAsidePrefix)) give_back_unused_room(home_ / name);
+  }
   if (fs::space(home_).available < needed)
     throw Error("the disk is too full to start etcd in " + home_.string());
 }
@@ -83,7 +86,7 @@ DiskSummary Disk::inspect() {
   for (const auto& folder : folders()) {
     try {
       const Wal wal(folder);
-      if (!wal.summary().voter) fs::remove_all(folder);
+      if (!wal.summary().voter) remove(folder);
       if (!wal.summary().voter || wal.summary().end <= summary.end) continue;
       if (wal.summary().removed) throw Malformed("etcd's log removes its own member");
       summary.ancestry = ancestry_at(listed_ancestry(folder), wal.summary().end);
@@ -114,6 +117,17 @@ void Disk::set_aside(const fs::path& folder, std::string_view why) const {
   const auto aside = unused_name(home_ / (kSetAsidePrefix + folder.filename().string()));
   log_.warn("{}; its folder is kept as {}", why, aside.string());
   rename_durably(folder, aside);
+  give_back_unused_room(aside);
+}
+
+// The log loses its name first, so that a deletion which is cut short does not look like damage.
+void Disk::remove(const fs::path& folder) const try {
+  verify_wal(folder);
+  if (fs::exists(folder / "member/wal"))
+    rename_durably(folder / "member/wal", unused_name(folder / "member/spent"));
+  fs::remove_all(folder);
+} catch (const Malformed& damage) {
+  set_aside(folder, damage.what());
 }
 
 void Disk::record(Generation generation, LogEnd end, const Ancestry& agreed) {
@@ -143,7 +157,7 @@ void Disk::start_afresh() {
 
 void Disk::tidy() const {
   for (const auto& folder : folders()) {
-    if (folder != folder_) fs::remove_all(folder);
+    if (folder != folder_) remove(folder);
   }
 }
 

@@ -36,7 +36,7 @@ class Disk {
   void prepare_cold_restart(Generation generation);
   /// Makes an empty folder, and holds it.
   void start_afresh();
-  /// Deletes every folder but the one held.
+  /// Deletes every folder but the one held, or sets it aside if it is damaged.
   void tidy() const;
   /// Leaves those to the operator instead, since they may hold changes that the log has lost.
   void set_others_aside() const;
@@ -59,6 +59,8 @@ class Disk {
   [[nodiscard]] bool is_in_place();
   [[nodiscard]] bool holds_each_file() const;
   void set_aside(const fs::path& folder, std::string_view why) const;
+  /// Deletes a folder whose log has been judged, unless damage may have misled that judgement.
+  void remove(const fs::path& folder) const;
   void hold(const fs::path& folder);
 
   fs::path home_;

@@ -24,14 +24,22 @@ void remove_log(const fs::path& path, const File& file) {
   file.truncate(0);
 }
 
+void free_trailing_zeros(const fs::path& path) {
+  constexpr std::uint64_t kBlock = 1 << 20;
+  const File file(path, O_RDWR);
+  const std::uint64_t size = file.size();
+  const std::string zeros(kBlock, '\0');
+  std::uint64_t end = size;
+  while (end >= kBlock && file.read_at(end - kBlock, kBlock) == zeros) end -= kBlock;
+  if (end < size && ::fallocate(file.fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                static_cast<off_t>(end), static_cast<off_t>(size - end)) != 0)
+    throw_errno("free room in", path);
+}
+
 }  // namespace
 
 std::vector<fs::path> find_released_logs(const fs::path& data_directory) try {
-  const auto folder = data_directory / "member/wal";
-  std::vector<fs::path> files;
-  for (const auto& name : list_directory(folder)) {
-    if (name.ends_with(".wal")) files.push_back(folder / name);
-  }
+  const auto files = wal_files(data_directory);
   if (files.size() < 2) return {};
   const auto first_needed = std::ranges::find_if(files, is_locked);
   if (first_needed == files.end()) return {};
@@ -63,6 +71,13 @@ void remove_spent_files(const fs::path& data_directory) try {
   }
 } catch (const Malformed&) {
   // Disk::inspect() reports the damage.
+}
+
+void give_back_unused_room(const fs::path& data_directory) try {
+  const auto folder = data_directory / "member/wal";
+  for (const auto& name : list_directory(folder)) free_trailing_zeros(folder / name);
+} catch (const std::runtime_error&) {
+  // Disk::require_space() says so if the room is missed.
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -16,4 +16,8 @@ std::vector<fs::path> find_released_logs(const fs::path& data_directory);
 /// While etcd is stopped: deletes what it would not read as it starts. Leaves a damaged folder as it is.
 void remove_spent_files(const fs::path& data_directory);
 
+/// For a folder that is set aside: frees what etcd had reserved for its log, if it can. The log reads as
+/// before.
+void give_back_unused_room(const fs::path& data_directory);
+
 }  // namespace gracetree::cluster::etcd

@@ -23,6 +23,7 @@ enum RecordType : std::uint64_t { kMetadata = 1, kEntry = 2, kHardState = 3, kCr
 constexpr int kPaddingShift = 56;
 constexpr std::uint64_t kLengthMask = (std::uint64_t{1} << kPaddingShift) - 1;
 constexpr std::uint64_t kPadded = 0x80;
+constexpr std::uint64_t kLargestFrame = 64 << 20;  // Twice the largest request.
 
 using raftpb::ConfChange;
 using raftpb::Entry;
@@ -121,6 +122,17 @@ struct WalFile {
   }
 };
 
+/// Follows the checksums from frame `sound`, which is not the last.
+std::size_t last_sound_frame(const WalFile& file, std::size_t sound) {
+  const auto& frames = file.frames;
+  FrameReader reader(file.path, frames[sound + 1].offset);
+  while (sound + 1 < frames.size() && reader.next() &&
+         extend_crc(frames[sound].crc, reader.data()) == frames[sound + 1].crc) {
+    ++sound;
+  }
+  return sound;
+}
+
 /// etcd flushes a snapshot's record before it writes another, so only what follows the last such pair can be
 /// torn. It checks the rest itself when it starts.
 void drop_torn_tail(WalFile& file) {
@@ -128,12 +140,7 @@ void drop_torn_tail(WalFile& file) {
   if (frames.size() < 2) return;
   auto sound = frames.size() - 2;
   while (sound > 0 && frames[sound].type != kSnapshot) --sound;
-  FrameReader reader(file.path, frames[sound + 1].offset);
-  while (sound + 1 < frames.size() && reader.next() &&
-         extend_crc(frames[sound].crc, reader.data()) == frames[sound + 1].crc) {
-    ++sound;
-  }
-  frames.resize(sound + 1);
+  frames.resize(last_sound_frame(file, sound) + 1);
 }
 
 /// Writes that a power loss tore leave sectors unwritten, and a log file is made full of zeros.
@@ -143,7 +150,11 @@ bool looks_torn(std::string_view rest, std::uint64_t offset) {
   auto head = rest;
   const auto word = take<std::uint64_t>(head);
   const auto size = sizeof word + (word & kLengthMask) + ((word >> kPaddingShift) & 7);
-  if (word == 0 || size > rest.size()) return true;
+  if (word == 0)
+    return rest.substr(0, kSector - offset % kSector).find_first_not_of('\0') == std::string_view::npos;
+  // A frame's word lies within one sector, so it is written whole or not at all.
+  if (size % sizeof word != 0 || size > kLargestFrame) return false;
+  if (size > rest.size()) return true;
   for (std::uint64_t at = sizeof word; at < size;) {
     const auto part = rest.substr(at, std::min(kSector - (offset + at) % kSector, size - at));
     if (part.find_first_not_of('\0') == std::string_view::npos) return true;
@@ -257,6 +268,28 @@ void drop_before(const LogEnd& snapshot, const WalFile& file, std::uint64_t end)
 
 }  // namespace
 
+std::vector<fs::path> wal_files(const fs::path& data_directory) {
+  const auto folder = data_directory / "member/wal";
+  std::vector<fs::path> files;
+  if (!fs::is_directory(folder)) return files;
+  for (const auto& name : list_directory(folder)) {
+    if (name.ends_with(".wal")) files.push_back(folder / name);
+  }
+  return files;
+}
+
+// etcd flushes a file's first records before it gives the file, or the first file's folder, its name.
+void verify_wal(const fs::path& data_directory) {
+  const auto paths = wal_files(data_directory);
+  if (paths.empty() && fs::exists(data_directory / "member/wal"))
+    throw Malformed(data_directory.string() + " has lost the files of its log");
+  for (const auto& path : paths) {
+    const WalFile file = read_frames(path, path == paths.back());
+    if (file.frames.size() < 2 || last_sound_frame(file, 0) + 1 < file.frames.size())
+      throw Malformed(path.string() + " is damaged");
+  }
+}
+
 struct Wal::Scan {
   std::vector<fs::path> unread;    // The oldest files, in order.
   std::vector<WalFile> files;      // The rest.
@@ -273,11 +306,7 @@ struct Wal::Scan {
 
   explicit Scan(const fs::path& data_directory) {
     const auto folder = data_directory / "member/wal";
-    if (!fs::is_directory(folder)) return;
-    for (const auto& entry : fs::directory_iterator(folder)) {
-      if (entry.path().extension() == ".wal") unread.push_back(entry.path());
-    }
-    std::sort(unread.begin(), unread.end());
+    unread = wal_files(data_directory);
     while (!unread.empty() && !reaches_snapshot()) {
       files.insert(files.begin(), read_frames(unread.back(), files.empty()));
       unread.pop_back();
@@ -335,7 +364,10 @@ struct Wal::Scan {
   }
 };
 
-Wal::Wal(const fs::path& data_directory) : scan_(std::make_shared<Scan>(data_directory)) {}
+Wal::Wal(const fs::path& data_directory) try : scan_(std::make_shared<Scan>(data_directory)) {
+} catch (const protozero::exception&) {
+  throw Malformed("the log in " + data_directory.string() + " is damaged");
+}
 
 const WalSummary& Wal::summary() const { return scan_->summary; }
 

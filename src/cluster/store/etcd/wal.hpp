@@ -20,6 +20,13 @@ struct WalSummary {
   bool removed = false;
 };
 
+/// Oldest first.
+std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data_directory);
+
+/// Reads all of a stopped member's log, and checks each record, as Wal does not. Throws Malformed unless
+/// that shows the log to be sound but for a torn tail.
+void verify_wal(const std::filesystem::path& data_directory);
+
 class Wal {
  public:
   /// A torn tail is ignored; other damage throws Malformed, and a failed read throws Error. It gives a sound
