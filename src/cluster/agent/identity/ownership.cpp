@@ -64,8 +64,12 @@ struct PlaceBinding {
     if (fs::exists(folder.path() / kMovedFile)) fs::remove(folder.path() / kMovedFile);
   }
 
+  static const PlaceBinding* find(const Domain& domain) {
+    return reinterpret_cast<const PlaceBinding*>(domain.find_region(kRegion).data());
+  }
+
   static bool may_be_copy(const Domain& domain, const fs::path& folder) {
-    const auto* binding = reinterpret_cast<const PlaceBinding*>(domain.find_region(kRegion).data());
+    const auto* binding = find(domain);
     const auto* bound = FolderBinding::find(domain);
     const auto identity = FolderIdentity::read(folder);
     return binding != nullptr && bound != nullptr && identity && identity->token == binding->token &&
@@ -121,6 +125,17 @@ bool has_other_agent(const Domain& domain, const Config& config, MemberIndex mem
   throw Error(fmt::format(
       "domain {} {}; give {} another domain in the cluster file, or remove this one if nothing needs it",
       member.domain, why, member.name));
+}
+
+// A coordinator that ran without its folder has followed a log that was begun on empty disks. If that log had
+// no record, the replica is as good as new, and must not count as a copy of lost changes.
+void forget_empty_log_of_other_folder(const Domain& domain, const Folder& folder) {
+  ResumeState* resume = ResumeState::find(domain);
+  const auto* binding = PlaceBinding::find(domain);
+  const FolderIdentity& identity = folder.identity();
+  if (resume == nullptr || binding == nullptr || binding->token == identity.token || identity.lineage == 0)
+    return;
+  if (resume->started == 0 && resume->restoring == 0) resume->set_point({});
 }
 
 // If this fails, the proof that the earlier incarnation is gone fails too, and says why.
@@ -182,6 +197,7 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
                     .domain = domain.id()};
   if (found != owner && !domain.set_owner(found, owner))
     throw Error(fmt::format("another agent is using domain {}", self.domain));
+  if (self.role == Role::kCoordinator) forget_empty_log_of_other_folder(domain, folder);
   FolderBinding::write(domain, folder.path());
   PlaceBinding::write(domain, folder);
   auto& resume =
