@@ -13,6 +13,7 @@
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/io/names.hpp"
+#include "cluster/local/first_start.hpp"
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/domain.hpp"
@@ -85,6 +86,7 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   const bool uses_etcd = is_coordinator && config.coordinator_count() > 1;
   if (!uses_etcd) grow_arenas_in_large_steps();
 
+  cluster::refuse_first_start_as_root(config, file, self);
   auto domain = open_own_domain(config, self);
   const auto replica = classifier::make_replica(domain, {.compact = is_coordinator});
   cluster::Agent agent(config, self, domain, *replica);

@@ -7,6 +7,7 @@
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/io/lock.hpp"
+#include "cluster/local/first_start.hpp"
 #include "cluster/local/local_cluster.hpp"
 
 namespace gracetree::cli {
@@ -65,6 +66,7 @@ void up(const Arguments& arguments) {
     return cluster::wait_for_lock(arguments.file);
   }();
   const auto config = cluster::load_config(arguments.file, cluster::Signposts::kLeave);
+  cluster::refuse_first_start_as_root(config, arguments.file, 0);
   cluster::refuse_lost_data(config, arguments.file);
   cluster::refuse_lost_certificates(config, arguments.file);
   const auto coordinators = config.coordinator_count();
