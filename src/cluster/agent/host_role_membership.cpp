@@ -37,9 +37,9 @@ void HostRole::finish_leaving() {
   try {
     folder_.set_left(true);
   } catch (const Error& error) {
-    // The next session hears again that the host has left.
+    // The next session hears again that the host has left. A host that is to join again needs no note.
     unsaved_leave_ = error.what();
-    return;
+    if (!join_wanted_) return;
   }
   unsaved_leave_.clear();
   membership_.finish_leaving();
@@ -50,8 +50,8 @@ void HostRole::finish_leaving() {
 void HostRole::join() {
   if (context_.is_coordinator()) throw Error("a coordinator does not join or leave");
   if (membership_.state() == State::leaving) {
-    // A host that had left before this domain only confirms that, and joins afterwards.
-    if (!folder_.identity().left) throw Error("the host is still leaving");
+    // A host that has left already only confirms that, and joins afterwards.
+    if (!folder_.identity().left && unsaved_leave_.empty()) throw Error("the host is still leaving");
     join_wanted_ = true;
     return;
   }
