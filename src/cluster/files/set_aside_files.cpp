@@ -1,5 +1,7 @@
 #include "cluster/files/set_aside_files.hpp"
 
+#include <fcntl.h>
+
 #include "cluster/files/file_copy.hpp"
 #include "cluster/store/etcd/folder_names.hpp"
 
@@ -9,8 +11,16 @@ namespace {
 /// Has a folder for each member of etcd. It is not in `etcd/`, which may be a disk of its own.
 constexpr const char* kKept = "set-aside-files";
 
+// No link leads to another disk, or to another user's file.
 void share_file(const fs::path& from, const fs::path& to) {
-  if (!fs::exists(to)) fs::create_hard_link(from, to);
+  if (fs::exists(to) || !fs::is_regular_file(from)) return;
+  std::error_code refused;
+  fs::create_hard_link(from, to, refused);
+  if (!refused) return;
+  const fs::path draft = to.parent_path() / (std::string(DraftFile::kPrefix) + "copy");
+  fs::copy_file(from, draft, fs::copy_options::overwrite_existing);
+  File(draft, O_RDONLY).sync();
+  rename_durably(draft, to);
 }
 
 void share_files(const fs::path& from, const fs::path& to) {

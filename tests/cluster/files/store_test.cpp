@@ -1,9 +1,11 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <set>
 
 #include "cluster/files/file_store.hpp"
 #include "cluster/files/own_link.hpp"
+#include "cluster/files/set_aside_files.hpp"
 #include "cluster/files/source_tree.hpp"
 #include "cluster/files/support.hpp"
 #include "host/os/bulk_work.hpp"
@@ -227,6 +229,22 @@ TEST(StoredFiles, ACheckFindsDamageThatTheStoreHasNotMet) {
   EXPECT_EQ(check_stored_files(folder.path()), "");
   flip_byte(folder.path() / list_directory(folder.path()).at(0), 700'000);
   EXPECT_THAT(check_stored_files(folder.path()), HasSubstr("damaged near byte"));
+}
+
+TEST_F(Store, FilesOfALogThatIsSetAsideAreKeptWhereNoLinkCanBeMade) {
+  FileStore store = open();
+  const Pin file = store.put([](std::ostream& out) { out << "rules"; });
+  make_directory(folder_.path() / "files/lost+found");
+  make_directory(folder_.path() / "etcd/damaged-0123456789abcdef/member");
+  const fs::path other_disk = fmt::format("/dev/shm/gracetree-test-{:x}", random_id());
+  make_directory(other_disk);
+  fs::create_directory_symlink(other_disk, folder_.path() / "set-aside-files");
+  EXPECT_NO_THROW({
+    keep_files_of_set_aside_logs(folder_.path());
+    EXPECT_EQ(read_file(other_disk / "0123456789abcdef/files" / to_hex(file->digest)),
+              read_file(path_of(*file)));
+  });
+  fs::remove_all(other_disk);
 }
 
 }  // namespace
