@@ -45,9 +45,11 @@ plant_restart_bug(vouches_twice "kept = {question.reading, Token{random_()}, vou
                   "kept = {question.reading, vouches ? kept.token : Token{random_()}, vouches};" ${lost})
 plant_restart_bug(restarts_from_any_disk "chosen == self_" "self_ == 0" ${lost})
 plant_restart_bug(overlooks_forks "state.ancestry = ancestry_;" "" ${lost})
-plant_restart_bug(restarts_with_two "spells.size() == others().size();" "!spells.empty();
+plant_restart_bug(restarts_with_two "spells.size() == others().size();" 
+                  "spells.size() == 2 ||
+                     (spells.size() == 1 && disk_.end != LogEnd{} && !(seen.peers[others()[0]] && seen.peers[others()[1]]));
                    for (auto& disk : disks)
-                     if (disk.phase != Phase::kWaiting) disk = {.release = 9, .agreed = disk_.agreed};" ${lost})
+                     if (disk.phase != Phase::kWaiting) disk = {.agreed = disk_.agreed};" ${lost})
 plant_restart_bug(has_no_generations "kStartAlone, .generation = state_.generation," "kStartAlone," ${lost})
 plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || random_() % 2 == 0);"
                   "a write was acknowledged from one disk")

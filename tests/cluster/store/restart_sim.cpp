@@ -79,6 +79,7 @@ class World {
     change_the_authority();
     vouch_for_whole_disks();
     restore_a_backup_of_an_abandoned_history();
+    restart_without_the_last_copy();
     require(!abandoned_whole_disk_, "a whole disk was set aside");
   }
 
@@ -335,6 +336,19 @@ class World {
     machines_[at].backups = {abandoned};
     replace_disk(at, abandoned);
     inject_faults();
+  }
+
+  /// Two take writes. One of them then loses its disk, and the other is the last to return.
+  void restart_without_the_last_copy() {
+    kill(0);
+    run_for(3s);
+    kill(1);
+    kill(2);
+    replace_disk(1, {});
+    start(0);
+    start(1);
+    run_for(3s);
+    settle("with the last copy back");
   }
 
   void note_restart(Coordinator at) {
@@ -604,19 +618,15 @@ int main(int count, char** words) {
   const std::uint64_t first = std::strtoull(words[1], nullptr, 10);
   const std::uint64_t seeds = std::strtoull(words[2], nullptr, 10);
   std::size_t writes = 0;
-  // One bug can show in several ways, and the first need not be the worst.
-  constexpr int kMostViolations = 10;
-  int violations = 0;
-  for (auto seed = first; seed < first + seeds && violations < kMostViolations; ++seed) {
+  for (auto seed = first; seed < first + seeds; ++seed) {
     try {
       gracetree::cluster::etcd::model::World world(seed, count > 3);
       world.run();
       writes += world.acknowledged();
     } catch (const std::exception& error) {
       fmt::print("violation: {} (seed {})\n", error.what(), seed);
-      ++violations;
+      return 1;
     }
   }
-  if (violations > 0) return 1;
   fmt::print("{} seeds, {} acknowledged writes, no violation\n", seeds, writes);
 }
