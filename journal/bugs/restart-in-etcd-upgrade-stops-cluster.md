@@ -12,7 +12,8 @@ version to its own, and 3.4 does not join that.
 alone has the longest log, or both upgraded ones do, the others now say `upgrade etcd on NAME`, and the cluster starts
 once that is done. That part remains a wait for the operator.
 
-**Test** `tests/cases/store/restart-in-etcd-upgrade-stops-cluster`.
+**Test** `tests/cases/store/restart-in-etcd-upgrade-stops-cluster`. The part that remains is
+`tests/cases/store/only-upgraded-etcd-has-the-log`, which is expected to fail.
 
 **On the way** Starting from a shorter log could lose an accepted change if that disk were an old one.
 
