@@ -3,13 +3,17 @@
 namespace gracetree::protocol {
 
 void Reception::admit(Address from, const Attach& attach, Time now) {
-  if (std::optional<Refuse> refuse = objection(from, attach, now)) {
+  const Address asker = attach.asker != 0 ? attach.asker : from;
+  std::optional<Refuse> refuse = objection(asker, attach, now);
+  if (!refuse && attach.asker != 0) refuse = Refuse{.reason = Reason::kRedirect, .redirect = from};
+  if (refuse) {
+    refuse->asker = attach.asker;
     refuse->link = attach.link;
     refuse->have = attach.have.position;
     if (refuse->reason <= Reason::kNeedCheckpoint || refuse->reason == Reason::kNameTaken)
       refuse->namesakes = root_.ledger.namesakes(attach.name, attach.incarnation);
-    if (refuse->reason <= Reason::kNeedCheckpoint) sent_away_[from] = {now, attach.have.batches};
-    refuse->rest_us = crowd_.rest_for(from, now).count();
+    if (refuse->reason <= Reason::kNeedCheckpoint) sent_away_[asker] = {now, attach.have.batches};
+    refuse->rest_us = crowd_.rest_for(asker, now).count();
     root_.driver.send(from, to_frame(std::move(*refuse)));
     return;
   }
@@ -141,6 +145,13 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
 }
 
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
+  if (attach.asker != 0) {
+    // No relay has had the log that this guest needs, and the root cannot send it.
+    const std::uint64_t have = attach.have.batches;
+    if (!attach.insist || attach.admitted || have == root_.log.head().batches) return std::nullopt;
+    if (have != 0 && !root_.log.reaches(have)) return std::nullopt;
+    return Refuse{.reason = Reason::kNeedCheckpoint, .start = root_.log.head(), .overtaken = attach.cached};
+  }
   if (!attach.insist) {
     std::optional<Address> relay = catch_up_tree_.leader_for(from, attach, now);
     if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay(attach.site);

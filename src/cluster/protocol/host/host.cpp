@@ -37,7 +37,7 @@ bool HostMachine::receive(const Address& from, const Frame& frame, Time now) {
     } else if (!finished()) {
       std::visit([&](auto& each) { this->handle(from, std::move(each), now); }, message);
     } else if (const auto* refuse = std::get_if<Refuse>(&message)) {
-      note_breach_logged(*refuse);
+      if (refuse->asker == 0 || refuse->asker == self_.address) note_breach_logged(*refuse);
     }
     return true;
   } catch (const Unsupported& error) {

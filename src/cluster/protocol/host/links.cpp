@@ -25,7 +25,15 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   return room ? std::nullopt : std::optional(Reason::kBusy);
 }
 
+void HostMachine::pass_to_root(Address asker, Attach attach) {
+  if (!finder_.rooted()) return;
+  attach.asker = asker;
+  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
+    finder_.send(coordinator, attach);
+}
+
 void HostMachine::handle(Address from, const Attach& attach, Time now) {
+  if (attach.asker != 0) return pass_to_root(from, attach);
   if (const std::optional<Reason> reason = objection(from, attach)) {
     driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
     if (!finder_.parent() && (attach.wants_ledger || !attach.admitted)) waiting_.add(from, attach, now);
@@ -59,6 +67,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
 }
 
 void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
+  if (refuse.asker != 0 && from < config_.coordinators) return finder_.send(refuse.asker, refuse);
   const bool about_log = refuse.reason >= Reason::kNeedCheckpoint && refuse.reason <= Reason::kLogDiffers;
   if ((about_log && refuse.have != log_.head().position) || !finder_.receive(from, refuse, now)) return;
   const std::vector<Control> removals = prove_gone(refuse.namesakes);

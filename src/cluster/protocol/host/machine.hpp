@@ -83,6 +83,8 @@ class HostMachine final : public Host {
   // From children (links.cpp).
 
   [[nodiscard]] std::optional<Reason> objection(Address from, const Attach& attach) const;
+  /// Acts as the proxy of `asker`.
+  void pass_to_root(Address asker, Attach attach);
   void handle(Address from, const Attach& attach, Time now);
   void handle(Address from, ProgressAck report, Time now) { children_.receive(from, std::move(report), now); }
   void handle(Address from, Findings findings, Time now);

@@ -94,12 +94,14 @@ struct Attach {
   std::string site;
   Lineage lineage;  ///< Of the log that this host's disk has joined, if any.
   History history;  ///< That of `have`, if it knows.
+  /// If not 0, this host asks the root through a proxy: see proxies.hpp.
+  Address asker = 0;
 
   [[nodiscard]] bool may_follow(Lineage log) const { return lineage == Lineage{} || lineage == log; }
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
           self.application, self.cached, self.admitted, self.hears_you, self.leaving, self.site, self.lineage,
-          self.history);
+          self.history, self.asker);
   }
 };
 
@@ -245,10 +247,11 @@ struct Refuse {
   std::uint64_t rest_us = 0;
   /// With kFenced: the log does not hold the breach yet, so the next root might not know of it.
   bool uncommitted = false;
+  Address asker = 0;  ///< From the Attach.
 
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.reason, self.have, self.redirect, self.start, self.namesakes, self.checkpoint,
-          self.application, self.overtaken, self.rest_us, self.uncommitted);
+          self.application, self.overtaken, self.rest_us, self.uncommitted, self.asker);
   }
 };
 
