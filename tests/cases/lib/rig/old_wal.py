@@ -41,11 +41,16 @@ def kill(reboot=True):
         stop(name, signal.SIGKILL)
     for name in ("coordinator0", "host0") if reboot else ("host0",):
         os.unlink(segment(name))
+    os.truncate(WAL, ends_of_commits()[-1])  # As if the kill had come between two commits.
+
+
+def ends_of_commits():
+    data = WAL.read_bytes()
+    return [at + FRAME for at in range(32, len(data) - FRAME + 1, FRAME) if any(data[at + 4 : at + 8])]
 
 
 def cut_at_first_commit():
-    data = WAL.read_bytes()
-    os.truncate(WAL, next(at for at in range(32, len(data), FRAME) if any(data[at + 4 : at + 8])) + FRAME)
+    os.truncate(WAL, ends_of_commits()[0])
 
 
 def is_refused():
