@@ -7,8 +7,8 @@ applied, and a load that had room was refused for a full heap.
 
 **Cause.** A host that was short packed only the table in hand. Creating a table, or a counter, packed none.
 
-**Fix.** Every shortage also packs those sizes of the other tables that lie in more spans than they need.
+**Fix.** Every shortage also packs those sizes of the other tables that lie in more spans than they need. An agent frees every table's fillers as it starts, in case the last was killed meanwhile.
 
-**Test.** The cases `scattered-table-stops-another` and `scattered-table-refuses-anothers-load`.
+**Test.** The cases `scattered-table-stops-another` and `scattered-table-refuses-anothers-load`, and `TablesOfAHost.TheNextAgentFreesTheFillersOfOneThatIsNotEdited`.
 
 **Cost.** A host that is short reads every table's index.

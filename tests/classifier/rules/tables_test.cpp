@@ -2,6 +2,7 @@
 #include <future>
 #include <thread>
 
+#include "classifier/cluster/replica/shared_state.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -82,6 +83,22 @@ TEST_P(Tables, BatchesTakeThemInEitherOrder) {
   insert_in_one_batch(member_, {0, 1});
   insert_in_one_batch(member_, {1, 0});
   EXPECT_EQ(summary(member_), "main:2@2 a:2@2 ");
+}
+
+TEST(TablesOfAHost, TheNextAgentFreesTheFillersOfOneThatIsNotEdited) {
+  Member member;
+  member.create("a");
+  const Ref filler = [&] {
+    Processor packer(member.domain, "packer");
+    return packer.keep(packer.make<std::uint64_t>());
+  }();
+  std::atomic<std::uint64_t>& last =
+      SharedState::of(Table::open(member.domain, "a").value_or(member.table)).last_filler;
+  last = filler.bits();
+  member.replica.reset();
+  member.replica = make_replica(member.domain);
+  EXPECT_TRUE(member.edit("insert 1 any").took_effect());
+  EXPECT_EQ(last, 0);
 }
 
 // Calls a function at a snapshot's first block of rules, while the snapshot has the table's lock.

@@ -91,7 +91,7 @@ class RuleStore {
   // Before a snapshot with this footprint is built. True if the table had to be emptied for it.
   virtual bool make_room_for_snapshot(std::uint64_t footprint) = 0;
   virtual void release(cluster::Position through) = 0;
-  // Frees a table that a killed agent was building. Any thread may call it.
+  // Frees what a killed agent was building or packing with. Any thread may call it.
   virtual void drop_leftovers() {}
   // Deletes a named table. It may be repeated, and nothing else follows but the end of a build.
   virtual void erase_table(const Disposal& disposal) = 0;

@@ -36,6 +36,7 @@ class LookupStore final : public RuleStore {
   std::shared_ptr<StagedRules> stage() override;
   bool make_room_for_snapshot(std::uint64_t footprint) override;
   void release(cluster::Position through) override;
+  void drop_leftovers() override;
   void erase_table(const Disposal& disposal) override;
 
   void begin_batch(const std::function<void()>& before_waiting) override;
