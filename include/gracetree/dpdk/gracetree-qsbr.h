@@ -37,9 +37,10 @@ struct gracetree_dpdk_reader {
   uint64_t online_in; /* the same while the id is online, or else 0 */
   struct gracetree_watch* watch;
   uint64_t place;       /* names the id's latest place in the domain, or is 0 */
-  uint64_t passed;      /* the newest token that it has reported, which only a copy of the variable needs */
+  uint64_t passed;      /* the newest token that it has reported */
   uint32_t last_thread; /* tells when another thread has taken the id */
   bool registered;
+  uint16_t awaits_in; /* the low bits of the view in which the id is online but not registered, or 0 */
 } __attribute__((aligned(64)));
 
 /* For the inlined calls alone. The number is random and odd. A view is one address in one process, and is

@@ -43,12 +43,27 @@ Variable& variable_of(rte_rcu_qsbr* v) noexcept try {
   host::die(error.what());
 }
 
+std::atomic_ref<std::uint16_t> awaits_in(dpdk::Reader& reader) { return std::atomic_ref(reader.awaits_in); }
+std::uint16_t short_view(const rte_rcu_qsbr* v) { return static_cast<std::uint16_t>(gracetree_dpdk_view(v)); }
+
+// As in DPDK, an id that is online is waited for from its registration on. Its own thread leaves the
+// processor alone until then.
+void place_if_online(rte_rcu_qsbr* v, unsigned id) {
+  Variable& variable = dpdk::handle_of(*v);
+  dpdk::Reader& reader = reader_of(v, id);
+  const bool online = !reader.registered && awaits_in(reader) == short_view(v);
+  if (online) variable.take_over(*v, id);
+  if (awaits_in(reader).exchange(0) == 0 && online) variable.evict(*v, id);
+}
+
 // As in DPDK, no grace period waits for an id that is not registered.
 [[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
-  Variable& variable = dpdk::handle_of(*v);
+  if (!dpdk::lacks_domain(*v)) dpdk::handle_of(*v);  // which refuses a variable that DPDK has made
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
-  if (!reader_of(v, id).registered) return;
-  variable.take_over(*v, id);
+  const bool registered = std::atomic_ref(reader_of(v, id).registered);
+  awaits_in(reader_of(v, id)).store(registered ? 0 : short_view(v), host::kRelease);
+  if (!registered) return;
+  dpdk::handle_of(*v).take_over(*v, id);
   dpdk::note_passed(reader_of(v, id));
   if (this_thread == kUnnumbered) this_thread = ++threads;
   reader_of(v, id).last_thread = this_thread;
@@ -76,8 +91,9 @@ int rte_rcu_qsbr_init(rte_rcu_qsbr* v, uint32_t max_threads) {
 // unprotected.
 int rte_rcu_qsbr_thread_register(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
-  reader_of(v, thread_id).registered = true;
-  return or_fail("rte_rcu_qsbr_thread_register", [&] { dpdk::handle_of(*v); });
+  const int result = or_fail("rte_rcu_qsbr_thread_register", [&] { place_if_online(v, thread_id); });
+  std::atomic_ref(reader_of(v, thread_id).registered).store(true);
+  return result;
 }
 
 extern "C" [[noreturn]] void register_with_dpdks_header() __asm__("rte_rcu_qsbr_thread_register");
@@ -90,6 +106,8 @@ void register_with_dpdks_header() {
 int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
   if (!std::exchange(reader_of(v, thread_id).registered, false) || dpdk::lacks_domain(*v)) return 0;
+  dpdk::Reader& reader = reader_of(v, thread_id);
+  awaits_in(reader) = static_cast<std::uint16_t>(std::atomic_ref(reader.online_in).load());
   return or_fail("rte_rcu_qsbr_thread_unregister", [&] { dpdk::handle_of(*v).evict(*v, thread_id); });
 }
 
@@ -98,8 +116,14 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
   const std::uint64_t view = gracetree_dpdk_view(v);
   if (reader.placed_in != view || reader.last_thread != this_thread || has_lost_place(reader)) [[unlikely]]
     return take_over(v, thread_id);
+  const bool was_online = reader.online_in == view;
+  // The record comes first, so that the fence in busy() orders it before the reader's loads. That fence pairs
+  // with the one in Variable::start().
+  std::atomic_ref(reader.passed)
+      .store(processor_of(reader).watch().started->load(host::kAcquire), host::kRelease);
+  std::atomic_ref(reader.online_in).store(view, host::kRelease);
   processor_of(reader).busy();
-  if (std::exchange(reader.online_in, view) == view) processor_of(reader).quiescent();
+  if (was_online) processor_of(reader).quiescent();
   dpdk::note_passed(reader);
 }
 
@@ -109,8 +133,9 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
   if (online_in == gracetree_dpdk_view(v) && !has_lost_place(reader)) [[likely]] {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
-  } else if (online_in != 0) {
-    variable_of(v).evict(*v, thread_id);
+  } else {
+    if (awaits_in(reader) != 0) awaits_in(reader) = 0;  // pairs with the exchange in place_if_online()
+    if (std::atomic_ref(reader.online_in) != 0) variable_of(v).evict(*v, thread_id);
   }
 }
 

@@ -11,14 +11,30 @@ namespace {
 constexpr std::chrono::microseconds kRecordsPoll{100};
 
 // Evicts the ids that linger offline, and finishes their climbs, until it meets one that is online and late.
-// It goes by watermarks, since a climber can drop the advice that a processor lingers.
-void evict_offline_ids(const host::Tree& tree, Ticket ticket) noexcept {
+// False if it does. It goes by watermarks, since a climber can drop the advice that a processor lingers.
+bool evict_offline_ids(const host::Tracker& tracker, Ticket ticket) noexcept {
+  const host::Tree& tree = tracker.tree;
   bool late = false;
-  host::Descent descent{.ticket = ticket, .on_late = [&](const host::LateReader&) { late = true; }};
+  // An id that comes online reports, and only then shows that it is busy.
+  const auto judge = [&late, &tracker](const host::LateReader& reader) {
+    late = tracker.roster.actor(reader.id).mode.load() == Mode::busy &&
+           tracker.tree.word_of(reader.id).load() == reader.word.bits();
+  };
+  host::Descent descent{.ticket = ticket, .on_late = judge};
   do {
     descent.budget = 1;
     descent.run(tree);
   } while (descent.from != 0 && !late);
+  return !late;
+}
+
+bool has_passed(Reader& reader, Ticket ticket) noexcept {
+  return std::atomic_ref(reader.online_in).load() == 0 ||
+         Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
+}
+
+bool all_have_passed(rte_rcu_qsbr& shared, Ticket ticket) noexcept {
+  return std::ranges::all_of(readers_of(shared), [&](Reader& reader) { return has_passed(reader, ticket); });
 }
 
 }  // namespace
@@ -108,6 +124,7 @@ void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
   reader.placed_in = gracetree_dpdk_view(&shared);
   // Pairs with the load in rte_rcu_qsbr_thread_offline(), by a thread whose id a copy has inherited.
   std::atomic_ref(reader.online_in).store(reader.placed_in, host::kRelease);
+  host::full_fence();  // pairs with the one in start(), for a check that goes by the records
 }
 
 // The SharedLock keeps the place from passing to another id meanwhile.
@@ -141,13 +158,9 @@ Ticket Variable::start() const noexcept {
 
 // For the ids of which the tree knows too little, after a copy or a move.
 bool Variable::records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
-  const auto has_passed = [&](Reader& reader) {
-    return std::atomic_ref(reader.online_in).load() == 0 ||
-           Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
-  };
-  if (copied_at_ && *copied_at_ >= ticket) return std::ranges::all_of(readers_of(shared), has_passed);
+  if (copied_at_ && *copied_at_ >= ticket) return all_have_passed(shared, ticket);
   return !has_moved_ || std::ranges::all_of(readers_of(shared), [&](Reader& reader) {
-    return has_passed(reader) || !is_watched(std::atomic_ref(reader.online_in).load());
+    return has_passed(reader, ticket) || !is_watched(std::atomic_ref(reader.online_in).load());
   });
 }
 
@@ -168,8 +181,9 @@ bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
   keep_house();
-  evict_offline_ids(tracker_.tree, ticket);
-  return tracker_.grace.poll(ticket);
+  const bool none_is_late = evict_offline_ids(tracker_, ticket);
+  // The tree waits for an id that is on its way online, which holds nothing yet.
+  return tracker_.grace.poll(ticket) || (none_is_late && all_have_passed(shared, ticket));
 }
 
 bool Variable::await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
