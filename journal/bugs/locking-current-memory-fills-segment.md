@@ -1,4 +1,4 @@
-# `mlockall(MCL_CURRENT)` filled the whole segment (open before Linux 6.15)
+# `mlockall(MCL_CURRENT)` filled the whole segment
 
 **Found by** a reader of the manual, which stated it as a limit.
 
@@ -7,10 +7,10 @@
 **Cause.** The kernel faults in every page of each accessible mapping, and the segment is one sparse mapping.
 
 **Fix.** The kernel leaves a mapping at the first page that fails, and locks the rest as it is used. So an unused page near the start is a guard
-page. Linux has those for files from 6.15 on; before that, lock with `MCL_FUTURE` before opening, or add `MCL_ONFAULT`.
+page. Linux has those for files from 6.15 on; [a later fix](locking-fills-a-split-mapping.md) covers the rest.
 
 **Test.** `tests/cases/host/locking-current-memory-fills-segment`. `locking-fills-segment-before-linux-6-15` refuses the guard as an earlier kernel
-does, and is marked as open.
+does.
 
 **On the way.** An earlier kernel has no way to make a page fail early in a file's mapping without splitting the mapping, and the kernel goes on with
 the next part. Parts that are inaccessible until used would need a fault handler, since another process may be the one that first uses them. A

@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/host/sparse-restore-over-an-unopened-backup`.
 
-**Cost.** Six pages for each domain, six writes for each opening, and a read of 32 MiB when a copy is adopted. The sign is missed if every old word shares a block of the copying tool with a new one: about 1 time in 40,000 with blocks of 1 MiB, 1 in 30 with 4 MiB, and always with 32 MiB. It is also missed if the first restore was cut short, or either backup is of an earlier release.
+**Cost.** Six pages for each domain, six writes for each opening, and a read of 32 MiB when a copy is adopted. The sign is missed if every old word shares a block of the copying tool with a new one: about 1 time in 40,000 with blocks of 1 MiB, 1 in 30 with 4 MiB, and [always with 32 MiB](sparse-restore-in-huge-blocks-is-trusted.md). It is also missed if either backup is of an earlier release.

@@ -27,6 +27,7 @@
 
 #include "host/segment/directory.hpp"
 #include "host/segment/tripwire.hpp"
+#include "host/segment/upgrade.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -81,9 +82,18 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   for (Opening shown; shown != latest_opening();) {
     shown = latest_opening();
     const bool emptied = file_.lengthen(bytes_, length_after(shown.number));
-    if (emptied && shown == latest_opening()) flecks().scatter(shown);
+    if (!emptied || !early_flecks().erase() || shown != latest_opening()) continue;
+    early_flecks().scatter(shown);
+    flecks().scatter(shown);
   }
   lay_tripwires(path);
+}
+
+// Over the actors of version 1, ahead of all that is allocated, so a restore that was cut short has them too.
+Flecks Segment::early_flecks() const noexcept {
+  constexpr std::size_t kBytes = 768 << 10;
+  static_assert(kServiceActors * kOldActorBytes >= kBytes + kPageBytes);
+  return {file_, round_up(offset_of(old.actors.data()), kPageBytes), kBytes};
 }
 
 // An opener raises the count before it takes its lock.
@@ -122,7 +132,12 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
     if (file_.has_hole(path, length_after(0))) refuse_copy(path, Doubt::partly_overwritten);
     if (!vouched) refuse_copy(path, Doubt::overwritten);
   }
-  if (is_copy && !vouched && flecks().are_mixed(path)) refuse_copy(path, Doubt::overwritten);
+  if (is_copy && !vouched) {
+    // An earlier release's backup has no flecks, and may have old records in the early ones' place.
+    const unsigned openings = flecks().count_openings(path);
+    if (openings > 1 || (openings == 1 && early_flecks().count_openings(path) > 1))
+      refuse_copy(path, Doubt::overwritten);
+  }
   if (is_copy || vouched == Origin::copy) make_own(path);
   for (Futex& word : sentinels_) word.store(0, kRelaxed);
   return true;

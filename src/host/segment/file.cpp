@@ -99,13 +99,16 @@ void SegmentFile::resize(std::size_t length) const {
   if (ftruncate(descriptor_, static_cast<off_t>(length)) != 0) throw_errno(cannot_reach(length), errno);
 }
 
+bool SegmentFile::make_hole(std::size_t offset, std::size_t bytes) const noexcept {
+  return TEMP_FAILURE_RETRY(fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                      static_cast<off_t>(offset), static_cast<off_t>(bytes))) == 0;
+}
+
 // The hole comes first: on a full file system it gives back the page that the write may need.
 bool SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
   require_reach(length);
-  const auto first = static_cast<off_t>(hole);
   const auto last = static_cast<off_t>(length - 1);
-  const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-  const bool emptied = TEMP_FAILURE_RETRY(fallocate(descriptor_, mode, first, last - first)) == 0;
+  const bool emptied = make_hole(hole, length - 1 - hole);
   if ((!emptied && errno != EOPNOTSUPP) || TEMP_FAILURE_RETRY(pwrite(descriptor_, "", 1, last)) != 1)
     throw_errno(cannot_reach(length), errno);
   return emptied;

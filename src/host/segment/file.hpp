@@ -70,6 +70,8 @@ class SegmentFile {
   // Makes the file at least that long, even beside others that do the same, with a hole from `hole` on.
   // False if the file system cannot make holes.
   bool lengthen(std::size_t hole, std::size_t length) const;
+  // False, with errno set, if it cannot.
+  bool make_hole(std::size_t offset, std::size_t bytes) const noexcept;
   bool has_hole(const std::filesystem::path& path, std::size_t before) const;
 
  private:

@@ -52,7 +52,7 @@ void Flecks::scatter(const Opening& opening) const noexcept {
   }
 }
 
-bool Flecks::are_mixed(const std::filesystem::path& path) const {
+unsigned Flecks::count_openings(const std::filesystem::path& path) const {
   std::vector<std::uint64_t> words(kWordsInARead);
   const std::size_t step = std::span(words).size_bytes();
   std::uint64_t first = 0;
@@ -62,10 +62,10 @@ bool Flecks::are_mixed(const std::filesystem::path& path) const {
     if (got < 0) throw_errno("cannot read " + path.string(), errno);
     for (const std::uint64_t word : std::span(words).first(static_cast<std::size_t>(got) / sizeof first)) {
       if (first == 0) first = word;
-      if (word != 0 && word != first) return true;
+      if (word != 0 && word != first) return 2;
     }
   }
-  return false;
+  return first != 0 ? 1 : 0;
 }
 
 }  // namespace gracetree::host

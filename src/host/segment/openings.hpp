@@ -27,10 +27,12 @@ class Flecks {
   Flecks(const SegmentFile& file, std::size_t offset, std::size_t bytes)
       : file_(file), offset_(offset), bytes_(bytes) {}
 
+  // False if the file system cannot make a hole.
+  bool erase() const noexcept { return file_.make_hole(offset_, bytes_); }
   // Leaves out those for which the file system has no room.
   void scatter(const Opening& opening) const noexcept;
-  // Whether they are of several openings.
-  bool are_mixed(const std::filesystem::path& path) const;
+  // Of how many openings they are, up to 2.
+  unsigned count_openings(const std::filesystem::path& path) const;
 
  private:
   const SegmentFile& file_;

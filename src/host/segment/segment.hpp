@@ -12,6 +12,7 @@
 #include "host/os/exit_gate.hpp"
 #include "host/os/memory_limits.hpp"
 #include "host/os/service_thread.hpp"
+#include "host/os/sparse_range.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
@@ -188,6 +189,7 @@ class Segment {
     return is_upgraded() ? Opening{holdings.header->id, front_->openings.load()} : Opening{};
   }
   Flecks flecks() const noexcept { return {file_, bytes_, kHoleBytes}; }
+  Flecks early_flecks() const noexcept;
   bool is_overwritten_in_use() const;
   bool is_known_copy() const;
   bool is_suspect(const std::filesystem::path& path) const;
@@ -210,7 +212,8 @@ class Segment {
   SegmentFile file_;
   FileId file_id_;
   Mapping mapping_;
-  mutable std::optional<Sentinel> sentinel_;  // these two end before the mapping does
+  std::optional<SparseRange> sparse_;  // these three end before the mapping does
+  mutable std::optional<Sentinel> sentinel_;
   std::optional<MappingRecord> record_;
   std::optional<Sentinel::KeptFile> kept_file_;  // stands in for `file_` once the program has closed that
   mutable Word anonymous_barriers_{0};
