@@ -8,6 +8,8 @@
 
 **Fix.** A thread's first use restores `errno`, and a named default domain orders its cores and places its memory as an anonymous one does.
 
+Past 64 cores the crash remained at first. There the topology is now read only on a stack of 128 KiB or more.
+
 **Test.** `tests/cases/api/first-section-disturbs-its-caller`.
 
 **Cost.** None. Past 64 cores the first use still needs a stack for hwloc.

@@ -1,6 +1,7 @@
 #include "host/free/barrier.hpp"
 
 #include "host/free/sweep.hpp"
+#include "host/os/exit_gate.hpp"
 #include "host/read/sections.hpp"
 
 namespace gracetree::host {
@@ -9,6 +10,9 @@ namespace {
 // A claimed heap free has taken effect. The wait for its observer ends if the claimant stays paused.
 constexpr Duration kObserverPatience = 1s;
 constexpr Duration kLongWait = 100ms;
+// During exit(), handlers run only while a barrier waits, and their thread must have time to see one that
+// polls.
+constexpr Duration kShortestInExit = 20ms;
 
 class Barrier {
  public:
@@ -83,7 +87,7 @@ class Barrier {
 }  // namespace
 
 Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
-  Barrier waiter(tracker, limit);
+  Barrier waiter(tracker, exit_has_begun() ? std::max(limit, kShortestInExit) : limit);
   const Closures::Accepted accepted = closures.accepted();
   const Closures::Demand demand(accepted);
   std::uint64_t redone = 0;

@@ -34,8 +34,9 @@ void WorkerPool::call() noexcept {
 void WorkerPool::spawn() {
   const std::lock_guard lock(mutex_);
   if (stopping_ || threads_.size() == kMostThreads) return;
-  const auto entry = threads_.emplace(threads_.end());
+  const std::size_t before = threads_.size();
   try {
+    const auto entry = threads_.emplace(threads_.end());
     *entry = start_service(name_, cores_, [this, entry] {
       body_([this](const Step& step) { work(step); });
       const std::lock_guard ending(mutex_);
@@ -44,8 +45,8 @@ void WorkerPool::spawn() {
       threads_.erase(entry);
     });
     ++available_;
-  } catch (const std::system_error&) {
-    threads_.pop_back();  // out of threads: jobs wait for a slow one to end
+  } catch (const std::exception&) {
+    threads_.resize(before);  // out of threads or memory: jobs wait for a slow one to end
   }
 }
 

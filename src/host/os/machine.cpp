@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/sysinfo.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -82,6 +83,16 @@ void set_policy(std::span<std::byte> pages, std::span<const unsigned> nodes,
                          HWLOC_MEMBIND_BYNODESET);
 }
 
+bool stack_fits_hwloc() noexcept {
+  constexpr std::size_t kLeastBytes = 128 << 10;
+  pthread_attr_t attributes{};
+  if (gettid() == getpid() || pthread_getattr_np(pthread_self(), &attributes) != 0) return true;
+  std::size_t bytes = 0;
+  pthread_attr_getstacksize(&attributes, &bytes);
+  pthread_attr_destroy(&attributes);
+  return bytes >= kLeastBytes;
+}
+
 }  // namespace
 
 [[gnu::constructor(101)]] void guard_topology_against_fork() noexcept {
@@ -139,7 +150,7 @@ void prefer_memory_node(std::span<std::byte> pages, unsigned node) noexcept {
 std::vector<unsigned> cores_in_cheap_order() {
   constexpr int kSmallMachine = 64;
   const int count = get_nprocs_conf();
-  if (count > kSmallMachine) return cores_in_topology_order();
+  if (count > kSmallMachine && stack_fits_hwloc()) return cores_in_topology_order();
   std::vector<unsigned> cores(static_cast<std::size_t>(count));
   std::iota(cores.begin(), cores.end(), 0U);
   return with_allowed_cores(std::move(cores));

@@ -25,13 +25,15 @@ bool thread_is_gone(ThreadId id) noexcept;
 // Makes a mutex for shared memory, which the kernel marks if its holder dies.
 void make_robust(pthread_mutex_t& mutex) noexcept;
 
-// Blocks the calling thread's signals for as long as it lives.
+// Blocks the calling thread's signals for as long as it lives. SIGSYS stays as it was, since a seccomp trap
+// that is blocked ends the process.
 class SignalsBlocked {
  public:
   SignalsBlocked() {
     sigset_t all;
     sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
+    sigdelset(&all, SIGSYS);
+    pthread_sigmask(SIG_BLOCK, &all, &before_);
   }
   ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
   SignalsBlocked(const SignalsBlocked&) = delete;

@@ -6,6 +6,9 @@
 #include <stdlib.h>
 #include <urcu-bp.h>
 
+/* Past 64 cores, the library wants their topology. */
+int get_nprocs_conf(void) { return getenv("MANY_CORES") != NULL ? 128 : 32; }
+
 static void* read_once(void* unused) {
   errno = EDOM;
   rcu_read_lock();
