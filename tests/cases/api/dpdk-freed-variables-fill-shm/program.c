@@ -1,0 +1,22 @@
+/* Three tables, each with its variable, are reloaded with other sizes. CONTROL=1 keeps the size, and so the
+ * addresses. */
+#include "dpdk_heap.h"
+
+int main(void) {
+  const int control = getenv("CONTROL") && atoi(getenv("CONTROL"));
+  start_eal();
+  void* tables[3] = {0};
+  struct rte_rcu_qsbr* variables[3] = {0};
+  for (int reload = 0; reload < 300; ++reload) {
+    const int which = rand() % 3;
+    rte_free(tables[which]);
+    rte_free(variables[which]);
+    tables[which] = rte_malloc(NULL, 4096 + (control ? 0 : rand() % 100000), 64);
+    struct rte_rcu_qsbr* v = variables[which] = make_variable();
+    if (rte_rcu_qsbr_thread_register(v, 0) != 0) return printf("reload %d failed\n", reload), 1;
+    rte_rcu_qsbr_thread_online(v, 0);
+    rte_rcu_qsbr_thread_offline(v, 0);
+    rte_rcu_qsbr_thread_unregister(v, 0);
+  }
+  return puts("every reload worked"), 0;
+}
