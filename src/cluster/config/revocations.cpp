@@ -23,9 +23,13 @@ Revocations::Times read_folder(const fs::path& folder) {
   return times;
 }
 
+std::string file_name(const std::string& name, std::chrono::sys_seconds time) {
+  return fmt::format("{}@{}", name, time.time_since_epoch().count());
+}
+
 void write_into(const fs::path& folder, const std::string& name, std::chrono::sys_seconds time) {
   make_directory(folder);
-  replace_file(folder / fmt::format("{}@{}", name, time.time_since_epoch().count()), {});
+  replace_file(folder / file_name(name, time), {});
 }
 
 }  // namespace
@@ -69,7 +73,9 @@ bool Revocations::add(const std::string& member, std::chrono::sys_seconds time) 
 }
 
 void Revocations::write(const std::string& member) {
-  write_into(folder_, member, times_.at(member));
+  const auto time = times_.at(member);
+  timed_write_.run(file_name(member, time),
+                   [folder = folder_, member, time] { write_into(folder, member, time); });
   unwritten_.erase(member);
 }
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/io/timed_write.hpp"
 #include "cluster/io/x509.hpp"
 
 namespace gracetree::cluster {
@@ -34,7 +35,7 @@ class Revocations {
   bool refresh();
   /// Returns whether it is news. It is in force at once, and on disk once it has been written.
   bool add(const std::string& member, std::chrono::sys_seconds time);
-  /// These throw Error if the disk fails, and may be called again.
+  /// These throw Error if the disk fails or hangs, and may be called again.
   void write(const std::string& member);
   void write_unwritten();
   [[nodiscard]] bool covers(const X509& certificate) const;
@@ -46,6 +47,7 @@ class Revocations {
   std::filesystem::path folder_;
   Times times_;
   std::set<std::string> unwritten_;
+  TimedWrite timed_write_;
 };
 
 }  // namespace gracetree::cluster

@@ -1,5 +1,7 @@
 #include "cluster/files/file_fetcher.hpp"
 
+#include <numeric>
+
 #include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
 #include "host/os/bulk_work.hpp"
@@ -30,6 +32,11 @@ constexpr std::uint64_t kBackgroundBytesPerMillisecond = 4000;
 constexpr milliseconds kLongestBackgroundFetch = 40s;
 /// Enough to climb from the bottom of a tree to its coordinator.
 constexpr int kSourcesPerTree = 14;
+/// These two bound a reader's memory. Each read takes a thread, and each bypass a connection.
+constexpr std::size_t kChunksPerRead = 16;
+constexpr std::size_t kChunksPerBypass = 128;
+constexpr auto kReadPoll = 100ms;
+constexpr auto kBypassPause = 100ms;
 
 /// The copy could not be written. It is no fault of the source's.
 class WriteFailure : public Error {
@@ -37,65 +44,39 @@ class WriteFailure : public Error {
   using Error::Error;
 };
 
-template <typename Step>
-auto writing(Step step) {
-  try {
-    return step();
-  } catch (const Error& error) {
-    throw WriteFailure(error.what());
-  }
-}
-
 }  // namespace
 
-/// The work for one file.
-class FileFetcher::Fetch {
+/// Takes chunks of one file from one member after another.
+class FileFetcher::Download {
  public:
-  Fetch(FileFetcher& owner, const FileId& id)
-      : owner_(owner), context_(owner.context_), store_(owner.store_), id_(id) {}
+  Download(FileFetcher& owner, const FileId& id) : owner_(owner), context_(owner.context_), id_(id) {}
+  virtual ~Download() = default;
+  Download(const Download&) = delete;
+  Download& operator=(const Download&) = delete;
 
-  void run() {
-    for (auto pause = kFirstPause; !is_over(); pause = std::min(2 * pause, kLongestPause)) {
-      try {
-        round();
-      } catch (const WriteFailure& failure) {
-        complain(fmt::format("{}; using memory meanwhile", failure.what()));
-        arrival_.reset();
-        medium_ = FileStore::Medium::kMemory;
-        if (store_.is_whole(id_)) owner_.stop_.sleep(kDiskRetryPause);
-      } catch (const std::exception& error) {
-        complain(error.what());
-      }
-      if (!is_over()) owner_.stop_.sleep(pause);
-    }
-  }
+ protected:
+  [[nodiscard]] virtual bool is_unwanted() = 0;
+  [[nodiscard]] virtual bool is_done() const = 0;
+  [[nodiscard]] virtual Pace pace() const = 0;
+  virtual std::vector<std::uint32_t> choose_chunks(Manifest manifest) = 0;
+  /// False if those are not the chunk's bytes.
+  virtual bool take_chunk(std::uint32_t index, std::string_view bytes) = 0;
+  virtual void note_part(Clock::time_point came_at) = 0;
+  virtual void after_source() {}
 
- private:
-  [[nodiscard]] bool is_unwanted() const { return owner_.stop_.raised() || !store_.is_pinned(id_); }
-  [[nodiscard]] bool is_over() const { return is_unwanted() || owner_.is_done(id_); }
+  [[nodiscard]] bool is_over() { return is_unwanted() || is_done(); }
+  void try_sources() { context_.is_coordinator() ? try_coordinators() : try_trees(); }
 
   void complain(const std::string& problem) {
     if (!std::exchange(complained_, true))
       context_.log.warn("fetching file {:.12}: {}", to_hex(id_.digest), problem);
   }
 
-  void round() {
-    if (store_.verify(id_, [this] { return is_unwanted(); })) {
-      arrival_.reset();
-      if (!is_over()) move_to_disk();
-    } else if (context_.is_coordinator()) {
-      try_coordinators();
-    } else {
-      try_trees();
-    }
-  }
+  FileFetcher& owner_;
+  Context& context_;
+  const FileId id_;
 
-  void move_to_disk() {
-    medium_ = FileStore::Medium::kDisk;
-    if (auto manifest = store_.manifest(id_)) begin(std::move(*manifest));
-    finish_if_whole();
-  }
-
+ private:
   /// A coordinator waits only for those before it in the cluster file, so no two wait for each other.
   void try_coordinators() {
     const auto coordinators = static_cast<MemberIndex>(context_.config.coordinator_count());
@@ -167,13 +148,13 @@ class FileFetcher::Fetch {
       // Others usually step in at once, so only a failure that lasts is worth a line.
       if (Clock::now() - began_ > kHostWait && !is_unwanted())
         complain(fmt::format("{} does not send it: {}", context_.directory().name_of(source), error.what()));
-      if (arrival_ && Clock::now() - heard_at_ >= silence_ && silence_ < kLongestSilence) {
+      if (has_manifest_ && Clock::now() - heard_at_ >= silence_ && silence_ < kLongestSilence) {
         if (longest_part_ > 0) owner_.own_link_.note_slow_source(Clock::now());
         silence_ = std::min(2 * silence_, kLongestSilence);
         longest_part_ = 0;
       }
     }
-    finish_if_whole();
+    after_source();
     return is_over();
   }
 
@@ -181,30 +162,27 @@ class FileFetcher::Fetch {
     const auto send = [&](FileFrame type, std::string_view body) {
       stream.send(static_cast<std::uint8_t>(type), body, {}, Clock::now() + silence_);
     };
-    const Pace asked = owner_.pace_of(id_);
+    const Pace asked = pace();
     send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms),
                                                static_cast<std::uint8_t>(asked != Pace::kBackground)));
     const auto listed = receive(stream, FileFrame::kManifest, wait);
     if (!listed) return;
     Manifest manifest = Manifest::decode(*listed);
     if (manifest.id() != id_) throw Malformed("it sent another file's list of chunks");
-    if (!arrival_) begin(std::move(manifest));
-    if (asked == Pace::kAheadOfDisk) arrival_->run_ahead();
+    has_manifest_ = true;
 
-    std::vector<std::uint32_t> missing;
+    const std::vector<std::uint32_t> missing = choose_chunks(std::move(manifest));
     std::string request;
-    for (std::uint32_t index = 0; index < arrival_->copy().manifest().chunks().size(); ++index) {
-      if (!arrival_->copy().is_sound(index)) put(request, missing.emplace_back(index));
-    }
+    for (const std::uint32_t index : missing) put(request, index);
     send(FileFrame::kChunks, request);
     for (const std::uint32_t index : missing) {
       // A fetch that has become urgent asks again, so that its next source hurries too.
-      if (should_cancel() || owner_.pace_of(id_) != asked) return;
+      if (should_cancel() || pace() != asked) return;
       const auto awaited_at = Clock::now();
       const auto chunk = receive(stream, FileFrame::kChunk, wait);
       if (!chunk) continue;
       owner_.own_link_.note_chunk(chunk->size(), heard_at_ - awaited_at, heard_at_);
-      if (!writing([&] { return arrival_->add(index, *chunk); })) throw Malformed("it sent a wrong chunk");
+      if (!take_chunk(index, *chunk)) throw Malformed("it sent a wrong chunk");
       longest_part_ = 0;
       if (asked == Pace::kBackground) rest_after(chunk->size());
     }
@@ -227,7 +205,7 @@ class FileFetcher::Fetch {
       if (type != FileFrame::kWaiting) throw Malformed("a frame out of turn");
       std::string_view body = frame.body;
       const auto part_came_at = heard_at_ - milliseconds(take<std::uint32_t>(body));
-      owner_.note_part(id_, part_came_at);
+      note_part(part_came_at);
       if (heard_at_ - (context_.is_coordinator() ? std::max(began, part_came_at) : began) > wait)
         throw Error("it gets nothing either");
     }
@@ -237,7 +215,7 @@ class FileFetcher::Fetch {
     return stream.receive([this, began = Clock::now()](std::size_t bytes) {
       if (bytes > longest_part_) {
         longest_part_ = bytes;
-        owner_.note_part(id_, Clock::now());
+        note_part(Clock::now());
       }
       const auto now = Clock::now();
       return (silence_ < kLongestSilence && !is_only_source_ && !owner_.own_link_.is_slow(now) ? began
@@ -246,40 +224,255 @@ class FileFetcher::Fetch {
     });
   }
 
-  void begin(Manifest manifest) {
-    writing([&] {
-      arrival_.emplace(store_, std::move(manifest), medium_);
-      if (owner_.pace_of(id_) == Pace::kAheadOfDisk) arrival_->run_ahead();
-      arrival_->take_local_chunks([this] { return is_unwanted(); });
-    });
-  }
-
-  void finish_if_whole() {
-    if (!arrival_ || !arrival_->copy().is_whole()) return;
-    const auto should_stop = [this] {
-      owner_.note_part(id_, Clock::now());  // Whoever waits for the flush must see progress.
-      return is_unwanted();
-    };
-    if (!writing([&] { return arrival_->catch_up(should_stop); })) return;
-    writing([this] { arrival_->finish(); });
-    arrival_.reset();
-  }
-
-  FileFetcher& owner_;
-  Context& context_;
-  FileStore& store_;
-  const FileId id_;
   std::optional<TlsSource> tls_;
-  std::optional<FileStore::Arrival> arrival_;
-  FileStore::Medium medium_ = FileStore::Medium::kDisk;
   milliseconds silence_ = kFirstSilence;
   // Of the chunk that is due. Only more is progress, or a source that always breaks off would be waited for.
   std::size_t longest_part_ = 0;
   const Clock::time_point began_ = Clock::now();
   Clock::time_point heard_at_;
   std::size_t rounds_ = 0;
+  bool has_manifest_ = false;
   bool is_only_source_ = false;
   bool complained_ = false;
+};
+
+/// Gives the store a whole copy of one file.
+class FileFetcher::Fetch final : public Download {
+ public:
+  using Download::Download;
+
+  void run() {
+    for (auto pause = kFirstPause; !is_over(); pause = std::min(2 * pause, kLongestPause)) {
+      try {
+        round();
+      } catch (const WriteFailure& failure) {
+        complain(fmt::format("{}; using memory meanwhile", failure.what()));
+        medium_ = FileStore::Medium::kMemory;
+        if (store_.is_whole(id_)) owner_.stop_.sleep(kDiskRetryPause);
+      } catch (const std::exception& error) {
+        complain(error.what());
+      }
+      if (!is_over()) owner_.stop_.sleep(pause);
+    }
+  }
+
+ private:
+  bool is_unwanted() override { return owner_.stop_.raised() || !store_.is_pinned(id_); }
+  [[nodiscard]] bool is_done() const override { return owner_.is_done(id_); }
+  [[nodiscard]] Pace pace() const override { return owner_.pace_of(id_); }
+  void note_part(Clock::time_point came_at) override { owner_.note_part(id_, came_at); }
+
+  /// `step` is given a function to call between its calls to the disk, which says whether to stop.
+  template <typename Step>
+  auto on_disk(Step step) {
+    const DiskWatch::Work work(owner_.disk_);
+    try {
+      return step([&] {
+        work.note_progress();
+        return is_unwanted();
+      });
+    } catch (const Error& error) {
+      arrival_.reset();
+      throw WriteFailure(error.what());
+    }
+  }
+
+  void round() {
+    if (on_disk([this](const auto& should_stop) { return store_.verify(id_, should_stop); })) {
+      arrival_.reset();
+      if (!is_over()) move_to_disk();
+    } else {
+      try_sources();
+    }
+  }
+
+  void move_to_disk() {
+    medium_ = FileStore::Medium::kDisk;
+    if (auto manifest = store_.manifest(id_)) begin(std::move(*manifest));
+    after_source();
+  }
+
+  void begin(Manifest manifest) {
+    on_disk([&](const auto& should_stop) {
+      arrival_.emplace(store_, std::move(manifest), medium_);
+      if (pace() == Pace::kAheadOfDisk) arrival_->run_ahead();
+      arrival_->take_local_chunks(should_stop);
+    });
+  }
+
+  std::vector<std::uint32_t> choose_chunks(Manifest manifest) override {
+    if (!arrival_) begin(std::move(manifest));
+    if (pace() == Pace::kAheadOfDisk) arrival_->run_ahead();
+    std::vector<std::uint32_t> missing;
+    for (std::uint32_t index = 0; index < arrival_->copy().manifest().chunks().size(); ++index) {
+      if (!arrival_->copy().is_sound(index)) missing.push_back(index);
+    }
+    return missing;
+  }
+
+  bool take_chunk(std::uint32_t index, std::string_view bytes) override {
+    return on_disk([&](const auto&) { return arrival_->add(index, bytes); });
+  }
+
+  void after_source() override {
+    if (!arrival_ || !arrival_->copy().is_whole()) return;
+    on_disk([this](const auto& should_stop) {
+      const bool caught_up = arrival_->catch_up([&] {
+        note_part(Clock::now());  // Whoever waits for the flush must see progress.
+        return should_stop();
+      });
+      if (!caught_up) return;
+      arrival_->finish();
+      arrival_.reset();
+    });
+  }
+
+  FileStore& store_ = owner_.store_;
+  std::optional<FileStore::Arrival> arrival_;
+  FileStore::Medium medium_ = FileStore::Medium::kDisk;
+};
+
+/// Waits for a file to be fetched, and tells the caller of stalls.
+class FileFetcher::Wait {
+ public:
+  Wait(FileFetcher& owner, const FileId& id, Pace pace, OnStall on_stall)
+      : owner_(owner), id_(id), pace_(pace), on_stall_(std::move(on_stall)) {}
+
+  void until(const std::function<bool()>& reached) {
+    for (moved_at_ = Clock::now();;) {
+      tell_of_stall();
+      const std::uint64_t seen = owner_.store_.arrivals();
+      if (reached()) return;
+      owner_.fetch(id_, pace_);
+      owner_.store_.await_arrival(seen, kPoll);
+    }
+  }
+
+  void note_progress(Clock::time_point time) { moved_at_ = std::max(moved_at_, time); }
+
+  void tell_of_stall() {
+    if (const std::uint64_t now = owner_.store_.arrivals(id_); std::exchange(arrived_, now) != now)
+      note_progress(Clock::now());
+    note_progress(owner_.part_came_at(id_));
+    on_stall_(std::chrono::duration_cast<milliseconds>(Clock::now() - moved_at_));
+  }
+
+ private:
+  FileFetcher& owner_;
+  const FileId id_;
+  const Pace pace_;
+  const OnStall on_stall_;
+  std::uint64_t arrived_ = 0;
+  Clock::time_point moved_at_;
+};
+
+/// Reads one file in order, and never waits for the disk without limit. Another thread reads the store. While
+/// the disk hangs, the next few chunks come straight from other members, and are not stored.
+class FileFetcher::Reader final : public Download {
+ public:
+  Reader(FileFetcher& owner, const FileId& id, OnStall on_stall, Pace pace)
+      : Download(owner, id), pin_(owner.store_.pin(id)), wait_(owner, id, pace, std::move(on_stall)) {}
+
+  /// Empty at the end.
+  std::string next() {
+    if (offset_ == id_.bytes) return {};
+    wait_.until([this] {
+      if (chunks_.empty()) read_store();
+      if (chunks_.empty() && owner_.disk_hangs()) bypass_disk();
+      excuse_own_read();
+      return !chunks_.empty();
+    });
+    std::string chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    ++index_;
+    offset_ += chunk.size();
+    return chunk;
+  }
+
+  [[nodiscard]] std::uint64_t offset() const { return offset_; }
+
+ private:
+  using Chunks = std::deque<std::string>;
+
+  static Chunks read_chunks(FileFetcher& owner, const FileId& id, std::uint32_t index) {
+    const DiskWatch::Work work(owner.disk_);
+    Chunks chunks;
+    for (; chunks.size() < kChunksPerRead; work.note_progress()) {
+      auto chunk = owner.store_.read(id, index++);
+      if (!chunk) break;
+      chunks.push_back(std::move(*chunk));
+    }
+    return chunks;
+  }
+
+  void read_store() {
+    if (!reading_.valid()) {
+      if (!owner_.store_.has_copy(id_)) return;
+      std::packaged_task<Chunks()> read(std::bind_front(read_chunks, std::ref(owner_), id_, index_));
+      auto result = read.get_future();
+      if (!owner_.readers_.start("gt-read", std::move(read))) {
+        if (!owner_.disk_hangs()) chunks_ = read_chunks(owner_, id_, index_);
+        return;
+      }
+      reading_ = std::move(result);
+      reading_from_ = index_;
+    }
+    while (reading_.wait_for(kReadPoll) != std::future_status::ready) {
+      if (owner_.disk_hangs()) return;
+    }
+    if (Chunks read = reading_.get(); reading_from_ == index_) chunks_ = std::move(read);
+  }
+
+  void bypass_disk() {
+    try_sources();
+    if (failure_) std::rethrow_exception(failure_);
+    if (chunks_.empty()) owner_.stop_.sleep(kBypassPause);
+    if (!chunks_.empty()) complain("the disk does not answer; reading from other members meanwhile");
+  }
+
+  /// A caller gives up a stalled copy as damaged, and this may be the last.
+  void excuse_own_read() {
+    if (reading_.valid()) wait_.note_progress(Clock::now() + kDiskHangsAfter);
+  }
+
+  void note_part(Clock::time_point came_at) override { wait_.note_progress(came_at); }
+
+  bool is_unwanted() override {
+    excuse_own_read();
+    try {
+      if (!failure_) wait_.tell_of_stall();
+    } catch (...) {
+      failure_ = std::current_exception();  // try_source() would blame the source.
+    }
+    return failure_ || owner_.stop_.raised() || !owner_.disk_hangs();
+  }
+  [[nodiscard]] bool is_done() const override { return !chunks_.empty(); }
+  [[nodiscard]] Pace pace() const override { return Pace::kFull; }
+
+  std::vector<std::uint32_t> choose_chunks(Manifest manifest) override {
+    manifest_ = std::move(manifest);
+    std::vector<std::uint32_t> indices(std::min(manifest_.chunks().size() - index_, kChunksPerBypass));
+    std::iota(indices.begin(), indices.end(), index_);
+    return indices;
+  }
+
+  bool take_chunk(std::uint32_t index, std::string_view bytes) override {
+    if (digest_of(bytes) != manifest_.chunks()[index].digest) return false;
+    if (index != index_ + chunks_.size()) return true;
+    chunks_.emplace_back(bytes);
+    note_part(Clock::now());
+    return true;
+  }
+
+  const Pin pin_;
+  Wait wait_;
+  Chunks chunks_;  // From index_ on, which begins at offset_.
+  std::uint32_t index_ = 0;
+  std::uint64_t offset_ = 0;
+  std::future<Chunks> reading_;
+  std::uint32_t reading_from_ = 0;
+  Manifest manifest_;  // These two are for bypass_disk().
+  std::exception_ptr failure_;
 };
 
 bool FileFetcher::is_done(const FileId& id) const {
@@ -339,37 +532,18 @@ std::optional<MemberIndex> FileFetcher::origin_of(const FileId& id) const {
   return found == origins_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void FileFetcher::await(const FileId& id, Pace pace, const OnStall& on_stall,
-                        const std::function<bool()>& reached) {
-  std::uint64_t arrived = 0;
-  for (auto since = Clock::now();;) {
-    on_stall(std::chrono::duration_cast<milliseconds>(Clock::now() - since));
-    const std::uint64_t seen = store_.arrivals();
-    if (reached()) return;
-    fetch(id, pace);
-    store_.await_arrival(seen, kPoll);
-    if (const std::uint64_t now = store_.arrivals(id); std::exchange(arrived, now) != now)
-      since = Clock::now();
-    since = std::max(since, part_came_at(id));
-  }
-}
-
 std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, OnStall on_stall,
                                               std::atomic<std::uint64_t>* consumed, Pace pace) {
-  return std::make_unique<BlockInput>([this, pin = store_.pin(id), on_stall = std::move(on_stall), consumed,
-                                       pace, index = std::size_t{0}, offset = std::uint64_t{0}]() mutable {
-    std::optional<std::string> chunk;
-    if (offset == pin->bytes) return std::string();
-    await(*pin, pace, on_stall, [&] { return (chunk = store_.read(*pin, index)).has_value(); });
-    ++index;
-    offset += chunk->size();
-    if (consumed != nullptr) *consumed = offset;
-    return std::move(*chunk);
+  const auto reader = std::make_shared<Reader>(*this, id, std::move(on_stall), pace);
+  return std::make_unique<BlockInput>([reader, consumed] {
+    std::string chunk = reader->next();
+    if (consumed != nullptr) *consumed = reader->offset();
+    return chunk;
   });
 }
 
 void FileFetcher::await_flushed(const FileId& id, const OnStall& on_stall) {
-  await(id, Pace::kFull, on_stall, [&] { return store_.is_flushed(id); });
+  Wait(*this, id, Pace::kFull, on_stall).until([&] { return store_.is_flushed(id); });
 }
 
 std::future<Requests::Reply> ask_about_files(Context& context, MemberIndex coordinator,

@@ -9,6 +9,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/files/block_stream.hpp"
+#include "cluster/files/disk_watch.hpp"
 #include "cluster/files/file_store.hpp"
 #include "cluster/files/own_link.hpp"
 #include "cluster/files/workers.hpp"
@@ -41,19 +42,25 @@ class FileFetcher {
   /// Names the member that sends this one the log, for when no coordinator can be reached.
   void note_parent(MemberId parent) { parent_ = parent; }
   [[nodiscard]] bool is_fetching(const FileId& id) const;
+  /// While it does, no fetch can be counted on.
+  [[nodiscard]] bool disk_hangs() const { return disk_.hangs(); }
 
   /// When more of an unfinished chunk last reached this member, or a source that it waits behind. A slow link
   /// can take longer for one chunk than a caller would wait for a sign of progress.
   [[nodiscard]] Clock::time_point part_came_at(const FileId& id) const;
 
-  /// The file's contents, which can be read while they are being fetched. `consumed` counts the bytes.
+  /// The file's contents, which can be read while they are being fetched, and while the disk hangs.
+  /// `consumed` counts the bytes.
   std::unique_ptr<BlockInput> open(const FileId& id, OnStall on_stall,
                                    std::atomic<std::uint64_t>* consumed = nullptr, Pace pace = Pace::kFull);
   /// Waits until this member has a whole, flushed copy of a pinned file.
   void await_flushed(const FileId& id, const OnStall& on_stall);
 
  private:
+  class Download;
   class Fetch;
+  class Wait;
+  class Reader;
   struct Fetching {
     Pace pace;
     Clock::time_point part_came_at{};
@@ -63,17 +70,18 @@ class FileFetcher {
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
   void note_part(const FileId& id, Clock::time_point came_at);
-  void await(const FileId& id, Pace pace, const OnStall& on_stall, const std::function<bool()>& reached);
 
   Context& context_;
   FileStore& store_;
   StopFlag stop_;
   OwnLink own_link_;
+  DiskWatch disk_;
   std::atomic<MemberId> parent_ = 0;
   mutable std::mutex mutex_;  // Guards the next two.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
   Workers workers_{16};
+  Workers readers_{16};
 };
 
 /// Asks a coordinator a FileQuestion, from any thread but the event loop's. The future may never be ready.

@@ -78,7 +78,7 @@ void FileServer::serve(MemberIndex to, Stream& stream) {
     for (auto told = Clock::now();;) {
       if (should_cancel()) throw Error("the link is down");
       const std::uint64_t seen = store_.arrivals();
-      const bool may_come = may_wait && fetcher_.is_fetching(*pin);
+      const bool may_come = may_wait && fetcher_.is_fetching(*pin) && !fetcher_.disk_hangs();
       if (const auto bytes = get()) return send(type, *bytes);
       if (!may_come) return send(FileFrame::kMissing, {});
       store_.await_arrival(seen, kPoll);

@@ -141,10 +141,16 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
   }
 }
 
-void Folder::save(FolderIdentity identity) {
+void Folder::save(FolderIdentity identity, Wait wait) {
   identity.version = kVersion;
   if (identity == identity_) return;
-  replace_file(path_ / kIdentityFile, text_of(identity));
+  const auto write = [file = path_ / kIdentityFile, text = text_of(identity)] { replace_file(file, text); };
+  if (wait == Wait::kUnlessDiskHangs) {
+    timed_write_.run(text_of(identity), write);
+  } else {
+    timed_write_.finish();
+    write();
+  }
   identity_ = std::move(identity);
 }
 
@@ -170,14 +176,14 @@ void Folder::set_application(std::string_view application, std::uint64_t lineage
 void Folder::set_left(bool left) {
   auto identity = identity_;
   identity.left = left;
-  save(std::move(identity));
+  save(std::move(identity), left ? Wait::kUnlessDiskHangs : Wait::kUntilWritten);
 }
 
 void Folder::set_leave_term(const LeaveTerm& term) {
   auto identity = identity_;
   identity.leave_term = term;
   try {
-    save(std::move(identity));
+    save(std::move(identity), Wait::kUnlessDiskHangs);
   } catch (const Error&) {
     identity_.leave_term = term;
   }

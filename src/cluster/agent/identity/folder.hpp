@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/io/files.hpp"
+#include "cluster/io/timed_write.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
@@ -87,12 +88,16 @@ class Folder {
     File file_;
   };
 
-  void save(FolderIdentity identity);
+  /// A host that is leaving still holds frees, so its agent must not hang with the disk.
+  enum class Wait : std::uint8_t { kUntilWritten, kUnlessDiskHangs };
+
+  void save(FolderIdentity identity, Wait wait = Wait::kUntilWritten);
 
   fs::path path_;
   bool is_hosts_;
   std::optional<Lock> lock_;
   FolderIdentity identity_;
+  TimedWrite timed_write_;
 };
 
 /// A folder's device and inode, which a copy does not share.
