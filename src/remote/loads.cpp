@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/records/record.hpp"
 #include "classifier/table/directory.hpp"
 #include "host/os/clock.hpp"
 #include "remote/convert.hpp"
@@ -140,32 +141,35 @@ ChangeReceipt switch_for(ServedHost& host, Call& call, service::HostService& ser
 }
 
 // Confirms until the answer is newer than the last change to the table of that name. Nothing holds the
-// writers meanwhile, so for a table that is never still, a prompt answer is enough.
-void confirm_after_changes(service::HostService& service, std::string_view name, const Confirm& confirm) {
-  const auto latest = [&]() -> std::optional<TableVersion> {
+// writers meanwhile, so this gives up on a table that is never still, and returns it.
+std::optional<TableInfo> confirm_unless_busy(service::HostService& service, std::string_view name,
+                                             const Confirm& confirm) {
+  constexpr int kMostQuestions = 3;
+  const auto latest = [&]() -> TableInfo {
     for (const TableInfo& table : service.tables()) {
-      if (table.name == name) return TableVersion{table.id, table.revision};
+      if (table.name == name && table.id != kMainTable) return table;
     }
-    return std::nullopt;
+    return {};
   };
-  std::optional<TableVersion> before = latest();
-  for (std::chrono::milliseconds prompt{1};; prompt *= 4) {
-    const auto asked_at = Clock::now();
+  TableInfo before = latest();
+  for (int questions = 1;; ++questions) {
     confirm();
-    const std::optional<TableVersion> after = latest();
-    const bool is_same_table = before && after && before->id == after->id;
-    if (after == before || (is_same_table && Clock::now() - asked_at < prompt)) return;
-    before = after;
+    TableInfo after = latest();
+    if (after.id == before.id && after.revision == before.revision) return std::nullopt;
+    if (after.id == before.id && questions >= kMostQuestions) return after;
+    before = std::move(after);
   }
 }
 
 v1::Receipt change_tables(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm,
-                          ChangeReceipt (service::Service::*change)(std::string_view)) {
+                          TableOperation operation) {
   const ServedHost::Service service = host.open_main(call, scope, Need::kAdminister);
-  if (confirm) confirm_after_changes(*service, scope.table(), confirm);
-  call.begin_change();
+  const auto busy = confirm ? confirm_unless_busy(*service, scope.table(), confirm) : std::nullopt;
   v1::Receipt out;
-  fill(out, std::invoke(change, *service, scope.table()));
+  fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& guarded) {
+         if (operation == TableOperation::kCreate) return service->create_table(scope.table());
+         return busy ? service->client().delete_table(*busy, guarded) : service->delete_table(scope.table());
+       }));
   host.sessions().note_answer(scope.session(), *service);
   return out;
 }
@@ -229,7 +233,7 @@ v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& r
 }
 
 v1::Receipt create_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
-  return change_tables(host, call, scope, confirm, &service::Service::create_table);
+  return change_tables(host, call, scope, confirm, TableOperation::kCreate);
 }
 
 v1::Receipt delete_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
@@ -242,7 +246,7 @@ v1::Receipt delete_table(ServedHost& host, Call& call, const v1::Scope& scope, c
       outlived = {.effect = Effect::kRefused, .rejection = Rejection::kNoTable, .reason = error.what()};
     }
   }
-  if (outlived) return change_tables(host, call, scope, confirm, &service::Service::delete_table);
+  if (outlived) return change_tables(host, call, scope, confirm, TableOperation::kDelete);
   v1::Receipt out;
   fill(out, outlived);
   return out;

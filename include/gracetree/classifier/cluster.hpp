@@ -205,6 +205,9 @@ class RuleClient {
   // kSessionEnded if it was made while its host could not catch up.
   ChangeReceipt create_table(std::string_view name);
   ChangeReceipt delete_table(std::string_view name);
+  // Goes the way of a load, with `confirm` and `progress`, so that no change comes between the last
+  // confirmation and the deletion.
+  ChangeReceipt delete_table(const TableInfo& table, const LoadOptions& options);
 
   // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;

@@ -245,6 +245,13 @@ class RuleClient::Impl {
     return encode_change(conditions);
   }
 
+  std::string encode_for_tables(TableOperation operation, std::string_view name) {
+    Conditions conditions = encoder.conditions_with_room();
+    conditions.operation = operation;
+    conditions.table_name = name;
+    return encode_change(conditions);
+  }
+
   ChangeReceipt change_tables(TableOperation operation, std::string_view name) {
     if (!TableName::is_valid(name)) {
       return refusal(
@@ -254,10 +261,7 @@ class RuleClient::Impl {
     }
     if (operation == TableOperation::kDelete && name == kMainTableName)
       return refusal(Rejection::kMalformed, 0, "main stays for good; load an empty file to clear it");
-    Conditions conditions = encoder.conditions_with_room();
-    conditions.operation = operation;
-    conditions.table_name = name;
-    ChangeReceipt receipt = interpret(client.submit({.update = encode_change(conditions)}));
+    ChangeReceipt receipt = interpret(client.submit({.update = encode_for_tables(operation, name)}));
     if (receipt && operation == TableOperation::kDelete) await_old_tables();
     explain_held_room(receipt);
     return receipt;
@@ -471,6 +475,14 @@ ChangeReceipt RuleClient::create_table(std::string_view name) {
 
 ChangeReceipt RuleClient::delete_table(std::string_view name) {
   return impl_->change_tables(TableOperation::kDelete, name);
+}
+
+ChangeReceipt RuleClient::delete_table(const TableInfo& table, const LoadOptions& options) {
+  const std::string header = impl_->encode_for_tables(TableOperation::kDelete, table.name);
+  ChangeReceipt receipt = interpret_load(impl_->loader.load(
+      [](std::ostream&) {}, {header, impl_->timeout, options.progress, table.id, options.confirm}));
+  if (receipt) impl_->await_old_tables();
+  return receipt;
 }
 
 }  // namespace gracetree::classifier

@@ -91,6 +91,7 @@ class DomainReplica final : public cluster::Replica {
   // If this replica has yet to make the table, the switch finds nothing staged, and the call is repeated.
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
                            std::stop_token stop) override {
+    if (decode_header(file.header).operation == TableOperation::kDelete) return cluster::Readiness::kReady;
     const std::shared_ptr<TableReplica> table = tables_.share(file.part);
     return table ? table->stage(file, contents, std::move(stop)) : cluster::Readiness::kReady;
   }
@@ -159,9 +160,15 @@ class DomainReplica final : public cluster::Replica {
     std::size_t edits_end = 0;
   };
 
-  static Conditions address_of_switch(const cluster::Record& record) {
+  static Conditions decode_header(std::string_view header) {
     std::vector<RuleEdit> none;
-    const Conditions header = decode_change(record.update, none).value_or(Conditions{});
+    return decode_change(header, none).value_or(Conditions{});
+  }
+
+  // A deletion that needs its caller's confirmation comes as the switch to an empty file.
+  static Conditions address_of_switch(const cluster::Record& record) {
+    const Conditions header = decode_header(record.update);
+    if (header.operation == TableOperation::kDelete) return header;
     return {.table = record.staged->part, .author = header.author, .session = header.session};
   }
 
