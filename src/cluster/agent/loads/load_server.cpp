@@ -20,6 +20,8 @@ constexpr std::size_t kMostWaiting = 512;
 constexpr auto kLinePause = 3 * kLoaderHeartbeat;
 /// Bounds the questions that a stream of batches causes. It can add as much to the hold before a switch.
 constexpr auto kQuestionPause = 2ms;
+/// Writers are not held for a loader whose answers take longer.
+constexpr auto kLongestAnswer = 900ms;
 
 void refuse(LoaderLink& link, LoadOutcome outcome, std::string reason) {
   try {
@@ -47,7 +49,10 @@ void LoadRequest::confirm(protocol::Position last_record, protocol::Readiness& r
     to_confirm_ = last_record;
     changed_.notify_one();
   }
-  const bool is_late = asked_at_ && now() - *asked_at_ > kLoaderHeartbeat;
+  // A server's loader asks its client, which may be far away.
+  const auto round_trip =
+      std::min<protocol::Duration>(quickest_answer_.value_or(0us) * 3 / 2, kLongestAnswer);
+  const bool is_late = asked_at_ && now() - *asked_at_ > kLoaderHeartbeat + round_trip;
   readiness.loader = is_late ? protocol::LoaderState::kLate : protocol::LoaderState::kAnswering;
   readiness.confirmed = confirmed_;
 }
@@ -198,7 +203,8 @@ void LoadServer::follow(LoaderLink& link, LoadRequest& request) {
 void LoadServer::ask(LoaderLink& link, LoadRequest& request) {
   std::unique_lock lock(request.mutex_);
   const protocol::Position position = request.to_confirm_;
-  request.asked_at_ = now();
+  const protocol::Time asked_at = now();
+  request.asked_at_ = asked_at;
   lock.unlock();
   const std::string question = pack(position.value);
   link.send(LoaderFrame::kConfirm, question, kSendLimit);
@@ -211,6 +217,8 @@ void LoadServer::ask(LoaderLink& link, LoadRequest& request) {
     throw Malformed("a frame out of turn");
   lock.lock();
   request.confirmed_ = position;
+  const protocol::Duration took = now() - asked_at;
+  request.quickest_answer_ = std::min(request.quickest_answer_.value_or(took), took);
   request.asked_at_.reset();
   lock.unlock();
   asio::post(context_.io, context_.poll_soon);

@@ -39,6 +39,7 @@ class LoadRequest {
   protocol::Position to_confirm_;
   protocol::Position confirmed_;
   std::optional<protocol::Time> asked_at_;  // While the loader owes an answer.
+  std::optional<protocol::Duration> quickest_answer_;
 };
 
 class LoadServer {

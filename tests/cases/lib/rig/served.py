@@ -2,10 +2,12 @@
 import contextlib
 import importlib
 import os
+import queue
 import socket
 import subprocess
 import sys
 import threading
+import time
 
 from rig.core import gt, need, rule_lines, until
 from rig.members import COORDINATORS, agent, joined, line, spawn, write_cluster
@@ -89,6 +91,36 @@ class Served:
         gt("certificates", "revoke", client)
         until(lambda: "revoked" in gt("rules", "revision", *through(self.address, client), ok=False, show=False).stderr,
               60, "the server learns of the revocation")
+
+
+def far_from(target, seconds):
+    """Returns an address through which each byte to or from the server is that much later."""
+    def run(work, *arguments):
+        threading.Thread(target=work, args=arguments, daemon=True).start()
+
+    def read(source, pieces):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                pieces.put((time.monotonic() + seconds, data))
+
+    def write(sink, pieces):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(OSError):
+            for due, data in iter(pieces.get, None):
+                time.sleep(max(0, due - time.monotonic()))
+                sink.sendall(data)
+
+    def accept():
+        while True:
+            ends = listener.accept()[0], socket.create_connection(target.split(":"))
+            for source, sink in ends, ends[::-1]:
+                pieces = queue.SimpleQueue()
+                run(read, source, pieces)
+                run(write, sink, pieces)
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    run(accept)
+    return "%s:%d" % listener.getsockname()
 
 
 class Relay:
