@@ -1,9 +1,10 @@
 """The calls of the remote API."""
 import contextlib
-import io
 import itertools
+import os
 import queue
 import re
+import stat
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,12 +26,27 @@ KEYWORD = re.compile(r"\ufeff?\s*(begin|commit)\b", re.IGNORECASE)
 COMMENTED = re.compile(r'(?:[^"#]|"(?:[^"\\]|\\.)*")*#')
 
 
+def is_pipe(source: Any) -> bool:
+    """Not every file is an io.IOBase, and fileinput has only a descriptor, while it is being read."""
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        if not source.seekable():
+            return True
+    try:
+        return not stat.S_ISREG(os.fstat(source.fileno()).st_mode)
+    except (AttributeError, OSError, ValueError):
+        return False
+
+
 def whole_lines(source: Iterable[T]) -> list[T]:
     """A pipe whose writer died may end inside a line, and what is left of that may mean something else."""
-    lines = list(source)
-    last = lines[-1] if lines else ""
-    if isinstance(source, io.IOBase) and not source.seekable() and isinstance(last, str):
-        if last.strip() and not last.endswith("\n") and not COMMENTED.match(last):
+    if not hasattr(source, "readline"):
+        return list(source)
+    lines = []
+    for line in source:
+        lines.append(line)
+        if not isinstance(line, str) or line.endswith("\n") or line.splitlines() != [line]:
+            continue
+        if line.strip() and not COMMENTED.match(line) and is_pipe(source):
             raise Error("the pipe ended inside its last line, which may be cut short; end the last line too")
     return lines
 
