@@ -1,12 +1,8 @@
-# `rules list` gives up if it is starved in every attempt (open)
+# `rules list` gave up if it was starved in every attempt
 
-**Found by** a tester.
-
-**Symptom.** A list that gets no core while about 65,000 edits are made starts again. After 17 attempts and its timeout it fails, and prints no rules.
-
-**Cause.** A list is corrected to one revision from a ring of the latest edits' numbers, which the replica overwrites without waiting.
-
-**Fix.** None. A replica that waited for the lister would let a paused command stop a host. One long section would hold every free, and still not reach versions that
-were replaced in place. A larger ring only moves the limit, and changes the segment.
-
-**Test.** The case `classifier/list-gives-up-when-paused-in-every-attempt` is expected to fail.
+- **Found by:** a tester.
+- **Symptom:** A list that gets no core while about 65,000 edits are made starts again. After 17 attempts and its timeout it failed, though it had hardly run.
+- **Cause:** A list is corrected to one revision from a ring of the latest edits, which the replica overwrites without waiting. Time without a core counted against the timeout.
+- **Fix:** Only the time that the list has run counts. A replica that waited for it would let a paused command stop a host.
+- **Test:** tests/cases/classifier/list-gives-up-when-paused-in-every-attempt.
+- **Cost:** On a crowded machine, a list that cannot keep up fails later than its timeout.

@@ -17,6 +17,7 @@
 #include "classifier/table/timed_section.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "gracetree/processor.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -196,9 +197,11 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
   Lister lister(table, timeout, admission);
   std::optional<RuleClient::Listing> listing = lister.attempt();
   unsigned laps = 0;
-  for (const auto deadline = Clock::now() + timeout; !listing; listing = lister.attempt()) {
+  // Time without a core says nothing of how fast the table can be listed.
+  for (const auto deadline = host::thread_cpu_time() + timeout; !listing; listing = lister.attempt()) {
     if (lister.has_switched() && ++laps <= kLapsForgiven) continue;
-    if (Clock::now() > deadline) throw cluster::Error("the table changes faster than it can be listed");
+    if (host::thread_cpu_time() > deadline)
+      throw cluster::Error("the table changes faster than it can be listed");
   }
   return std::move(*listing);
 }
