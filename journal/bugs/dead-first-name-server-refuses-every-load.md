@@ -10,7 +10,7 @@ every member up in turn. And etcd itself gives up a dial after 1.4 s, lookup inc
 failed one keeps the old answer. Until a first lookup succeeds, a member is dialled where its own authenticated link came from, and a coordinator reaches
 its own etcd on loopback. etcd gets `RES_OPTIONS=timeout:1`.
 
-**Limit.** etcd resolves its peers' names itself, and checks certificates against them, so it cannot be given numbers. With two dead servers first, or a
-static build that ignores `RES_OPTIONS`, a restarted coordinator cannot rejoin until a server is back. Numeric addresses for the coordinators avoid that.
+**Limit.** etcd resolves its peers' names itself, and checks certificates against them, so it cannot be given numbers. With two dead servers first, each
+of its lookups outlasts a dial. That was expected to keep a restarted coordinator out, but one returned in five tries of five, and all three in two of two.
 
-**Test.** `tests/cases/operator/dead-first-name-server-refuses-every-load`.
+**Test.** `tests/cases/operator/dead-first-name-server-refuses-every-load` and `two-dead-name-servers`.
