@@ -12,6 +12,7 @@
 #include "classifier/in_order.hpp"
 #include "classifier/packets/capture.hpp"
 #include "gracetree/classifier/table.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -107,6 +108,7 @@ TextFile::TextFile(const std::filesystem::path& file, std::string_view kind) {
 std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uint32_t step,
                                      const std::function<void(std::uint64_t)>& progress) {
   if (step == 0) throw InputError("the step between rule numbers is at least 1");
+  const host::CancellationHeld held;
   TextFile text(file, "a rule file");
   std::vector<RuleLine> rules;
   std::uint64_t lines = 0;

@@ -5,6 +5,7 @@
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
 #include "cluster/client/settings.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cluster {
@@ -284,7 +285,8 @@ std::uint64_t Client::drop_handlers(HandlerKind kind, std::optional<Position> ti
 }
 
 std::vector<MemberIndex> running_members(const Config& config) {
-  asio::io_context io;
+  const host::CancellationHeld held;
+  asio::io_context io = make_io_context();
   std::vector<MemberIndex> running;
   std::exception_ptr stranger;
   const auto count = config.members.size();

@@ -12,6 +12,7 @@
 #include "cluster/io/thread.hpp"
 #include "cluster/protocol/config.hpp"
 #include "gracetree/domain.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/threads.hpp"
 
@@ -79,6 +80,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
 }
 
 Session::~Session() {
+  const host::CancellationHeld held;
   asio::post(io_, [this] { end(); });
   thread_.join();
 }
@@ -174,6 +176,7 @@ Session::View Session::view() const {
 }
 
 bool Session::wait(std::chrono::milliseconds timeout, const std::function<bool(const View&)>& reached) {
+  const host::CancellationHeld held;
   std::unique_lock lock(mutex_);
   return changed_.wait_for(lock, std::min(timeout, Client::kForever), [&] { return reached(view_); });
 }

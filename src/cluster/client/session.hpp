@@ -15,9 +15,16 @@
 #include "cluster/client/waiters.hpp"
 #include "cluster/io/ticker.hpp"
 #include "gracetree/identity.hpp"
+#include "host/os/files.hpp"
 #include "host/os/own_thread.hpp"
 
 namespace gracetree::cluster {
+
+/// For one thread. Its descriptors never stand in for a closed standard stream.
+inline asio::io_context make_io_context() {
+  host::plug_closed_streams();
+  return asio::io_context(1);
+}
 
 /// The public calls are thread-safe.
 class Session {
@@ -121,7 +128,7 @@ class Session {
   std::string obstacle_;  // The same. Why the last try to connect failed, if that is known.
 
   // The rest belongs to thread_.
-  asio::io_context io_{1};
+  asio::io_context io_ = make_io_context();
   asio::steady_timer linger_{io_};
   std::shared_ptr<Connection> connection_;
   std::optional<AgentState> agent_;  // The latest on this connection.

@@ -14,6 +14,7 @@
 #include "cluster/config/settings.hpp"
 #include "cluster/io/files.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -207,6 +208,7 @@ void refuse_deep_keys(std::string_view text) {
 Config Config::load(const fs::path& file) { return load_config(file, Signposts::kOnlyFollow); }
 
 Config load_config(const fs::path& file, Signposts signposts) {
+  const host::CancellationHeld held;
   if (!fs::exists(file)) {
     throw Error(fmt::format("there is no cluster file at {}; `gracetree up` or `gracetree init` makes one",
                             file.string()));

@@ -6,7 +6,9 @@
 #include "cluster/files/block_stream.hpp"
 #include "cluster/files/loader_link.hpp"
 #include "gracetree/cluster_client.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
+#include "host/os/files.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -50,6 +52,7 @@ class Attempt {
 
  private:
   void open(LoaderFrame kind) {
+    host::plug_closed_streams();
     for (link_.reset(); !link_;) {
       try {
         link_ = LoaderLink::connect(folder_);
@@ -141,6 +144,7 @@ class Attempt {
     }
   }
 
+  const host::CancellationHeld held_;
   const fs::path folder_;
   const LoadOptions& options_;
   const std::chrono::milliseconds timeout_;
@@ -160,6 +164,7 @@ LoadReceipt Loader::load(const std::function<void(std::ostream&)>& write, const 
 }
 
 LoadReceipt Loader::load(const std::filesystem::path& file, const LoadOptions& options) const {
+  const host::CancellationHeld held;
   const File source(file, O_RDONLY);
   const auto copy = [&](std::ostream& out) {
     for (std::string block; !(block = source.read(kBlockBytes)).empty();) out << block;

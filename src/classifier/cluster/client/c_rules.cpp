@@ -36,6 +36,8 @@ gracetree_receipt to_c(const ChangeReceipt& receipt) {
           receipt.discarded};
 }
 
+const char* or_empty(const char* text) { return text != nullptr ? text : ""; }
+
 template <typename Value>
 std::optional<Value> if_given(const Value* value) {
   return value != nullptr ? std::optional(*value) : std::nullopt;
@@ -56,7 +58,7 @@ std::vector<RuleEdit> edits_from_c(const gracetree_rule_edit* edits, std::size_t
 // Gives the refusal if an edit cannot be read.
 std::optional<ChangeReceipt> parse_edits(const char* const* texts, std::size_t count,
                                          std::vector<RuleEdit>& edits) try {
-  for (const char* text : std::span(texts, count)) edits.push_back(parse_edit(text != nullptr ? text : ""));
+  for (const char* text : std::span(texts, count)) edits.push_back(parse_edit(or_empty(text)));
   return std::nullopt;
 } catch (const InputError& error) {
   return ChangeReceipt{.effect = Effect::kRefused,
@@ -70,7 +72,7 @@ template <typename Send>
 void submit(void (*done)(const gracetree_receipt*, void* context), void* context, Send send) {
   const auto answer = [done, context](const ChangeReceipt& receipt) {
     const gracetree_receipt converted = to_c(receipt);
-    done(&converted, context);
+    if (done != nullptr) done(&converted, context);
   };
   const bool submitted = c_api::or_zero([&] {
     send(answer);
@@ -120,7 +122,7 @@ gracetree_rules* gracetree_rules_connect_table(const char* cluster_file, const c
     cluster::ClientOptions options;
     if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
     const auto member = host != nullptr ? config.index_of(host) : await_joined_host(config, options.timeout);
-    const RuleScope scope{table, author != nullptr ? author : ""};
+    const RuleScope scope{or_empty(table), or_empty(author)};
     return new gracetree_rules{
         config.members[member].domain, options.timeout, {config, member, options, scope}};
   });
@@ -169,7 +171,7 @@ void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edit
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
                                        const uint64_t* if_revision) {
   return receipt_of([&] {
-    const std::vector<RuleLine> lines = read_rule_file(file);
+    const std::vector<RuleLine> lines = read_rule_file(or_empty(file));
     if (lines.empty())
       throw InputError(std::string(file) + ": the file has no rules, and loading it would delete them all");
     return rules->client.load(lines, {if_given(if_revision), bytes != 0 ? bytes : kMinRuleBytes});
@@ -181,11 +183,11 @@ gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64
 }
 
 gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name) {
-  return receipt_of([&] { return rules->client.create_table(name); });
+  return receipt_of([&] { return rules->client.create_table(or_empty(name)); });
 }
 
 gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name) {
-  return receipt_of([&] { return rules->client.delete_table(name); });
+  return receipt_of([&] { return rules->client.delete_table(or_empty(name)); });
 }
 
 bool gracetree_rules_tables(gracetree_rules* rules, void (*table)(const char* name, void* context),

@@ -10,6 +10,7 @@
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/client/session.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
@@ -190,6 +191,7 @@ RuleWatch::RuleWatch(const cluster::Config& config, cluster::MemberIndex host, s
 RuleWatch::~RuleWatch() = default;
 
 std::optional<WatchedChange> RuleWatch::next(std::chrono::milliseconds timeout) {
+  const host::CancellationHeld held;
   return impl_->next(timeout);
 }
 

@@ -274,7 +274,7 @@ void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol
   const bool waits_for_room = source->wait_for_room_ != 0us;
   const protocol::Duration longest = source->longest_wait(now);
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
-  if (waits_for_room || !source->connection_->is_open()) host = nullptr;
+  if (!source->connection_->is_open()) host = nullptr;
   const std::size_t before = source->record_bytes_;
   for (auto bundle = source->waiting_.begin();
        bundle != source->waiting_.end() && now - bundle->since >= longest;) {
