@@ -145,7 +145,10 @@ std::string_view describe(Outcome outcome) {
 Client::Client(const Config& config, MemberIndex member, ClientOptions options)
     : session_(std::make_unique<Session>(config, member, options)) {}
 
-Client::~Client() = default;
+Client::~Client() {
+  const host::CancellationHeld held;
+  session_.reset();
+}
 
 void Client::submit(const Submission& submission, Done accepted) {
   if (submission.update.size() + submission.payload.size() > kMaxRecordBytes) {

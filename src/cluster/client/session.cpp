@@ -80,7 +80,6 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
 }
 
 Session::~Session() {
-  const host::CancellationHeld held;
   asio::post(io_, [this] { end(); });
   thread_.join();
 }
