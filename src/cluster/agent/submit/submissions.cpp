@@ -216,6 +216,11 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
                                   .steps = submission.steps,
                                   .emergency = submission.emergency};
     if (!someone_runs(submission.handler, host) && !host.recall(record)) return {Outcome::kNoHandler};
+    // A change that was made for a larger heap may carry more room than there is.
+    const protocol::Time made_at =
+        bundle.since - std::chrono::milliseconds(source->wait_for_room_ != 0us ? 0 : header.waited_ms);
+    if (made_at < context_.heap_lowered_at && submission.retired_bytes != 0 && !host.recall(record))
+      return {Outcome::kBusy};
     admission = host.submit(record, now);
   }
   if (admission.refusal != Refusal::kNone)
