@@ -1,5 +1,6 @@
 #include "cluster/config/revocations.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -29,7 +30,23 @@ std::string file_name(const std::string& name, std::chrono::sys_seconds time) {
 
 void write_into(const fs::path& folder, const std::string& name, std::chrono::sys_seconds time) {
   make_directory(folder);
-  replace_file(folder / file_name(name, time), {});
+  // With no draft, since a command and several members may write the same file at once.
+  File(folder / file_name(name, time), O_RDONLY | O_CREAT, 0644).sync();
+  sync_directory(folder);
+}
+
+void write_beside_certificates(const fs::path& folder, const std::string& name,
+                               std::chrono::sys_seconds time) {
+  write_into(folder, name, time);
+  // The agent's user must be able to list a folder that root has made.
+  fs::permissions(folder, fs::perms(0755));
+}
+
+void offer_to_certificates(const fs::path& folder, const std::string& name,
+                           std::chrono::sys_seconds time) try {
+  if (fs::exists(folder.parent_path()) && !fs::exists(folder / file_name(name, time)))
+    write_beside_certificates(folder, name, time);
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): an agent often may not write there
 }
 
 }  // namespace
@@ -45,19 +62,18 @@ bool may_be_revoked(const Config& config, std::string_view name) {
 
 void keep_with_certificates(const Config& config, const std::string& name,
                             std::chrono::sys_seconds time) try {
-  const auto folder = config.certificate_directory() / Revocations::kFolder;
-  write_into(folder, name, time);
-  // The agent's user must be able to list a folder that root has made.
-  fs::permissions(folder, fs::perms(0755));
+  write_beside_certificates(config.certificate_directory() / Revocations::kFolder, name, time);
 } catch (const std::runtime_error& error) {
   fmt::print(stderr, "gracetree: the members have the revocation, but a cluster on new disks will not: {}\n",
              error.what());
 }
 
 Revocations::Revocations(const Config& config, MemberIndex self)
-    : folder_(config.directory_of(self) / kFolder) {
+    : folder_(config.directory_of(self) / kFolder),
+      beside_certificates_(config.certificate_directory() / kFolder) {
   refresh();
-  for (const auto& [name, time] : read_folder(config.certificate_directory() / kFolder)) add(name, time);
+  for (const auto& [name, time] : times_) offer_to_certificates(beside_certificates_, name, time);
+  for (const auto& [name, time] : read_folder(beside_certificates_)) add(name, time);
 }
 
 bool Revocations::refresh() {
@@ -74,8 +90,10 @@ bool Revocations::add(const std::string& member, std::chrono::sys_seconds time) 
 
 void Revocations::write(const std::string& member) {
   const auto time = times_.at(member);
-  timed_write_.run(file_name(member, time),
-                   [folder = folder_, member, time] { write_into(folder, member, time); });
+  timed_write_.run(file_name(member, time), [folder = folder_, beside = beside_certificates_, member, time] {
+    write_into(folder, member, time);
+    offer_to_certificates(beside, member, time);
+  });
   unwritten_.erase(member);
 }
 

@@ -2,8 +2,8 @@
 //
 // A revocation names a member and a time, and covers every certificate of that member issued by then. Each is
 // an empty file, revoked/NAME@TIME, in a member's folder. Members pass them to each other, and never forget
-// one. The command that revokes also leaves that file beside the certificates, which may outlive every
-// folder.
+// one. The command that revokes, and each member that may write there, also leaves that file beside the
+// certificates, which may outlive every folder.
 #pragma once
 
 #include <map>
@@ -45,6 +45,7 @@ class Revocations {
   bool raise(const std::string& member, std::chrono::sys_seconds time);
 
   std::filesystem::path folder_;
+  std::filesystem::path beside_certificates_;
   Times times_;
   std::set<std::string> unwritten_;
   TimedWrite timed_write_;
