@@ -15,6 +15,7 @@
 #include "cluster/client/waiters.hpp"
 #include "cluster/io/ticker.hpp"
 #include "gracetree/identity.hpp"
+#include "host/os/cancellation.hpp"
 #include "host/os/files.hpp"
 #include "host/os/own_thread.hpp"
 
@@ -22,6 +23,7 @@ namespace gracetree::cluster {
 
 /// For one thread. Its descriptors never stand in for a closed standard stream.
 inline asio::io_context make_io_context() {
+  const host::CancellationHeld held;
   host::plug_closed_streams();
   return asio::io_context(1);
 }

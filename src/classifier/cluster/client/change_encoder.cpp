@@ -3,6 +3,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "gracetree/processor.hpp"
 #include "host/os/atomics.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 
@@ -29,6 +30,7 @@ const HostFigures& ChangeEncoder::host() {
 
 // A new domain has a new incarnation. A table that has been deleted keeps its last figures.
 void ChangeEncoder::follow_host(cluster::Incarnation incarnation) {
+  const host::CancellationHeld held;
   const std::lock_guard lock(mutex_);
   try {
     const Table& old = domains_.back().table;

@@ -3,6 +3,7 @@
 #include "classifier/counters/tallies.hpp"
 #include "classifier/text/fields.hpp"
 #include "gracetree/classifier/watch.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 
@@ -15,6 +16,7 @@ void refuse_lost_revision(std::uint64_t revision) {
 }
 
 Table open_hosts_table(const cluster::Member& member, std::string_view name) {
+  const host::CancellationHeld held;
   const Domain domain = Domain::open(member.domain, {.create = false, .housekeeping = false});
   if (auto table = Table::open(domain, name)) return *std::move(table);
   if (name != kMainTableName) refuse_table(name);
