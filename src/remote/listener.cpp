@@ -4,6 +4,7 @@
 
 #include <asio/ip/v6_only.hpp>
 
+#include "cluster/io/address.hpp"
 #include "gracetree/classifier/details.hpp"
 #include "host/os/clock.hpp"
 
@@ -23,6 +24,9 @@ Listener::Listener(const std::string& address, Sockets& sockets, Take take)
   const std::size_t colon = address.rfind(':');
   std::string name = address.substr(0, colon);
   if (name.starts_with('[') && name.ends_with(']')) name = name.substr(1, name.size() - 2);
+  if (!name.empty() && name != "0" && cluster::is_misspelt_ipv4(name))
+    throw classifier::InputError("address " + name +
+                                 " must be four numbers from 0 to 255, with no leading zeros");
   asio::error_code unknown_name;
   for (const auto& entry : tcp::resolver(io_).resolve(name, address.substr(colon + 1),
                                                       tcp::resolver::numeric_service, unknown_name)) {
