@@ -142,8 +142,10 @@ std::string_view describe(Outcome outcome) {
   return "no answer came in time; the change may still take effect, once";
 }
 
-Client::Client(const Config& config, MemberIndex member, ClientOptions options)
-    : session_(std::make_unique<Session>(config, member, options)) {}
+Client::Client(const Config& config, MemberIndex member, ClientOptions options) {
+  const host::CancellationHeld held;
+  session_ = std::make_unique<Session>(config, member, options);
+}
 
 Client::~Client() {
   const host::CancellationHeld held;
