@@ -17,6 +17,7 @@ World::World(const Setup& chosen)
     : setup(chosen), events(chosen.seed), oracle(chosen.config), store_(std::make_unique<Store>(*this)) {
   const Address count = setup.config.coordinators + setup.hosts;
   if (setup.hosts >= SharedLedgers::kFewestHosts) ledgers.emplace();
+  for (Address host = setup.config.coordinators; host < count; ++host) setup.config.hosts.push_back(host);
   cut_off_.resize(count);
   last_arrival_.resize(count);
   for (Address address = 0; address < count; ++address)

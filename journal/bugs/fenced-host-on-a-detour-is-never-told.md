@@ -1,11 +1,13 @@
-# A fenced host that is cut off from the root is not told (open)
+# A fenced host that was cut off from the root was not told
 
 **Found by** A tester of [detours](gateway-cut-from-the-root-holds-changes.md).
 
-**Symptom** A host that was fenced by mistake reaches every member but the root. It stays `joined`, its readers run, and no `breach` is reported.
+**Symptom** A host that was fenced by mistake reached every member but the root. It stayed `joined`, its readers ran, and no `breach` was reported.
 
 **Cause** Relays and standbys leave it to the root to say that an incarnation has departed.
 
-**Fix** None was tried. A relay could say so from its own ledger, and pass the breach up.
+**Fix** The host asks the root [through the relay](restarted-agent-loses-its-detour.md) that refused it, until the log holds the breach.
 
-**Test** `tests/cases/members/fenced-host-on-a-detour-is-never-told`, which is expected to fail.
+**Test** `tests/cases/members/fenced-host-on-a-detour-is-never-told`, and `ProtocolDetour.AFencedHostBehindACutIsStoppedAndReported`.
+
+**Cost** None beyond that of proxies.

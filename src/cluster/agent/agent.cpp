@@ -67,6 +67,7 @@ protocol::Config Context::protocol_config() const {
   protocol::Config out{.cluster_id = config.id,
                        .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
                        .fanout = config.tree_fanout()};
+  for (const Member& each : directory().hosts()) out.hosts.push_back(each.id);
   out.application = application;
   out.private_blocks = private_blocks;
   out.first_settings = settings_of(config);

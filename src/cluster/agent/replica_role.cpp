@@ -89,8 +89,10 @@ void ReplicaRole::tick(protocol::Host* host) {
 
   if (host != nullptr && host->ledger() != nullptr) note_ledger(*host->ledger());
   if (checkpointer_) return checkpointer_->tick(host);
-  if (const auto parent = host != nullptr ? host->status().parent : std::nullopt)
+  if (const auto parent = host != nullptr ? host->status().parent : std::nullopt) {
+    files_.parent = *parent;
     files_.fetcher.note_parent(*parent);
+  }
   // A host that is catching up has its cache and its fetches to itself.
   if (context_.host == nullptr || context_.host() == nullptr) return;
   // Behind a trim, the file would share the link with the checkpoint that takes its place.

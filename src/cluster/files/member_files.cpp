@@ -6,6 +6,9 @@
 namespace gracetree::cluster {
 namespace {
 
+/// A child that is being sent the file pins it for longer.
+constexpr std::chrono::seconds kRelayedFileKept{30};
+
 FileStore::Warn warnings_of(Context& context) {
   return [&context](const std::string& text) { context.log.warn("{}", text); };
 }
@@ -34,10 +37,26 @@ MemberFiles::MemberFiles(Context& context, const fs::path& folder, std::string_v
             context.is_coordinator() ? 2 : 1),
       context_(context),
       server_(context, store, fetcher) {
-  if (!context.is_coordinator()) return;
   context.requests.serve(
-      Service::kFiles,
-      [this](std::string_view question, const Requests::Respond& respond) { respond(answer(question)); });
+      Service::kFiles, [this](std::string_view question, const Requests::Respond& respond) {
+        context_.is_coordinator() ? respond(answer(question)) : relay_offer(question, respond);
+      });
+}
+
+void MemberFiles::relay_offer(std::string_view question, const Requests::Respond& respond) {
+  if (!question.starts_with(pack(FileQuestion::kCheckpointerState))) return respond(std::nullopt);
+  const auto take_first = [this, respond, life = std::weak_ptr(relayed_),
+                           answered = std::make_shared<bool>()](const Requests::Reply& reply) {
+    const auto state = CheckpointerState::from(reply);
+    if (life.expired() || *answered || !state || !state->offer || !state->news.follows) return;
+    *answered = true;
+    const FileId file = state->offer->checkpoint.file;
+    *relayed_ = {store.pin(file), FileFetcher::Clock::now()};
+    fetcher.fetch(file);
+    respond(reply);
+  };
+  for (MemberIndex coordinator = 0; coordinator < context_.config.coordinator_count(); ++coordinator)
+    context_.requests.call(coordinator, Service::kFiles, question, kFileQuestionTimeout, take_first);
 }
 
 Requests::Reply MemberFiles::answer(std::string_view question) {
@@ -54,6 +73,7 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
 }
 
 void MemberFiles::collect() {
+  if (FileFetcher::Clock::now() - relayed_->asked_at > kRelayedFileKept) relayed_->checkpoint.reset();
   const std::uint64_t repairs = store.repairs();
   if (!store.has_garbage() && repairs == repairs_seen_) return;
   const bool started = collector_.start("gt-collect", [this, repaired = repairs != repairs_seen_] {

@@ -48,11 +48,21 @@ class MemberFiles {
   std::function<CheckpointerState(protocol::Position needed)> checkpointer_state;
   /// Hears FileQuestion::kWritten there.
   std::function<void()> on_written;
+  /// The member that sends this host the log. Any thread may read it.
+  std::atomic<MemberId> parent = 0;
 
  private:
   Requests::Reply answer(std::string_view question);
+  /// Gets a coordinator's offer for a child that reaches none, and fetches that checkpoint for the child.
+  void relay_offer(std::string_view question, const Requests::Respond& respond);
+
+  struct Relayed {
+    Pin checkpoint;
+    FileFetcher::Clock::time_point asked_at;
+  };
 
   Context& context_;
+  std::shared_ptr<Relayed> relayed_ = std::make_shared<Relayed>();  // A call may outlast this object.
   FileServer server_;
   std::uint64_t repairs_seen_ = 0;
   Workers collector_{1};

@@ -5,7 +5,8 @@
 
 namespace gracetree::cluster {
 
-/// The first byte of a request for Service::kFiles. Only coordinators answer.
+/// The first byte of a request for Service::kFiles. Coordinators answer, and a host relays
+/// kCheckpointerState.
 enum class FileQuestion : std::uint8_t {
   /// File, host (32 bits), the source that failed or else the host again (32). The answer is a source (32)
   /// and its depth (32), or nothing if the coordinator neither has the file nor is fetching it.

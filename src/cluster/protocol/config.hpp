@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "cluster/protocol/types.hpp"
 
@@ -27,6 +28,8 @@ struct Config {
   std::string application;
   /// Their addresses are 0, 1, ...
   std::uint32_t coordinators = 3;
+  /// The hosts that this machine knows of without the log. It may ask the root through them.
+  std::vector<Address> hosts;
 
   /// Children of each relay.
   std::uint32_t fanout = 10;

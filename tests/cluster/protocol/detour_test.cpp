@@ -22,6 +22,10 @@ class ProtocolDetour : public testing::TestWithParam<std::uint32_t> {
     root = world.root()->address();
   }
 
+  void cut_from_coordinators(const Machine& host) {
+    for (Address coordinator = 0; coordinator < 3; ++coordinator) world.cut_link(coordinator, host.address());
+  }
+
   World world;
   Address root = 0;
 };
@@ -46,10 +50,8 @@ TEST_P(ProtocolDetour, EachChildOfTheRootGoesRoundACutAndMovesBack) {
 }
 
 TEST_P(ProtocolDetour, AThirdOfTheHostsGoRoundACutFromEveryCoordinator) {
-  for (std::uint32_t index = 1; index < world.setup.hosts; index += 3) {
-    for (Address coordinator = 0; coordinator < 3; ++coordinator)
-      world.cut_link(coordinator, world.host(index).address());
-  }
+  for (std::uint32_t index = 1; index < world.setup.hosts; index += 3)
+    cut_from_coordinators(world.host(index));
   EXPECT_TRUE(world.frees_within(2s));
   world.run_for(5s);
   EXPECT_TRUE(world.frees_within(300ms));
@@ -66,6 +68,45 @@ TEST_P(ProtocolDetour, ARestartedAgentGoesRoundACut) {
   EXPECT_TRUE(world.frees_within(2s));
   world.heal();
   world.drain(5s);
+}
+
+TEST_P(ProtocolDetour, ARestartedAgentGoesRoundACutFromEveryCoordinator) {
+  Machine& host = world.host(4);
+  cut_from_coordinators(host);
+  cut_from_coordinators(world.host(5));
+  host.kill_agent();
+  world.run_for(1s);
+  host.start_agent();
+  EXPECT_TRUE(world.frees_within(2s));
+  world.heal();
+  world.drain(5s);
+}
+
+TEST_P(ProtocolDetour, ARebootedHostJoinsAnewBehindACut) {
+  Machine& host = world.host(4);
+  cut_from_coordinators(host);
+  host.crash();
+  world.run_for(2s);
+  host.boot(Disk::kKept);
+  EXPECT_TRUE(world.frees_within(2s));
+  EXPECT_TRUE(world.run_until([&] { return world.all_joined(); }, 5s));
+  world.heal();
+  world.drain(5s);
+}
+
+TEST_P(ProtocolDetour, AFencedHostBehindACutIsStoppedAndReported) {
+  Machine& host = world.host(4);
+  cut_from_coordinators(host);
+  host.pause();
+  world.run_for(3s);
+  world.oracle.write_off(host.incarnation());
+  world.fence(host.incarnation());
+  EXPECT_TRUE(world.frees_within(2s));
+  host.resume();
+  world.run_for(3s);
+  EXPECT_EQ(host.state(), HostState::kFenced);
+  EXPECT_FALSE(host.host_status().announcing);
+  EXPECT_EQ(alerts_of(world), (std::vector<std::string>{"silent-host host4", "breach host4"}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, ProtocolDetour, testing::Values(0, 3));

@@ -88,9 +88,13 @@ std::optional<CheckpointFile> Checkpoints::newest_whole() {
 std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(protocol::Position at_least) {
   const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
   std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
-  for (MemberIndex checkpointer = 0; checkpointer < context_.config.coordinator_count(); ++checkpointer)
-    asked[checkpointer] =
-        ask_about_files(context_, checkpointer, pack(FileQuestion::kCheckpointerState, needed));
+  const auto ask = [&](MemberIndex member) {
+    asked[member] = ask_about_files(context_, member, pack(FileQuestion::kCheckpointerState, needed));
+  };
+  const auto coordinators = context_.config.coordinator_count();
+  for (MemberIndex checkpointer = 0; checkpointer < coordinators; ++checkpointer) ask(checkpointer);
+  const bool is_cut_off = !coordinator_answered_.exchange(false);
+  if (const MemberId parent = files_.parent; is_cut_off && parent >= coordinators) ask(parent);
   std::optional<std::pair<CheckpointOffer, MemberIndex>> best;
   std::tuple<bool, bool, protocol::Position> best_rank;
   for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
@@ -101,6 +105,7 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
       const auto& [checkpointer, reply] = each;
       if (reply.wait_for(0s) != std::future_status::ready) return false;
       const auto state = CheckpointerState::from(reply.get());
+      if (state && checkpointer < coordinators) coordinator_answered_ = true;
       if (!state || !state->offer || state->offer->checkpoint.point.position < at_least) return true;
       const std::tuple rank(state->news.follows, state->offer->with_image,
                             state->offer->checkpoint.point.position);

@@ -38,6 +38,7 @@ class Checkpoints {
 
   Context& context_;
   MemberFiles& files_;
+  std::atomic<bool> coordinator_answered_ = true;  // When offers were last asked for.
   const StopFlag& stop_;
   Pin fetching_;  // So that what has arrived outlasts a failed attempt.
   std::mutex logged_mutex_;

@@ -57,11 +57,12 @@ class CoordinatorMachine final : public Coordinator {
       if (lead != nullptr && from < config_.coordinators) ask_for_sightings(from, now);
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
+      if (attach->asker != 0) return true;
       const LogPoint start = now - led_at_ > config_.link_timeout ? driver_.checkpoint() : LogPoint{};
       driver_.send(
           from, to_frame(Refuse{.link = attach->link,
                                 .reason = Reason::kNotRoot,
-                                .redirect = detour_for(*attach, now),
+                                .redirect = proxy_for(from, now),
                                 .start = start,
                                 .rest_us = static_cast<std::uint64_t>(crowd_.rest_for(from, now).count())}));
       waiting_.add(from, *attach, now);
@@ -182,14 +183,16 @@ class CoordinatorMachine final : public Coordinator {
     return now - outdone_at_ > 4 * kLongestTolerance ? config_.unavailable_after : outdone_tolerance_;
   }
 
-  /// A relay for a member that has no ledger, and may be cut off from the root alone. 0 if there is none.
-  Address detour_for(const Attach& attach, Time now) {
+  /// A proxy for a host that may be cut off from the root alone. 0 if there is none, or no root.
+  Address proxy_for(Address host, Time now) {
     const Ledger* ledger = driver_.checkpointer_ledger();
-    if (!attach.wants_ledger || ledger == nullptr || now - led_at_ > config_.link_timeout) return 0;
-    const Member* member = ledger->find(attach.incarnation);
-    if (member == nullptr) return 0;
-    const std::vector<Address> detours = ledger->seating().detours(*member);
-    return detours.empty() ? 0 : detours[random_() % detours.size()];
+    if (ledger == nullptr || now - led_at_ > config_.link_timeout) return 0;
+    const auto& members = ledger->members();
+    for (std::size_t first = random_(), tried = 0; tried < members.size(); ++tried) {
+      const Address address = members[(first + tried) % members.size()].identity.address;
+      if (address != host) return address;
+    }
+    return 0;
   }
 
   void answer_lead(Address root, Epoch epoch, Time now) {

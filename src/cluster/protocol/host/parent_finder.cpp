@@ -6,6 +6,7 @@ namespace {
 /// No tree is this deep, so a depth that counts up to it reveals a cycle.
 constexpr Depth kMaxDepth = 24;
 constexpr unsigned kMaxFailedRedirects = 3;
+constexpr unsigned kDirectAnnouncements = 3;
 constexpr std::uint64_t kLongestRestUs = 8'000'000;
 
 /// A parent must not take a restarted child for the one it knew, even a checkpointer, which has no
@@ -25,7 +26,7 @@ ParentFinder::ParentFinder(const Config& config, Network& network, const Identit
       link_(first_link(self, now)),
       unrooted_at_(now),
       widened_at_(now),
-      root_refused_at_(now) {}
+      proxies_(config, self.address) {}
 
 std::size_t ParentFinder::rank(Address address) const {
   if (address < config_.coordinators) return ancestors_.size();
@@ -43,6 +44,7 @@ void ParentFinder::restart_search(Time now, std::size_t reach) {
 void ParentFinder::seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours) {
   // An earlier incarnation of this host may still hold a seat above it.
   std::erase(ancestors, self_.address);
+  proxies_.choose_among(detours);
   detours_ = std::move(detours);
   for (const Address ancestor : ancestors) std::erase(detours_, ancestor);
   if (seated_ && ancestors == ancestors_) return;
@@ -96,6 +98,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   redirect_.reset();
   failed_redirects_ = 0;
   detours_asked_ = 0;
+  proxies_.stand_down();
   unanswered_since_.clear();
   return true;
 }
@@ -112,22 +115,38 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
     return true;
   }
   if (parent_) return true;
-  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) {
-    root_hint_ = from;
-    root_refused_at_ = now;
+  note_for_proxies(from, refuse, now);
+  redirect_search(from, refuse, now);
+  return true;
+}
+
+void ParentFinder::note_for_proxies(Address from, const Refuse& refuse, Time now) {
+  if (from >= config_.coordinators) {
+    // After a redirection the next proxy gets its turn, in case this one cannot be the parent.
+    if (refuse.asker != 0 ? refuse.reason != Reason::kRedirect
+                          : seated_ && refuse.reason == Reason::kNotCached)
+      proxies_.suggest(from);
+    if (refuse.reason == Reason::kNeedCheckpoint) failed_redirects_ = 0;
+  } else if (refuse.reason != Reason::kNotRoot) {
+    proxies_.stand_down();
+  } else if (refuse.redirect < config_.coordinators) {
+    proxies_.note_no_root(now);
+  } else if (!seated_) {
+    proxies_.suggest(refuse.redirect);
   }
-  // A restarted agent has no ledger to find a detour in, so a standby names one.
-  const bool takes_detour = refuse.reason == Reason::kNotRoot && refuse.redirect >= config_.coordinators &&
-                            now - std::max(unrooted_at_, root_refused_at_) > config_.unavailable_after / 2;
+}
+
+void ParentFinder::redirect_search(Address from, const Refuse& refuse, Time now) {
+  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) root_hint_ = from;
   if (seated_) {
     if (rank(from) == reach_ && reach_ < ancestors_.size()) restart_search(now, reach_ + 1);
-  } else if ((refuse.reason == Reason::kRedirect || takes_detour) && !redirect_) {
+  } else if (refuse.reason == Reason::kRedirect && !redirect_) {
     redirect_ = refuse.redirect;
     redirected_at_ = now;
     asked_at_ = kLongAgo;
-  } else if (from == redirect_) {
+  } else if (from == redirect_ && refuse.asker == 0) {
     redirect_.reset();
-    if (refuse.reason == Reason::kBusy) return true;
+    if (refuse.reason == Reason::kBusy) return;
     // Waiting will not give that relay an older log, and after a few such the root takes this guest itself.
     ++failed_redirects_;
     asked_at_ = kLongAgo;
@@ -136,7 +155,6 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
     asked_alone_.reset();
     asked_at_ = kLongAgo;
   }
-  return true;
 }
 
 bool ParentFinder::heard(Address from, Time now) {
@@ -177,7 +195,8 @@ void ParentFinder::unreachable(Address peer, Time now) {
   if (peer == parent_) {
     lose_parent(now);
   } else if (!parent_) {
-    receive(peer, Refuse{link_, Reason::kNotRoot}, now);
+    unanswered_since_.erase(peer);
+    redirect_search(peer, Refuse{link_, Reason::kNotRoot}, now);
   }
   refused_at_.erase(peer);
 }
@@ -281,6 +300,9 @@ void ParentFinder::ask(Address peer, Attach attach) {
 void ParentFinder::ask_coordinators(const LogPoint& have) {
   for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
     ask(coordinator, {.have = have});
+  if (++announcements_ <= kDirectAnnouncements) return;
+  if (const std::optional<Address> proxy = proxies_.next())
+    ask(*proxy, {.have = have, .asker = self_.address});
 }
 
 void ParentFinder::poll(PollClock& clock, Attach attach) {
@@ -297,6 +319,13 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     const auto refused = refused_at_.find(peer);
     attach.hears_you = refused != refused_at_.end() && clock.now() - refused->second < config_.link_timeout;
     ask(peer, attach);
+    if (peer < config_.coordinators && !parent_) proxies_.note_root_asked(clock.now());
+  }
+  if (parent_ || redirect_) return;
+  if (const std::optional<Address> proxy = proxies_.poll(clock, rest_ + allowance(self_.address), !seated_)) {
+    note_unanswered(*proxy, clock.now());
+    attach.asker = self_.address;
+    ask(*proxy, attach);
   }
 }
 

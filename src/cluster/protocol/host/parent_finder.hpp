@@ -4,13 +4,15 @@
 // host that is not a member, asks the coordinators and follows the root's redirection.
 //
 // A member that none of those takes may be cut off from them alone. It then takes a detour: any member that
-// has a root and is itself in its proper place. It moves back as soon as it can.
+// has a root and is itself in its proper place. It moves back as soon as it can. A host that has no ledger
+// yet, or that a relay refers to the root, asks the root through a proxy.
 //
 // A child of the root asks the standbys as soon as it doubts the root, and stays with it meanwhile. The
 // handshakes are then over, and the request is waiting, by the time one of them takes over.
 #pragma once
 
 #include "cluster/protocol/config.hpp"
+#include "cluster/protocol/host/proxies.hpp"
 #include "cluster/protocol/poll_clock.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -42,7 +44,7 @@ class ParentFinder {
   /// Gives up a silent parent, and asks candidates when it is time to.
   /// `attach` has what this host holds and wants; the rest is filled in.
   void poll(PollClock& clock, Attach attach);
-  /// Asks every coordinator at once.
+  /// Asks every coordinator at once, and after a few calls a proxy too.
   void ask_coordinators(const LogPoint& have);
   /// Dropped if there is no parent.
   void send(const Message& message) { send(parent_, message); }
@@ -75,6 +77,8 @@ class ParentFinder {
   bool weigh_detour(Address from, Time now);
   [[nodiscard]] std::optional<Address> next_detour(PollClock& clock);
   void ask(Address peer, Attach attach);
+  void note_for_proxies(Address from, const Refuse& refuse, Time now);
+  void redirect_search(Address from, const Refuse& refuse, Time now);
   void note_unanswered(Address peer, Time now);
 
   const Config& config_;
@@ -102,7 +106,8 @@ class ParentFinder {
   Address offerer_ = 0;         ///< The last member that offered a detour.
   Time offered_at_ = kLongAgo;  ///< When the present run of such offers began.
   Time last_offer_at_ = kLongAgo;
-  Time root_refused_at_;
+  Proxies proxies_;
+  unsigned announcements_ = 0;  ///< Calls of ask_coordinators().
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::map<Address, Time> unanswered_since_;
