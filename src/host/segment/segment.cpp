@@ -87,6 +87,7 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
     const Found found = open_existing(path, options, purpose, vouched);
     if (found == Found::opened || (found == Found::none && create(path, options, purpose))) break;
     sentinel_.reset();
+    sparse_.reset();
     mapping_.reset();
     file_.reset(-1);
     if (found != Found::locked) continue;
@@ -320,7 +321,10 @@ void Segment::map(const Shape& shape) {
   const bool locked = madvise(base_, kPageBytes, MADV_DONTNEED) != 0 && errno == EINVAL;
   lay_out(shape);
   if (locked) munlock(base_, bytes);
-  if (shape.spans != 0) stop_locking_early(shape);
+  if (shape.spans != 0) {
+    sparse_.emplace(std::span(base_, bytes));
+    stop_locking_early(shape);
+  }
   if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
@@ -331,9 +335,9 @@ void Segment::map(const Shape& shape) {
   old.header = reinterpret_cast<Header*>(base_);
 }
 
-// A later mlockall(MCL_CURRENT) faults each mapping in up to the first page that fails, and locks the rest as
-// it is used. So a page that no version still uses is made to fail. Linux has such guards for files from 6.15
-// on.
+// For an mlockall(MCL_CURRENT) that passes by SparseRange, as that of a program which loaded the library with
+// dlopen(). The kernel faults each mapping in up to the first page that fails, and locks the rest as it is
+// used. So a page that no version still uses is made to fail. Linux has such guards for files from 6.15 on.
 void Segment::stop_locking_early(const Shape& shape) noexcept {
   static_assert(kServiceActors * kOldEventBytes >= 2 * kPageBytes);  // which follow the old actors
   const std::size_t unused = offset_of(old.actors.data()) + (shape.version == 1 ? old.actors.size() : 0);
