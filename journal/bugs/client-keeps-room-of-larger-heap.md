@@ -9,11 +9,11 @@ for.
 open.
 
 **Fix.** The agent records its `heap_bytes` in the domain, and the client reads that for each change that needs room. A client whose host has a new
-incarnation takes its figures from the new domain.
+incarnation takes its figures from the new domain. An agent that starts with a smaller heap than the last refuses, as busy, the changes that were submitted before then.
 
-**Test.** `Rivals.AClientThatOutlastsALoweredHeapKeepsToTheNewRoom` and `Rivals.AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom`.
+**Test.** The case `client-keeps-room-of-larger-heap`, `Rivals.AClientThatOutlastsALoweredHeapKeepsToTheNewRoom` and `Rivals.AClientThatOutlastsItsHostsDomainKeepsToTheNewRoom`.
 
-**On the way.** A change that was submitted before the client heard of the restart still carries the old room. It has the effect that it would have had
-just before the heap was lowered. Raising `heap_bytes` again mends that.
+**On the way.** If the host's domain was removed by hand meanwhile, its agent cannot tell that the heap was lowered. A waiting change then has the effect that it would have had
+just before. Raising `heap_bytes` again mends that.
 
-**Cost.** Three more loads for each change. A client keeps each domain mapped that it has used.
+**Cost.** Three more loads for each change. A client keeps each domain mapped that it has used. Such changes must be sent again, even with `wait_for_room`.
