@@ -37,6 +37,21 @@ TEST_P(ProtocolSlowStore, KeepsItsRoot) {
   }
 }
 
+TEST_P(ProtocolSlowStore, NamesADeadHostInTime) {
+  for (const std::uint32_t coordinators : {1, 3}) {
+    sim::Setup setup = small();
+    setup.config.coordinators = coordinators;
+    World world(setup);
+    world.start();
+    slow_down(world);
+    world.host(4).crash();
+    world.run_for(2s);
+    EXPECT_EQ(alerts_of(world), std::vector<std::string>{"silent-host host4"}) << coordinators;
+    world.run_for(4 * commit());
+    EXPECT_EQ(world.alerts.size(), 1U);
+  }
+}
+
 TEST_P(ProtocolSlowStore, ReplacesADeadRootOnce) {
   World world(small());
   world.start();

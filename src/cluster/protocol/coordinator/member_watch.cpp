@@ -95,15 +95,19 @@ bool MemberWatch::may_have_lived_after(const Member& member, Time time) const {
   return !missing.named && (missing.inherited || polled_at_ < missing.since + config_.link_timeout);
 }
 
-void MemberWatch::name_silent(Time confirmed_at) {
+void MemberWatch::name_silent(Time confirmed_at, Time followed_at) {
+  const Time led_at = std::max(confirmed_at, followed_at);
   for (auto& [incarnation, missing] : missing_) {
     // A takeover has used up part of the time for naming, and has given healthy hosts time to search.
     const Duration head_start = missing.inherited ? 2 * config_.heartbeat : Duration(0);
-    const Time due = missing.since + config_.name_after - head_start;
-    if (missing.named || confirmed_at < due) continue;
+    const Time earliest = missing.since + config_.name_after - head_start;
+    if (missing.named || led_at < earliest) continue;
     const Member* member = ledger_.find(incarnation);
-    if (member == nullptr || confirmed_at < due + driver_.allowance(member->identity.address)) continue;
-    missing.named = true;
+    if (member == nullptr) continue;
+    const Time due = earliest + driver_.allowance(member->identity.address);
+    missing.named = confirmed_at >= due;
+    if (missing.reported || (!missing.named && led_at < due + 3 * config_.heartbeat)) continue;
+    missing.reported = true;
     if (refused_.contains(incarnation)) continue;
     const std::string& name = member->identity.name;
     driver_.alert({"silent-host", name, incarnation, name,

@@ -30,7 +30,8 @@ class MemberWatch {
   /// To be called at each poll, which comes at least once a heartbeat while the process runs.
   void note_cover(const MemberSet& cover, Time now);
   /// Names members that were missing for long enough by `confirmed_at`, when this was surely still the root.
-  void name_silent(Time confirmed_at);
+  /// If the store stalls, the report alone goes by `followed_at`, when a standby last took this for the root.
+  void name_silent(Time confirmed_at, Time followed_at);
   /// Some of the members that have been missing for a moment, nearest the root first.
   std::vector<Address> to_invite(Time now);
   /// `partial` says that relays had to leave some out, so that a finding which is absent may still hold.
@@ -62,6 +63,7 @@ class MemberWatch {
     Time since;                ///< Put later by each stretch in which this root did not run.
     std::optional<Time> seen;  ///< When this root last saw it covered.
     bool inherited = false;    ///< It has been missing since this root succeeded another.
+    bool reported = false;
     bool named = false;
     Time invited_at = kLongAgo;
   };

@@ -191,7 +191,7 @@ void Root::poll_members(PollClock& clock, const MemberSet& cover) {
   const bool cut_off = !connected(clock.now()) && clock.now() - contact_at_ <= config.unavailable_after;
   const std::optional<Duration> outdone = reach_.outdone_for(clock.now());
   if (!cut_off && (!outdone || *outdone > 2 * config.unavailable_after))
-    watch_.name_silent(store.confirmed_at());
+    watch_.name_silent(store.confirmed_at(), config.coordinators == 1 ? clock.now() : contact_at_);
   if (children.take_findings_changed()) {
     Findings all;
     children.append_findings(all);
