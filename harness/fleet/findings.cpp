@@ -137,17 +137,29 @@ void Findings::take(MemberIndex, const Struck& struck) {
   fault.victims.insert(fault.victims.end(), struck.victims.begin(), struck.victims.end());
 }
 
+// A kill or a wipe may wait for a busy disk, and so outlast its plan. Nothing is owed for that extra time.
 std::uint64_t Findings::calm_replacements() const {
   std::set<workload::Duration> edges{workload::Duration{}};
   for (const workload::Phase& phase : workload_.phases) edges.insert(*edges.rbegin() + phase.duration);
   for (const workload::Fault& fault : workload_.faults) {
     edges.insert({fault.at, fault.at + fault.length + kRecovery});
   }
+  workload::Workload as_run = workload_;
+  for (const auto& [index, struck] : faults_) {
+    workload::Fault& fault = as_run.faults[index];
+    const auto until = std::chrono::round<workload::Duration>(std::chrono::duration<double>(struck.until_s));
+    if (until <= fault.at + fault.length + kTickPeriod) continue;
+    fault.length = until - fault.at;
+    edges.insert(until + kRecovery);
+  }
   double total = 0;
   for (auto edge = edges.begin(); *edge < workload_.duration(); ++edge) {
-    if (is_disturbed(workload_, *edge) || workload_.phases[phase_at(workload_, *edge)].overload) continue;
-    total +=
-        workload_.phases[phase_at(workload_, *edge)].replaces_per_second * seconds(*std::next(edge) - *edge);
+    const workload::Phase& phase = workload_.phases[phase_at(workload_, *edge)];
+    if (is_disturbed(workload_, *edge) || phase.overload) continue;
+    const workload::Duration end = *std::next(edge);
+    const double scheduled = phase.replaces_per_second * seconds(end - *edge);
+    const auto accepted = static_cast<double>(timeline_.accepted(seconds(*edge), seconds(end)));
+    total += is_disturbed(as_run, *edge) ? std::min(scheduled, accepted) : scheduled;
   }
   return static_cast<std::uint64_t>(total);
 }

@@ -79,6 +79,12 @@ double Timeline::slowest(double from_s, double until_s) const {
   return slowest;
 }
 
+std::uint64_t Timeline::accepted(double from_s, double until_s) const {
+  std::uint64_t sum = 0;
+  for (const Step& step : between(from_s, until_s)) sum += step.accepted;
+  return sum;
+}
+
 std::uint64_t Timeline::peak_retired_bytes(double from_s, double until_s) const {
   std::uint64_t peak = 0;
   for (const Step& step : between(from_s, until_s)) raise(peak, step.retired_bytes);

@@ -19,6 +19,7 @@ class Timeline {
   [[nodiscard]] double longest_halt() const;
   // The longest retire-to-free, in seconds, that ended in this stretch.
   [[nodiscard]] double slowest(double from_s, double until_s) const;
+  [[nodiscard]] std::uint64_t accepted(double from_s, double until_s) const;
   [[nodiscard]] std::uint64_t peak_retired_bytes(double from_s, double until_s) const;
 
   // `start_unix_s` is the wall-clock time at which the first phase began.

@@ -65,6 +65,21 @@ TEST_F(Judging, ARefusedRecordMustNotBeApplied) {
   EXPECT_THAT(report().failures(), Contains(HasSubstr("1 refused replacements were applied")));
 }
 
+// The wipe is planned from 1 s to 3 s, and recovery takes 2 s more.
+TEST(JudgingTheSchedule, AFaultThatOutlastsItsPlanExcusesOnlyItsOwnTime) {
+  const auto scheduled = [](double until_s, std::uint64_t accepted_at_6_s) {
+    Findings findings(parse("hosts = 2\nprocessors = 2",
+                            "[[fault]]\nat = '1s'\nkind = 'wipe-host'\ntarget = 1\nfor = '2s'\n"),
+                      {"c0", "c1", "c2", "host0", "host1"}, {});
+    findings.add(4, Struck{.fault = 0, .at_s = 1, .until_s = until_s});
+    findings.add(3, WriterTick{.at_s = 6, .accepted = serials(0, accepted_at_6_s)});
+    return findings.report().schedule.scheduled;
+  };
+  EXPECT_EQ(scheduled(3.05, 0), 60);
+  EXPECT_EQ(scheduled(6, 0), 30);
+  EXPECT_EQ(scheduled(6, 10), 40);
+}
+
 // A hundred changes were accepted, after a load at revision 1.
 workload::RunReport count_changes(std::uint64_t records, std::uint64_t unknown = 0,
                                   const SerialSet& revisions = serials(2, 102)) {
