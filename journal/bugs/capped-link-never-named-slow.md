@@ -13,4 +13,8 @@ One of those four had a later silence. A parent now also [bounds that queue soon
 
 **Test** `ProtocolAway.OfTwoSilentHostsOnlyTheOneThatReturnsOnASlowLinkIsNamedSlow`.
 
-**Still open on real links.** With 0dbd8b96, [two later runs](../fleet-beside-0-5.md#hosts-away) capped a relay at 2 Mbit/s, and it got no report of any kind. The cause is not known, and 61f3ed86 was not tried there.
+**Under `reclaim = "cluster"`** that rule was not used. So under a light load a host fell ever further behind, and held every free, with no report until it was a whole window of 1 MiB behind.
+The rule now holds under both values. `tests/cases/members/capped-link-never-named-slow` and `ProtocolAway.ACappedLinkIsNamedUnderALightLoadToo` show it.
+
+With 0dbd8b96, [two runs](../fleet-beside-0-5.md#hosts-away) under `host` capped a relay at 2 Mbit/s, and it got no report. That did not repeat with later code on one machine:
+in six runs with caps of 0.1 and 2 Mbit/s, queues of 0.1 to 4 s and loads of 0.4 to 10 MB a second, the relay was named slow within 10 s. Separate machines were not tried again.

@@ -241,6 +241,18 @@ TEST(ProtocolAway, ALinkThatIsCappedQueuesUnderASecondBeforeItsHostIsNamed) {
   EXPECT_FALSE(world.run_until([&] { return world.queue_to(slow.address()) > 1s; }, 2s));
 }
 
+TEST(ProtocolAway, ACappedLinkIsNamedUnderALightLoadToo) {
+  for (const bool by_host : {false, true}) {
+    sim::Setup setup = at_full_rate(by_host);
+    setup.records_per_second = 1000;
+    World world(setup);
+    world.start();
+    world.host(9).link_bytes_per_second = 6000;
+    world.run_for(10s);
+    EXPECT_THAT(alerts_of(world), ElementsAre("slow-host host9")) << by_host;
+  }
+}
+
 TEST(ProtocolAway, SitesWhoseRoundTripRisesKeepUp) {
   sim::Setup setup = at_full_rate(true);
   setup.sites = 3;

@@ -115,7 +115,7 @@ std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
     blamed_for_.clear();
   } else {
     blame_pacesetter(pacing.window, elapsed, now);
-    if (root_.config.reclaims_by_host) name_losing();
+    name_losing();
   }
   follows_lead_ = root_.config.reclaims_by_host && !flooded && count_trailing() <= most_slow();
   clear_names(now);
@@ -233,7 +233,7 @@ void LagWatch::blame_pacesetter(std::uint64_t window, Duration elapsed, Time now
   if (blamed_for >= kSlowAfter && now - held_at_ <= root_.config.heartbeat) name_slow(member);
 }
 
-// A member that was behind first sets no pace, and so gets no blame.
+// Blame misses a member that was behind first, which sets no pace, and any member under a light load.
 void LagWatch::name_losing() {
   report_.lag.losing.for_each_not_in({}, [this](MemberBit slot) {
     if (root_.ledger.slots().contains(slot)) name_slow(root_.ledger.in_slot(slot));
