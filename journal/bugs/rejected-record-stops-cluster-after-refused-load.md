@@ -14,6 +14,6 @@ and `Regions.ShareNoByteWithBlocksThatComeAndGo`.
 
 **On the way.** Making the region on every member would take a quarter of the least heap from systems with no handler. So a member
 that has none of its own, while others do, makes it when it is needed. If live blocks lie at the top of its heap, it takes an extent anywhere
-(`Room.ARejectedHandlerIsBarredThoughABlockLiesAtTheTopOfTheHeap`). It still fails while its heap has no free run of 6 MiB.
+(`Room.ARejectedHandlerIsBarredThoughABlockLiesAtTheTopOfTheHeap`). A full heap [no longer stops it](rejected-record-stops-host-without-handlers.md).
 
 **Cost.** 4 MiB of heap on each member that has handlers.
