@@ -52,6 +52,8 @@ class ParentFinder {
 
   [[nodiscard]] Link link() const { return link_; }
   [[nodiscard]] const std::optional<Address>& parent() const { return parent_; }
+  /// The parent, or the proxy in between.
+  [[nodiscard]] std::optional<Address> next_hop() const { return parent_ && proxy_ != 0 ? proxy_ : parent_; }
   [[nodiscard]] bool rooted() const { return parent_ && parent_depth_ != kUnrooted; }
   [[nodiscard]] Depth depth() const { return rooted() ? static_cast<Depth>(parent_depth_ + 1) : kUnrooted; }
   [[nodiscard]] Duration unrooted_for(Time now) const { return rooted() ? Duration(0) : now - unrooted_at_; }
@@ -91,6 +93,7 @@ class ParentFinder {
   std::vector<Address> detours_;
   Link link_;
   std::optional<Address> parent_;
+  Address proxy_ = 0;  ///< As in the parent's Welcome.
   Depth parent_depth_ = kUnrooted;
   Position parent_head_;
   Time heard_at_;
