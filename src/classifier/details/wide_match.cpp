@@ -9,6 +9,7 @@
 #include "classifier/details/details.hpp"
 #include "classifier/index/wide_shape.hpp"
 #include "classifier/packets/frame.hpp"
+#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -181,7 +182,10 @@ std::array<std::uint32_t, 4> digest_of(const WideMatch& match) {
     for (const Range range : match[field]) put(std::uint32_t{range.low} << 16 | range.high, 4);
   }
   // A context for each thread: making one counts a use of the algorithm, in a line that all threads write.
-  static const EVP_MD* const kSha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  static const EVP_MD* const kSha256 = [] {
+    const host::CancellationHeld held;  // OpenSSL reads its configuration.
+    return EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  }();
   thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
                                                                                      &EVP_MD_CTX_free);
   std::array<std::uint32_t, 8> digest{};

@@ -17,6 +17,7 @@ constexpr auto kPoll = 20ms;
 constexpr milliseconds kFirstPause = 10ms;
 constexpr milliseconds kLongestPause = 500ms;
 constexpr auto kDiskRetryPause = 2s;
+constexpr auto kDetourKept = 5s;
 constexpr auto kCoordinatorsHeadStart = 600ms;
 /// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
 /// At the longest, or if this member's own link is slow, a source is kept for as long as bytes come.
@@ -65,7 +66,11 @@ class FileFetcher::Download {
   virtual void after_source() {}
 
   [[nodiscard]] bool is_over() { return is_unwanted() || is_done(); }
-  void try_sources() { context_.is_coordinator() ? try_coordinators() : try_trees(); }
+  void try_sources() {
+    detour_ = owner_.detour_of(id_);
+    if (detour_ && try_source(*detour_, kHostWait)) return;
+    context_.is_coordinator() ? try_coordinators() : try_trees();
+  }
 
   void complain(const std::string& problem) {
     if (!std::exchange(complained_, true))
@@ -77,6 +82,8 @@ class FileFetcher::Download {
   const FileId id_;
 
  private:
+  [[nodiscard]] bool has_new_detour() const { return !detour_ && owner_.detour_of(id_); }
+
   /// A coordinator waits only for those before it in the cluster file, so no two wait for each other.
   void try_coordinators() {
     const auto coordinators = static_cast<MemberIndex>(context_.config.coordinator_count());
@@ -108,7 +115,7 @@ class FileFetcher::Download {
 
   bool try_tree(MemberIndex coordinator) {
     MemberId source = context_.id();
-    for (int tries = 0; tries < kSourcesPerTree && source != coordinator; ++tries) {
+    for (int tries = 0; tries < kSourcesPerTree && source != coordinator && !has_new_detour(); ++tries) {
       auto asked = ask_about_files(
           context_, coordinator,
           pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.id(), source) + context_.member().site);
@@ -130,7 +137,8 @@ class FileFetcher::Download {
   bool try_source(MemberIndex source, milliseconds wait) {
     if (is_over()) return true;
     const auto should_cancel = [this, source] {
-      return is_unwanted() || (context_.options.link_up && !context_.options.link_up(source));
+      return is_unwanted() || has_new_detour() ||
+             (context_.options.link_up && !context_.options.link_up(source));
     };
     if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
@@ -225,6 +233,7 @@ class FileFetcher::Download {
   }
 
   std::optional<TlsSource> tls_;
+  std::optional<MemberIndex> detour_;  // As of this round's start.
   milliseconds silence_ = kFirstSilence;
   // Of the chunk that is due. Only more is progress, or a source that always breaks off would be waited for.
   std::size_t longest_part_ = 0;
@@ -524,6 +533,16 @@ void FileFetcher::note_origin(const FileId& id, MemberIndex origin) {
   std::erase_if(origins_, [&](const auto& each) { return each.first == id; });
   origins_.emplace_back(id, origin);
   if (origins_.size() > kOriginsKept) origins_.pop_front();
+}
+
+void FileFetcher::note_detour(const FileId& id, MemberIndex through) {
+  const std::lock_guard lock(mutex_);
+  detour_ = {id, through, Clock::now() + kDetourKept};
+}
+
+std::optional<MemberIndex> FileFetcher::detour_of(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  return detour_.file == id && Clock::now() < detour_.until ? std::optional(detour_.through) : std::nullopt;
 }
 
 std::optional<MemberIndex> FileFetcher::origin_of(const FileId& id) const {

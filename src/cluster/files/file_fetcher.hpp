@@ -39,6 +39,8 @@ class FileFetcher {
   void fetch(const FileId& id, Pace pace = Pace::kFull);
   /// Names a member that has the file, for when no coordinator has it yet.
   void note_origin(const FileId& id, MemberIndex origin);
+  /// Names the member through which the file must come, since its origin reaches no coordinator.
+  void note_detour(const FileId& id, MemberIndex through);
   /// Names the member that sends this one the log, for when no coordinator can be reached.
   void note_parent(MemberId parent) { parent_ = parent; }
   [[nodiscard]] bool is_fetching(const FileId& id) const;
@@ -66,6 +68,13 @@ class FileFetcher {
     Clock::time_point part_came_at{};
   };
 
+  struct Detour {
+    FileId file;
+    MemberIndex through = 0;
+    Clock::time_point until;
+  };
+
+  [[nodiscard]] std::optional<MemberIndex> detour_of(const FileId& id) const;
   [[nodiscard]] bool is_done(const FileId& id) const;
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
@@ -77,9 +86,10 @@ class FileFetcher {
   OwnLink own_link_;
   DiskWatch disk_;
   std::atomic<MemberId> parent_ = 0;
-  mutable std::mutex mutex_;  // Guards the next two.
+  mutable std::mutex mutex_;  // Guards the next three.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
+  Detour detour_;
   Workers workers_{16};
   Workers readers_{16};
 };

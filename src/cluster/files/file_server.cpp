@@ -1,6 +1,7 @@
 #include "cluster/files/file_server.hpp"
 
 #include "cluster/files/background.hpp"
+#include "cluster/files/detour.hpp"
 #include "cluster/files/wire.hpp"
 #include "host/os/bulk_work.hpp"
 
@@ -20,6 +21,7 @@ constexpr auto kTreeKept = 10s;
 
 FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
     : context_(context), store_(store), fetcher_(fetcher) {
+  serve_detours(context, fetcher);
   context.transport.serve_streams(
       StreamKind::kFile, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
         // A member whose connection is closed asks another.

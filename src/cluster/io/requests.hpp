@@ -21,6 +21,7 @@ enum class Service : std::uint8_t {
   kSummary,
   kFlushTime,
   kProposal,
+  kDetour,
 };
 
 class Requests {

@@ -1,5 +1,6 @@
 #include "cluster/agent/loads/load_origin.hpp"
 
+#include "cluster/files/detour.hpp"
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
@@ -10,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr auto kRepeatAfter = 200ms;
 /// Fewer than protocol::FileLedger::end_of() knows of.
 constexpr std::uint64_t kEndsSurelyRemembered = 16;
+
+std::string question_of_state() { return pack(FileQuestion::kCheckpointerState, std::uint64_t{0}); }
 
 bool has_room_for_part(const LastLoads& loads, Part part) {
   const auto is_another = [&](const LastLoad& load) { return load.part != 0 && load.part != part; };
@@ -82,6 +85,7 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     request.set_progress({LoadStep::kBuilding, staging.load == request.load ? staging.bytes_read : 0,
                           files.staged()->file.bytes});
     load->advanced_at = now();
+    if (request.kind == LoaderFrame::kLoad) show_detour_if_cut_off(load);
     return;
   }
   if (load->sent && files.loads_ended() != load->sent->loads_before) {
@@ -184,10 +188,25 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     context_.poll_soon();
   };
   for (MemberIndex checkpointer = 0; checkpointer < context_.config.coordinator_count(); ++checkpointer) {
-    context_.requests.call(checkpointer, Service::kFiles,
-                           pack(FileQuestion::kCheckpointerState, std::uint64_t{0}), kFileQuestionTimeout,
-                           answered);
+    context_.requests.call(checkpointer, Service::kFiles, question_of_state(), kFileQuestionTimeout,
+                           [this, checkpointer, answered](const Requests::Reply& reply) {
+                             if (reply || !follows_a_host(context_)) return answered(reply);
+                             ask_by_detour(context_, checkpointer, question_of_state(), answered);
+                           });
   }
+}
+
+void LoadOrigin::show_detour_if_cut_off(const LoadPointer& load) {
+  if (load->questions > 0 || now() - load->acted_at < kRepeatAfter || !follows_a_host(context_)) return;
+  load->acted_at = now();
+  load->questions = context_.config.coordinator_count();
+  const auto answered = [this, load, reached = std::make_shared<bool>()](const Requests::Reply& reply) {
+    *reached = *reached || reply;
+    --load->questions;
+    if (load->questions == 0 && !*reached) show_detour(context_, *load->file);
+  };
+  for (MemberIndex coordinator = 0; coordinator < context_.config.coordinator_count(); ++coordinator)
+    context_.requests.call(coordinator, Service::kFiles, question_of_state(), kFileQuestionTimeout, answered);
 }
 
 void LoadOrigin::abort_orphan(protocol::Host& host) {

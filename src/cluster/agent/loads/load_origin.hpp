@@ -32,7 +32,7 @@ class LoadOrigin {
     protocol::Position rolls_back;        // The switch that the image came before.
     std::optional<protocol::Stage> sent;  // While the log may yet take it, or has.
     protocol::Position switched_at;
-    std::size_t questions = 0;  // To coordinators about the image, unanswered.
+    std::size_t questions = 0;  // To coordinators, unanswered.
     protocol::Time acted_at = protocol::kLongAgo;
     protocol::Time advanced_at = now();
     std::string obstacle;  // What the loader is told if it times out.
@@ -43,6 +43,7 @@ class LoadOrigin {
   void conclude(const LoadPointer& load, const protocol::LoadEnd& end);
   void await_verdict(Load& load);
   void find_image(const LoadPointer& load);
+  void show_detour_if_cut_off(const LoadPointer& load);
   [[nodiscard]] bool has_room_for_load(const protocol::Ledger& ledger) const;
   void stage(Load& load, protocol::Host& host);
   void abort_orphan(protocol::Host& host);
