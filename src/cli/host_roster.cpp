@@ -118,7 +118,9 @@ void remove(const Arguments& arguments) {
   const auto removed = root.remove(name);
   cluster::keep_with_certificates(config, name, removed.revoked_through);
   fmt::print("removed {}, and revoked its certificates\n", name);
-  forget_here(arguments, removed.id);
+  // A restored log may know the name by an earlier id than the file had when this command began.
+  const bool was_listed = std::ranges::count(config.members, name, &Member::name) != 0;
+  forget_here(arguments, was_listed ? std::max(removed.id, config.ids()[config.index_of(name)]) : removed.id);
 }
 
 }  // namespace
