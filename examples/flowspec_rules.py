@@ -8,6 +8,7 @@ it discards, and widened if it does not.
 """
 import argparse
 import contextlib
+import hashlib
 import ipaddress
 import itertools
 import json
@@ -214,6 +215,11 @@ def read_routes(gobgp: list[str]) -> list[Json]:
     return sorted(paths, key=lambda path: (precedence(path), path["name"]))
 
 
+def mark_of(rule: str) -> str:
+    """A comment by which the rule is known again, since a list may spell it differently."""
+    return f'comment "{hashlib.blake2s(rule.encode(), digest_size=6).hexdigest()}"'
+
+
 class Mirror:
     def __init__(self, connect: Callable[[], gracetree.Client], life: int) -> None:
         self.connect = connect
@@ -248,17 +254,21 @@ class Mirror:
         self.renewed_at = time.monotonic()
         return self.edit([f"replace {number} expires-in {self.life}s" for number in self.loaded])
 
-    def keep_only(self, rules: set[str]) -> None:
-        withdrawn = [number for number, rule in self.loaded.items() if rule not in rules]
-        if withdrawn and self.edit([f"delete {number}" for number in withdrawn]):
-            self.loaded = {number: rule for number, rule in self.loaded.items() if rule in rules}
+    def keep_only(self, rules: list[str]) -> None:
+        """Until a load is taken, renews those of the table's rules that routes still give, and deletes the others."""
+        listing, marks = self.table.list_rules(), set(map(mark_of, rules))
+        stands = {int(line.split()[0]): line[line.rfind("comment"):] in marks for line in listing.rules}
+        self.loaded, self.revision = dict.fromkeys(filter(stands.get, stands), ""), listing.revision
+        if not self.edit([f"delete {number}" for number in stands if not stands[number]]) and not self.loaded:
+            self.revision = None
+        self.renew()
 
     def store(self, rules: list[str]) -> None:
         """The table's rules are renewed first, so that they outlast a load that is slow or refused."""
         if self.renew() and rules == list(self.loaded.values()):
             return
         for note in ("counter", "no-counter"):  # The tables share a limited number of counters.
-            receipt = self.table.load([f"{rule} {note} expires-in {self.life}s" for rule in rules], allow_empty=True)
+            receipt = self.table.load([f"{rule} {note} expires-in {self.life}s {mark_of(rule)}" for rule in rules], allow_empty=True)
             if receipt.effect != "refused":
                 break
         self.loaded, self.revision = dict(enumerate(rules, 1)), self.require(receipt)
@@ -286,7 +296,8 @@ class Mirror:
             self.known = {key: new.get(key) or self.known[key] for key in keyed}
             self.store(rules_of(list(self.known.values())))
         except gracetree.Unavailable:
-            self.keep_only(set(rules_of([self.known[key] for key in keyed if key in self.known])))
+            with contextlib.suppress(gracetree.Error):
+                self.keep_only(rules_of([new.get(key) or self.known[key] for key in keyed]))
             raise
 
 
