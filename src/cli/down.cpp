@@ -151,13 +151,19 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
       last_copies.size() > kNamedReplicas ? " and others" : "", one ? "it" : "them");
 }
 
-/// A member whose replica is not known to be of the log may have checkpoints that are not, either.
-void mark_unconfirmed(const cluster::Config& config, std::span<const MemberIndex> members,
+/// A member whose replica is not known to be of the log may have checkpoints that are not, either. So may
+/// any host, if the coordinators' folders are put back before it starts again.
+void mark_as_given_up(const cluster::Config& config, std::span<const MemberIndex> members,
                       const std::set<MemberIndex>& confirmed) {
   for (const auto member : members) {
     const auto folder = config.directory_of(member);
-    if (!confirmed.contains(member) && cluster::FolderIdentity::read(folder))
-      cluster::give_up_lost_changes(folder);
+    if (member < config.coordinator_count() && confirmed.contains(member)) continue;
+    try {
+      if (cluster::FolderIdentity::read(folder)) cluster::give_up_lost_changes(folder);
+    } catch (const cluster::Error& error) {
+      if (!confirmed.contains(member)) throw;
+      fmt::print("{}; {} will still stand by its cache\n", error.what(), config.members[member].name);
+    }
   }
 }
 
@@ -224,7 +230,7 @@ void down(const Arguments& arguments) {
       arguments.erase ? stop_members_and_readers(config, members) : cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");
   confirmed.check_files(config);
-  if (arguments.drop_replicas && !arguments.erase) mark_unconfirmed(config, members, confirmed.replicas);
+  if (arguments.drop_replicas && !arguments.erase) mark_as_given_up(config, members, confirmed.replicas);
   remove_domains(config, members, arguments, confirmed.replicas);
   if (!arguments.erase) return fmt::print("the data stays in {}\n", config.state_directory.string());
   auto here = members;
