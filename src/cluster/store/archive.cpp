@@ -2,8 +2,10 @@
 // The head is the span.
 #include "cluster/store/archive.hpp"
 
+#include <fcntl.h>
 #include <xxhash.h>
 
+#include "cluster/files/leads_to.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/io/files.hpp"
 #include "cluster/protocol/log/log_store.hpp"
@@ -41,8 +43,16 @@ protocol::Frame with_hash(std::string_view bytes) {
 Archive::Archive(const fs::path& folder) : files_(folder) {
   files_.prepare();
   store_ = open_local_store(folder / "log.sqlite");
+  for (const char* name : {"log.sqlite", "log.sqlite-wal"})
+    sqlite_files_.emplace(folder / name, File(folder / name, O_PATH));
   sync_directory(folder);
   execute({});
+}
+
+void Archive::require_in_place() const {
+  for (const auto& [path, file] : sqlite_files_) {
+    if (!cluster::leads_to(path, file)) throw Malformed(path.string() + " was deleted or replaced");
+  }
 }
 
 // A trim takes a file off the list before it removes it, so it causes no false answer.

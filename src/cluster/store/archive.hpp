@@ -1,6 +1,7 @@
 // One coordinator's own copy of the log: an unbroken run of batches, each of them committed by etcd.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "cluster/store/batch_files.hpp"
@@ -35,6 +36,8 @@ class Archive {
   [[nodiscard]] bool leads_to(protocol::LogPoint end, std::uint64_t after) const;
   /// The first of its batches whose file has gone.
   [[nodiscard]] std::optional<protocol::LogPoint> find_missing_file() const;
+  /// Throws Malformed if its database has been deleted or replaced since it was opened.
+  void require_in_place() const;
   [[nodiscard]] Span span() const { return span_; }
   /// Drops some of the batches through `erased`, and adds `batches`, which follow both those and span().
   /// They are on disk when it returns.
@@ -49,6 +52,7 @@ class Archive {
 
   BatchFiles files_;
   std::unique_ptr<Store> store_;
+  std::map<fs::path, File> sqlite_files_;
   std::string head_;
   Span span_;
   mutable std::mutex in_files_mutex_;

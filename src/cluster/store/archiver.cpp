@@ -407,6 +407,7 @@ bool Archiver::copy_missing_files() {
 
 void Archiver::append(std::uint64_t erased, const Batches& batches) {
   archive_->update(erased, batches);
+  archive_->require_in_place();
   for (const auto& batch : batches) copied_bytes_ += batch->frame->size();
   const auto bytes = archive_->bytes();
   const std::lock_guard lock(mutex_);

@@ -5,8 +5,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 
+#include "cluster/files/leads_to.hpp"
 #include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
@@ -47,15 +49,6 @@ Ancestry listed_ancestry(const fs::path& folder) {
   const std::string bytes = read_file(folder / kAncestryFile);
   std::string_view in = bytes;
   return take_ancestry(in);
-}
-
-bool leads_to(const fs::path& path, const File& file) {
-  struct stat named {};
-  struct stat held {};
-  if (::fstat(file.fd(), &held) != 0) throw_errno("examine", path);
-  if (::stat(path.c_str(), &named) == 0) return named.st_dev == held.st_dev && named.st_ino == held.st_ino;
-  if (errno != ENOENT && errno != ENOTDIR) throw_errno("examine", path);
-  return false;
 }
 
 }  // namespace
@@ -182,6 +175,14 @@ void Disk::follow(std::uint64_t index) {
   // etcd deletes its oldest files.
   std::erase_if(held_,
                 [&](const auto& each) { return each.first.parent_path() == log && each.first < oldest; });
+}
+
+// etcd deletes its oldest files, but never its newest, and never uses a name twice.
+bool Disk::has_lost_a_file() const {
+  return std::ranges::any_of(held_, [this](const auto& each) {
+    const auto& [path, file] = each;
+    return !leads_to(path, file) && (path == held_.rbegin()->first || fs::exists(path));
+  });
 }
 
 // A descriptor is told of a failed write only once, so a failure is remembered.

@@ -52,6 +52,9 @@ class Disk {
   /// Once etcd has ended for good, and is_whole().
   void seal(const Seal& seal) const;
 
+  /// Whether the held folder or its log has been deleted or replaced.
+  [[nodiscard]] bool has_lost_a_file() const;
+
  private:
   [[nodiscard]] std::vector<fs::path> folders() const;
   [[nodiscard]] fs::path beside(std::string_view suffix) const;

@@ -543,7 +543,11 @@ void Supervisor::seal() {
 // etcd ends when a write fails, so a file that is opened while it still runs has hidden no failure.
 void Supervisor::follow_files() {
   try {
-    if (process_.running()) disk_.follow(0);
+    if (!process_.running()) return;
+    disk_.follow(0);
+    if (!disk_.has_lost_a_file()) return;
+    log_.warn("stopping etcd, whose files in {} were deleted or replaced", disk_.folder().string());
+    process_.stop();
   } catch (const std::runtime_error&) {
     // The next round holds them.
   }

@@ -78,7 +78,7 @@ class LoneLog : public Store {
   [[nodiscard]] StoreHealth health() const override { return {.serving = true, .database_bytes = bytes_}; }
 
  private:
-  void commit(const protocol::StoreRequest& request) {
+  void commit(const protocol::StoreRequest& request) try {
     auto store = std::move(store_);  // If a call fails, only recovery can tell what the disk has.
     // On a full disk a claim of the head would still fit, and its root would seem well while it commits
     // nothing.
@@ -88,6 +88,14 @@ class LoneLog : public Store {
     commit_failed_ = false;
     bytes_ = store->bytes_on_disk();
     store_ = std::move(store);
+  } catch (const Malformed& refusal) {
+    rest_after(refusal, {});  // Whatever replaces the files may not have finished.
+    throw;
+  }
+
+  void rest_after(const Malformed& refusal, Clock::duration reading) {
+    if (std::exchange(refusal_, refusal.what()) != refusal.what()) log_.error("{}", refusal_);
+    rested_at_ = Clock::now() + std::chrono::seconds(1) + kRestPerRefusal * reading;
   }
 
   /// Leaves store_ null if the log is refused. Throws if a call fails.
@@ -99,8 +107,7 @@ class LoneLog : public Store {
       store_ = recover();
       bytes_ = store_->bytes_on_disk();
     } catch (const Malformed& refusal) {
-      if (std::exchange(refusal_, refusal.what()) != refusal.what()) log_.error("{}", refusal_);
-      rested_at_ = Clock::now() + std::chrono::seconds(1) + kRestPerRefusal * (Clock::now() - began);
+      rest_after(refusal, Clock::now() - began);
     }
   }
 

@@ -187,6 +187,8 @@ Location RecordLog::append(std::string_view body) {
 
 void RecordLog::flush() {
   active_.value().flush();
+  if (!active_.value().is_in(folder_.path()))
+    throw Malformed(fmt::format("a file of {} was deleted or replaced", folder_.path().string()));
   flushed_ = last_commit_;
 }
 

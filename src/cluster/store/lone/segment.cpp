@@ -9,6 +9,7 @@
 #include <span>
 #include <sstream>
 
+#include "cluster/files/leads_to.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/invariant.hpp"
 #include "cluster/protocol/long_bytes.hpp"
@@ -120,6 +121,8 @@ void Segment::format(const fs::path& path, const SegmentName& name, const Pace& 
 
 Segment::Segment(const fs::path& folder, const SegmentName& name, int flags)
     : name_(name), file_(folder / name.text(), flags) {}
+
+bool Segment::is_in(const fs::path& folder) const { return leads_to(folder / name_.text(), file_); }
 
 Sectors Segment::read_sectors(std::uint64_t first, std::uint64_t count) const {
   const std::array copies{Copy(*this, 0, first, count), Copy(*this, 1, first, count)};

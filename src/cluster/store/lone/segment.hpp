@@ -64,6 +64,8 @@ class Segment {
   void continue_after(std::string_view kept);
   void append(std::string_view bytes, Commit commit);
   void flush() const { file_.sync_data(); }
+  /// Whether its name in `folder` still leads to it.
+  [[nodiscard]] bool is_in(const fs::path& folder) const;
 
  private:
   class Copy;
