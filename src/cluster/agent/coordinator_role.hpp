@@ -30,7 +30,11 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
  private:
   void store(protocol::StoreRequest request) override;
   protocol::Duration store_allowance() override { return store_->allowance(); }
-  [[nodiscard]] protocol::LogPoint checkpoint() const override { return context_.checkpoint; }
+  /// Until etcd serves, the disk may be of a history that was given up.
+  [[nodiscard]] protocol::LogPoint checkpoint() const override {
+    const bool is_known = context_.stored_head || context_.config.coordinator_count() == 1;
+    return is_known ? context_.checkpoint : protocol::LogPoint{};
+  }
   [[nodiscard]] const protocol::Ledger* checkpointer_ledger() const override {
     return context_.current_ledger();
   }

@@ -39,14 +39,11 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
                                 context_.poll_soon();
                               },
                           .try_again = std::bind_front(&HostRole::try_handler_again, this)}),
-      pending_handlers_(context) {
+      pending_handlers_(context),
+      unconfirmed_(domain, resume) {
   if (context.is_coordinator()) {
     membership_.finish_leaving();  // No grace period waits for a coordinator, so it admits no reader.
-    given_up_.emplace(context, folder.path(), replica_.shelf(), [this] {
-      applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
-        start(checkpoint.value_or(protocol::LogPoint{}));
-      });
-    });
+    recover();
     return;
   }
   if (const auto why = prover_.own().doubt_of_reboots())
@@ -62,6 +59,27 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
 }
 
 HostRole::~HostRole() = default;
+
+void HostRole::recover() {
+  given_up_.emplace(context_, folder_.path(), replica_.shelf(), [this] {
+    applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
+      doubts_disk_ = unconfirmed_.holds() && resume_.restoring == 0;
+      start(checkpoint.value_or(protocol::LogPoint{}));
+    });
+  });
+}
+
+// Before etcd serves from a disk whose log it has abandoned, it leaves the mark that has the checkpoints
+// judged.
+void HostRole::heed_store() {
+  doubts_disk_ = false;
+  host_.reset();
+  has_given_up_lost_changes(folder_.path()) ? recover() : start(context_.checkpoint);
+}
+
+void HostRole::send(const protocol::Address& to, protocol::Frame frame) {
+  if (!doubts_disk_) Networked::send(to, std::move(frame));
+}
 
 void HostRole::follow_if_ready() {
   // A new session would take the end of the last one's restore for the end of its own.
@@ -132,6 +150,7 @@ void HostRole::unreachable(MemberIndex peer) {
 }
 
 protocol::Time HostRole::poll() {
+  if (doubts_disk_ && context_.stored_head) heed_store();
   gateway_.submissions().poll();
   note_application();
   replica_.poll(host_.get());
@@ -180,10 +199,12 @@ void HostRole::look_at_files() {
     const auto* ledger = host_ ? host_->ledger() : nullptr;
     if (ledger != nullptr && ledger->application() == context_.application)
       folder_.set_application(context_.application, ledger->lineage().value);
+    // A replica that the log has confirmed speaks for itself, whatever has become of etcd's folder.
+    if (context_.is_coordinator() && host_ && !doubts_disk_) keep_later_changes(folder_.path());
     // The domain's word decides. The folder may be an earlier release's, or put back from a copy.
     if (!context_.is_coordinator() && membership_.state() != State::leaving)
       folder_.set_left(membership_.state() == State::left);
-  } catch (const Error&) {
+  } catch (const std::runtime_error&) {
     // The write is tried again. Until then the domain and the log refuse another application.
   }
   struct stat file {};

@@ -1,6 +1,7 @@
 // Drives protocol::Host: on a host as a member, and on a coordinator as the checkpointer of checkpoints.
 #pragma once
 
+#include "cluster/agent/apply/unconfirmed_replica.hpp"
 #include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/agent/deputy.hpp"
 #include "cluster/agent/fencing/mappings.hpp"
@@ -49,6 +50,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   [[nodiscard]] bool awaits_checkpoint() const;
 
  private:
+  void send(const protocol::Address& to, protocol::Frame frame) override;
   void apply(protocol::Delivery batch) override;
   void complete(protocol::Position through) override;
   void reclaim(protocol::Position through) override { applier_.complete(through); }
@@ -69,6 +71,8 @@ class HostRole : private Networked<protocol::HostDriver> {
   void cache_judged(protocol::CacheVerdict verdict) override { applier_.cache_judged(verdict); }
   void warn(std::string_view text) override;
 
+  void recover();
+  void heed_store();
   void start(const protocol::LogPoint& checkpoint);
   void end_incarnation();
   void finish_leaving();
@@ -119,6 +123,9 @@ class HostRole : private Networked<protocol::HostDriver> {
   Handlers handlers_;
   PendingHandlers pending_handlers_;
   LoggedSettings settings_{context_, resume_, [this] { return host_.get(); }};
+  UnconfirmedReplica unconfirmed_;
+  bool doubts_disk_ =
+      false;  // The replica is unconfirmed, and etcd has yet to take this disk for one of its log.
   std::optional<GivenUpChanges> given_up_;  // On a coordinator.
 };
 

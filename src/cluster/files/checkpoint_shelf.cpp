@@ -132,10 +132,13 @@ std::vector<protocol::LogPoint> CheckpointShelf::peek() {
 }
 
 void CheckpointShelf::abandon(protocol::Position position) {
-  if (!fs::exists(path_of(position))) return;
-  const fs::path aside = unused_name(path_of(position).replace_extension("abandoned"));
-  warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
-  rename_durably(path_of(position), aside);
+  if (fs::exists(path_of(position))) {
+    const fs::path aside = unused_name(path_of(position).replace_extension("abandoned"));
+    warn_(fmt::format("a checkpoint of a history that was given up is kept as {}", aside.string()));
+    rename_durably(path_of(position), aside);
+  }
+  const std::lock_guard lock(mutex_);
+  held_.erase(position);
 }
 
 void CheckpointShelf::open_one(protocol::Position position) {
@@ -199,8 +202,6 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoads& las
     const protocol::LogPoint& point = other.checkpoint.point;
     if (point.position <= position || point.batches > checkpoint.point.batches) continue;
     abandon(point.position);
-    const std::lock_guard lock(mutex_);
-    held_.erase(point.position);
   }
 
   std::vector<Held> sound = held();

@@ -3,6 +3,7 @@
 
 #include "cluster/agent/apply/applier.hpp"
 #include "cluster/agent/apply/replica_failure.hpp"
+#include "cluster/agent/apply/unconfirmed_replica.hpp"
 #include "cluster/agent/identity/membership.hpp"
 
 namespace gracetree::cluster {
@@ -328,7 +329,16 @@ void Applier::recover(Finished finished) {
       } catch (const ForeignCheckpoint&) {
         foreign = std::current_exception();
       }
+      const UnconfirmedReplica unconfirmed(domain_, resume_);
+      const auto is_restored = [this](const auto& held) { return held.checkpoint.point == resume_.point(); };
+      if (!foreign && unconfirmed.holds() && std::ranges::none_of(files_.shelf.held(), is_restored)) {
+        unconfirmed.forget();
+        const std::lock_guard lock(mutex_);
+        marks_.applied = {};
+        holding_.point = {};
+      }
       if (!newest || (newest->point.position <= resume_.point().position && resume_.restoring == 0)) return;
+      if (context_.config.coordinator_count() > 1) unconfirmed.note_restore(newest->point);
       restore(*newest);
       const std::lock_guard lock(mutex_);
       marks_.applied = newest->point.position;
