@@ -119,7 +119,8 @@ std::vector<std::string> sample_frames() {
                                       batch,
                                       Invite{},
                                       Grant{{2}, {1}, {1}, {3}, point, 4096, true, Probed{1, Sequence{2}}},
-                                      Recall{RecallQuestion{1, 2}, RecallAnswer{{3, 4}, {{{1}, 5}}}}};
+                                      Recall{RecallQuestion{1, 2}, RecallAnswer{{3, 4}, {{{1}, 5}}}},
+                                      Tunnel{0, 3, {*to_frame(Heartbeat{{5}, 0, 3, {40}})}}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

@@ -5,7 +5,8 @@ namespace gracetree::protocol {
 void Reception::admit(Address from, const Attach& attach, Time now) {
   const Address asker = attach.asker != 0 ? attach.asker : from;
   std::optional<Refuse> refuse = objection(asker, attach, now);
-  if (!refuse && attach.asker != 0) refuse = Refuse{.reason = Reason::kRedirect, .redirect = from};
+  if (!refuse && attach.asker != 0 && !attach.insist)
+    refuse = Refuse{.reason = Reason::kRedirect, .redirect = from};
   if (refuse) {
     refuse->asker = attach.asker;
     refuse->link = attach.link;
@@ -17,10 +18,10 @@ void Reception::admit(Address from, const Attach& attach, Time now) {
     root_.driver.send(from, to_frame(std::move(*refuse)));
     return;
   }
-  sent_away_.erase(from);
-  Welcome welcome{.head = root_.log.head().position};
+  sent_away_.erase(asker);
+  Welcome welcome{.head = root_.log.head().position, .proxy = attach.asker != 0 ? from : 0};
   if (attach.wants_ledger) welcome.ledger = Blob{encode(root_.ledger)};
-  root_.children.adopt(from, attach, std::move(welcome), now);
+  root_.children.adopt(asker, attach, std::move(welcome), now);
 }
 
 std::uint64_t Reception::awaited_after(Time now) const {
@@ -145,14 +146,13 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
 }
 
 std::optional<Refuse> Reception::place_guest(Address from, const Attach& attach, Time now) {
-  if (attach.asker != 0) {
-    // No relay has had the log that this guest needs, and the root cannot send it.
-    const std::uint64_t have = attach.have.batches;
-    if (!attach.insist || attach.admitted || have == root_.log.head().batches) return std::nullopt;
-    if (have != 0 && !root_.log.reaches(have)) return std::nullopt;
+  // No relay has the log that this guest needs, so none is likely to have the files that it loads.
+  const std::uint64_t have = attach.have.batches;
+  if (attach.asker != 0 && attach.insist && !attach.admitted && have < root_.log.head().batches &&
+      (have == 0 || root_.log.reaches(have)))
     return Refuse{.reason = Reason::kNeedCheckpoint, .start = root_.log.head(), .overtaken = attach.cached};
-  }
   if (!attach.insist) {
+    if (attach.asker != 0) return std::nullopt;
     std::optional<Address> relay = catch_up_tree_.leader_for(from, attach, now);
     if (!relay && root_.log.is_recent(attach.have.offset)) relay = choose_relay(attach.site);
     if (relay && relay != from) return Refuse{.reason = Reason::kRedirect, .redirect = *relay};

@@ -144,7 +144,7 @@ void HostMachine::leave() {
 }
 
 HostStatus HostMachine::status() const {
-  HostStatus status{.state = state_, .parent = finder_.parent(), .rooted = finder_.rooted()};
+  HostStatus status{.state = state_, .parent = finder_.next_hop(), .rooted = finder_.rooted()};
   for (const Child& child : children_.all()) status.children.push_back(child.address);
   status.received = log_.head().position;
   status.applied = feed_.applied().position;

@@ -1,4 +1,5 @@
 // How a host answers its children, and what it makes of its parents' answers.
+#include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/host/machine.hpp"
 
 namespace gracetree::protocol {
@@ -162,6 +163,13 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
   // A new root has nothing that was sent before, however old the probe that it answers.
   if (grant.probed && !sender_.has_grant_of(grant.epoch)) outbox_.rewind();
   sender_.receive(from, grant, now);
+}
+
+void HostMachine::handle(Address from, Tunnel tunnel, Time now) {
+  const Address to = from == tunnel.child ? tunnel.root : tunnel.child;
+  if (to != self_.address) return finder_.send(to, std::move(tunnel));
+  if (!is_for_coordinator(tunnel.frame.bytes))
+    receive(tunnel.root, share(std::move(tunnel.frame.bytes)), now);
 }
 
 void HostMachine::handle(Address from, const Invite& invite, Time now) {

@@ -103,6 +103,7 @@ class HostMachine final : public Host {
 
   void handle(Address from, const Invite& invite, Time now);
   void handle(Address from, const Grant& grant, Time now);
+  void handle(Address from, Tunnel tunnel, Time now);
 
   // The log.
 

@@ -9,6 +9,8 @@ constexpr std::uint8_t kFirstDownward = 6;
 static_assert(std::is_same_v<std::variant_alternative_t<kFirstDownward, Message>, Welcome>);
 constexpr std::uint8_t kRecall = 13;
 static_assert(std::is_same_v<std::variant_alternative_t<kRecall, Message>, Recall>);
+constexpr std::uint8_t kTunnel = 14;
+static_assert(std::is_same_v<std::variant_alternative_t<kTunnel, Message>, Tunnel>);
 constexpr std::uint8_t kBatch = 10;
 static_assert(std::is_same_v<std::variant_alternative_t<kBatch, Message>, BatchBody>);
 
@@ -77,7 +79,7 @@ bool is_of_unknown_kind(std::string_view frame) { return kind_of(frame) >= std::
 
 bool is_for_coordinator(std::string_view frame) {
   const std::optional<std::size_t> kind = kind_of(frame);
-  return kind && (*kind < kFirstDownward || *kind == kRecall);
+  return kind && (*kind < kFirstDownward || *kind == kRecall || *kind == kTunnel);
 }
 
 std::shared_ptr<const Batch> encode_batch(BatchBody body) {

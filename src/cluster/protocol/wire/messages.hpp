@@ -209,8 +209,11 @@ struct Welcome {
   Depth depth = 0;
   Position head;
   std::optional<Blob> ledger;
+  Address proxy = 0;  ///< If not 0, the link is a Tunnel through this host.
 
-  static void fields(auto& self, auto& visit) { visit(self.link, self.depth, self.head, self.ledger); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.link, self.depth, self.head, self.ledger, self.proxy);
+  }
 };
 
 enum class Reason : std::uint8_t {
@@ -309,9 +312,18 @@ struct Grant {
   }
 };
 
-/// The order is part of the format. A Coordinator takes those before Welcome, and Recall.
+/// A frame between the root and a child that it cannot reach. A proxy passes it to the other of the two.
+struct Tunnel {
+  Address root = 0;
+  Address child = 0;
+  Blob frame;
+
+  static void fields(auto& self, auto& visit) { visit(self.root, self.child, self.frame); }
+};
+
+/// The order is part of the format. A Coordinator takes those before Welcome, Recall and Tunnel.
 using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse,
-                             Heartbeat, Dismiss, BatchBody, Invite, Grant, Recall>;
+                             Heartbeat, Dismiss, BatchBody, Invite, Grant, Recall, Tunnel>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.
