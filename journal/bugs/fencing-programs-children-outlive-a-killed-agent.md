@@ -1,13 +1,13 @@
-# A fencing program's children outlive an agent that is killed (open)
+# A fencing program's children outlived an agent that was killed
 
 **Found by** a reader of the code.
 
-**Symptom.** After `SIGKILL` of the root's agent, a command that the program had started runs on.
+**Symptom.** After `SIGKILL` of the root's agent, a command that the program had started ran on.
 
 **Cause.** The kernel ends only the agent's own child.
 
-**Fix.** None. It would take a process that watches the agent. Run the agent under its unit, whose control group ends them, or `exec` the command.
+**Fix.** The agent holds a pipe whose closing has the kernel send `SIGKILL` to the program's process group.
 
-**Test.** `tests/cases/operator/fencing-programs-children-outlive-a-killed-agent`, marked as open.
+**Test.** `tests/cases/operator/fencing-programs-children-outlive-a-killed-agent`.
 
-**Cost.** None.
+**Cost.** Two descriptors for each program that runs.

@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <sstream>
+#include <utility>
 
 #include "cluster/io/files.hpp"
 #include "cluster/io/launch.hpp"
@@ -65,12 +66,29 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
     errno = error.code().value();
     throw_errno("start", program);
   }
+  if (lifetime == Lifetime::kGroup) tie_group();
+}
+
+// If this process dies, one end of the pipe closes first, and the kernel signals the other's owner.
+void Child::tie_group() {
+  if (::pipe2(tie_.data(), O_CLOEXEC) != 0) return;
+  for (const int end : tie_) {
+    if (::fcntl(end, F_SETOWN, -pid_) == 0 && ::fcntl(end, F_SETSIG, SIGKILL) == 0)
+      ::fcntl(end, F_SETFL, O_ASYNC);
+  }
+}
+
+void Child::untie_group() {
+  if (tie_[0] < 0) return;
+  for (const int end : tie_) ::fcntl(end, F_SETFL, 0);
+  for (int& end : tie_) ::close(std::exchange(end, -1));
 }
 
 Child::~Child() {
   if (lifetime_ == Lifetime::kDetached || exit_status()) return;
   ::kill(pid_, SIGKILL);
   if (lifetime_ == Lifetime::kGroup) ::kill(-pid_, SIGKILL);
+  untie_group();
   while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
@@ -82,6 +100,7 @@ std::optional<int> Child::exit_status() {
   if (reaped == pid_) exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   // Someone else reaped it, so its status is unknown and must not pass for success.
   if (reaped < 0 && errno == ECHILD) exit_status_ = Launch::kCannotExecute;
+  if (exit_status_) untie_group();
   return exit_status_;
 }
 

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <chrono>
 #include <filesystem>
 #include <optional>
@@ -20,9 +21,9 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
 class Child {
  public:
   enum class Lifetime {
-    kBound,  ///< Killed when this object, or the thread that made it, ends.
-    kGroup,  ///< As kBound, in a process group of its own, all of which this object kills if the child still
-             ///< runs.
+    kBound,     ///< Killed when this object, or the thread that made it, ends.
+    kGroup,     ///< As kBound, in a process group of its own, all of which is killed with a child that still
+                ///< runs.
     kDetached,  ///< In a session of its own, and left running.
   };
 
@@ -38,7 +39,11 @@ class Child {
   std::optional<int> exit_status();
 
  private:
+  void tie_group();
+  void untie_group();
+
   Lifetime lifetime_;
+  std::array<int, 2> tie_{-1, -1};
   pid_t pid_ = -1;
   std::optional<int> exit_status_;
 };
