@@ -9,9 +9,8 @@ namespace {
 
 using namespace gracetree;
 using dpdk::fail;
-using dpdk::Variable;
 
-constexpr std::uint32_t kMostIds = kMaxProcessors / Variable::kPlacesForAnId;
+constexpr std::uint32_t kMostIds = kMaxProcessors / dpdk::Variable::kPlacesForAnId;
 
 // A thread is known by a number, since a later one may have its addresses.
 constexpr std::uint32_t kUnnumbered = ~0U;
@@ -37,8 +36,8 @@ int or_fail(const char* name, Call call) noexcept try {
 }
 
 // For the calls that have no way to fail.
-Variable& variable_of(rte_rcu_qsbr* v) noexcept try {
-  return dpdk::handle_of(*v);
+dpdk::Pin variable_of(rte_rcu_qsbr* v) noexcept try {
+  return dpdk::Pin(*v);
 } catch (const std::exception& error) {
   host::die(error.what());
 }
@@ -48,22 +47,26 @@ std::uint16_t short_view(const rte_rcu_qsbr* v) { return static_cast<std::uint16
 
 // As in DPDK, an id that is online is waited for from its registration on. Its own thread leaves the
 // processor alone until then.
-void place_if_online(rte_rcu_qsbr* v, unsigned id) {
-  Variable& variable = dpdk::handle_of(*v);
+void register_id(rte_rcu_qsbr* v, unsigned id) {
+  const dpdk::Pin variable(*v);
   dpdk::Reader& reader = reader_of(v, id);
   const bool online = !reader.registered && awaits_in(reader) == short_view(v);
-  if (online) variable.take_over(*v, id);
-  if (awaits_in(reader).exchange(0) == 0 && online) variable.evict(*v, id);
+  if (online) variable->take_over(*v, id);
+  if (awaits_in(reader).exchange(0) == 0 && online) variable->evict(*v, id);
+  std::atomic_ref(reader.registered).store(true);
+  variable.note_registered();
 }
 
 // As in DPDK, no grace period waits for an id that is not registered.
 [[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
-  if (!dpdk::lacks_domain(*v)) dpdk::handle_of(*v);  // which refuses a variable that DPDK has made
+  if (!dpdk::lacks_domain(*v)) std::ignore = dpdk::Pin(*v);  // which refuses a variable that DPDK has made
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
   const bool registered = std::atomic_ref(reader_of(v, id).registered);
   awaits_in(reader_of(v, id)).store(registered ? 0 : short_view(v), host::kRelease);
   if (!registered) return;
-  dpdk::handle_of(*v).take_over(*v, id);
+  const dpdk::Pin variable(*v);
+  variable.note_registered();  // perhaps by another process
+  variable->take_over(*v, id);
   dpdk::note_passed(reader_of(v, id));
   if (this_thread == kUnnumbered) this_thread = ++threads;
   reader_of(v, id).last_thread = this_thread;
@@ -91,8 +94,8 @@ int rte_rcu_qsbr_init(rte_rcu_qsbr* v, uint32_t max_threads) {
 // unprotected.
 int rte_rcu_qsbr_thread_register(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
-  const int result = or_fail("rte_rcu_qsbr_thread_register", [&] { place_if_online(v, thread_id); });
-  std::atomic_ref(reader_of(v, thread_id).registered).store(true);
+  const int result = or_fail("rte_rcu_qsbr_thread_register", [&] { register_id(v, thread_id); });
+  if (result != 0) std::atomic_ref(reader_of(v, thread_id).registered).store(true);
   return result;
 }
 
@@ -105,10 +108,15 @@ void register_with_dpdks_header() {
 
 int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
-  if (!std::exchange(reader_of(v, thread_id).registered, false) || dpdk::lacks_domain(*v)) return 0;
+  if (!std::atomic_ref(reader_of(v, thread_id).registered).exchange(false) || dpdk::lacks_domain(*v))
+    return 0;
   dpdk::Reader& reader = reader_of(v, thread_id);
   awaits_in(reader) = static_cast<std::uint16_t>(std::atomic_ref(reader.online_in).load());
-  return or_fail("rte_rcu_qsbr_thread_unregister", [&] { dpdk::handle_of(*v).evict(*v, thread_id); });
+  return or_fail("rte_rcu_qsbr_thread_unregister", [&] {
+    const dpdk::Pin variable(*v);
+    variable->evict(*v, thread_id);
+    variable.note_unregistered(*v, thread_id);
+  });
 }
 
 void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
@@ -134,8 +142,8 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
   } else {
-    if (awaits_in(reader) != 0) awaits_in(reader) = 0;  // pairs with the exchange in place_if_online()
-    if (std::atomic_ref(reader.online_in) != 0) variable_of(v).evict(*v, thread_id);
+    if (awaits_in(reader) != 0) awaits_in(reader) = 0;  // pairs with the exchange in register_id()
+    if (std::atomic_ref(reader.online_in) != 0) variable_of(v)->evict(*v, thread_id);
   }
 }
 
@@ -155,13 +163,13 @@ uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) {
     last &= ~dpdk::kHasDomain;
     if (tokens.compare_exchange_weak(last, last + 1)) return last + 1;
   }
-  return variable_of(v).start().number();
+  return variable_of(v)->start().number();
 }
 
 int rte_rcu_qsbr_check(rte_rcu_qsbr* v, uint64_t token, bool wait) {
   if (dpdk::lacks_domain(*v)) return 1;
-  const Variable& variable = variable_of(v);
-  return (wait ? variable.await(*v, Ticket{token}) : variable.is_over(*v, Ticket{token})) ? 1 : 0;
+  const dpdk::Pin variable = variable_of(v);
+  return (wait ? variable->await(*v, Ticket{token}) : variable->is_over(*v, Ticket{token})) ? 1 : 0;
 }
 
 void rte_rcu_qsbr_synchronize(rte_rcu_qsbr* v, unsigned thread_id) {
@@ -177,7 +185,7 @@ int rte_rcu_qsbr_dump(FILE* f, rte_rcu_qsbr* v) {
     return 0;
   }
   return or_fail("rte_rcu_qsbr_dump", [&] {
-    const Snapshot snapshot = dpdk::handle_of(*v).domain().snapshot();
+    const Snapshot snapshot = dpdk::Pin(*v)->domain().snapshot();
     std::string text = std::string("gracetree domain ") + v->domain_name + ": newest token " +
                        std::to_string(snapshot.counters.started.number()) + ", over through " +
                        std::to_string(snapshot.counters.completed.number()) + "\n";

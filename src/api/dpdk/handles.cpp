@@ -23,10 +23,10 @@ constexpr std::uint64_t kFirstToken = 1;  // as DPDK's
 // So many variables get their domain at once, in case the program then confines itself. DPDK's libraries make
 // hundreds that are never used.
 constexpr std::size_t kEagerVariables = 4;
+constexpr std::size_t kUnusedHandles = 8;
 // A process that exits removes the domain's name a moment before it lets go of the domain.
 constexpr std::chrono::seconds kExitPatience{5};
 
-// DPDK has no call that ends a variable, so a handle lasts until another lies at its address.
 struct Handles {
   std::mutex mutex;  // also for each Variable's processors. Taken before a SharedLock
   std::map<const rte_rcu_qsbr*, Handle> by_address;
@@ -200,9 +200,30 @@ void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
 }
 
 void end_handle(Handle& handle) {
-  if (handle.home_lock.exchange(Handle::kNone) == Handle::kNone) return;
+  handle.home_lock = Handle::kNone;
+  handle.unused_since = host::Instant::max();
+  if (!handle.variable) return;
   handle.variable->remove_if_last();
   handles->lender->run([&] { handle.variable.reset(); });
+}
+
+void give_up_unused_handles() {
+  std::multimap<host::Instant, Handle*> unused;
+  for (auto& [address, handle] : handles->by_address) {
+    if (const host::Instant since = handle.unused_since;
+        since != host::Instant::max() && handle.variable && !handle.was_given_up)
+      unused.emplace(since, &handle);
+  }
+  for (; unused.size() > kUnusedHandles; unused.erase(unused.begin())) {
+    Handle& handle = *unused.begin()->second;
+    const std::int64_t home_lock = handle.home_lock.exchange(Handle::kNone);
+    handle.was_given_up = handle.pins == 0 && handle.unused_since.load() != host::Instant::max();
+    if (handle.was_given_up) {
+      end_handle(handle);
+    } else {
+      handle.home_lock = home_lock;
+    }
+  }
 }
 
 }  // namespace
@@ -218,28 +239,43 @@ void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
   const auto earlier = handles->by_address.find(&shared);
   if (earlier != handles->by_address.end()) {
     end_handle(earlier->second);
+    earlier->second.was_given_up = false;
   } else if (handles->by_address.size() >= kEagerVariables) {
     return;
   }
   lock.unlock();
   try {
-    find_handle(shared);
+    const Pin made(shared);
   } catch (const std::exception&) {
     return;  // The first registration tries again.
   }
 }
 
-Variable& find_handle(rte_rcu_qsbr& shared) {
+void Pin::note_unregistered(rte_rcu_qsbr& shared, unsigned id) const noexcept {
+  const auto is_registered = [](Reader& reader) { return std::atomic_ref(reader.registered).load(); };
+  const std::span readers = readers_of(shared);
+  // Without a home, nothing would prove that the domain has ended. The search begins at the id's neighbours.
+  handle_.unused_since = host::now();
+  if (shared.home_inode == 0 || std::ranges::any_of(readers.subspan(id - std::min(id, 1U)), is_registered) ||
+      std::ranges::any_of(readers.first(id), is_registered))
+    note_registered();
+}
+
+Handle& Pin::find_and_pin(rte_rcu_qsbr& shared) {
   if (shared.magic != kMagic)
     throw Error(
         "the variable was not made by gracetree's rte_rcu_qsbr_init; link gracetree-dpdk before DPDK's "
         "shared libraries");
   const std::scoped_lock lock(handles->mutex);
   Handle& handle = handles->by_address[&shared];
-  if (handle.home_lock == shared.home_lock) return *handle.variable;
+  if (handle.home_lock == shared.home_lock) {
+    ++handle.pins;
+    return handle;
+  }
 
   const host::CancellationHeld held;
   end_handle(handle);
+  give_up_unused_handles();
   const std::uint64_t view = gracetree_dpdk_view(&shared);
   const bool is_copy = shared.maker != view && is_private_memory(&shared);
   if (is_copy) part_from_original(shared);
@@ -257,7 +293,8 @@ Variable& find_handle(rte_rcu_qsbr& shared) {
     shared.handle = &handle;
     std::atomic_ref(shared.handle_in).store(view, host::kRelease);
   }
-  return *handle.variable;
+  ++handle.pins;
+  return handle;
 }
 
 }  // namespace gracetree::dpdk

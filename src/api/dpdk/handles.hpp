@@ -2,6 +2,10 @@
 //
 // A new view of memory that is shared joins the variable's domain, or makes another if no process has that
 // one open. A new view of private memory is a copy, and gets a domain of its own with the same ids online.
+//
+// DPDK has no call that ends a variable. One whose last id has been unregistered may have been freed, so only
+// a few such keep their handles. A variable that is used after all finds a domain as a new view would, and
+// then keeps it.
 #pragma once
 
 #include "api/dpdk/variable.hpp"
@@ -14,22 +18,43 @@ struct Handle {
   // As in the rte_rcu_qsbr that `variable` serves, or kNone.
   static constexpr std::int64_t kNone = -1;
   std::atomic<std::int64_t> home_lock{kNone};
+  std::atomic<host::Instant> unused_since{host::Instant::max()};  // when its last id was unregistered
+  bool was_given_up = false;                                      // since the variable was initialised
+  alignas(64) std::atomic<unsigned> pins{0};
 };
 
 // Makes the variable anew, and ends the handle of what lay at its address.
 void initialise(rte_rcu_qsbr& shared, std::uint32_t ids);
 
-// These two throw Error.
-Variable& find_handle(rte_rcu_qsbr& shared);
-inline Variable& handle_of(rte_rcu_qsbr& shared) {
-  // Acquire: each pairs with a store in find_handle(), which comes after a copy's ids are online.
-  if (std::atomic_ref(shared.handle_in).load(host::kAcquire) != gracetree_dpdk_view(&shared)) [[unlikely]]
-    return find_handle(shared);
-  const auto& handle = *static_cast<const Handle*>(shared.handle);
-  if (handle.home_lock.load(host::kAcquire) != std::atomic_ref(shared.home_lock).load(host::kRelaxed))
-      [[unlikely]]
-    return find_handle(shared);
-  return *handle.variable;
-}
+// Keeps a handle from being given up during a call.
+class Pin {
+ public:
+  // Throws Error.
+  explicit Pin(rte_rcu_qsbr& shared) : handle_(pin(shared)) {}
+  Pin(const Pin&) = delete;
+  Pin& operator=(const Pin&) = delete;
+  ~Pin() { --handle_.pins; }
+
+  Variable* operator->() const noexcept { return handle_.variable.get(); }
+  // Each follows the change of an id's `registered`.
+  void note_registered() const noexcept { handle_.unused_since = host::Instant::max(); }
+  void note_unregistered(rte_rcu_qsbr& shared, unsigned id) const noexcept;
+
+ private:
+  static Handle& pin(rte_rcu_qsbr& shared) {
+    // Each load pairs with a store in find_and_pin(), which comes after a copy's ids are online.
+    if (std::atomic_ref(shared.handle_in).load(host::kAcquire) == gracetree_dpdk_view(&shared)) [[likely]] {
+      auto& handle = *static_cast<Handle*>(shared.handle);
+      ++handle.pins;  // then `home_lock` is read: pairs with give_up_unused_handles()
+      if (handle.home_lock == std::atomic_ref(shared.home_lock).load(host::kRelaxed)) [[likely]]
+        return handle;
+      --handle.pins;
+    }
+    return find_and_pin(shared);
+  }
+  static Handle& find_and_pin(rte_rcu_qsbr& shared);
+
+  Handle& handle_;
+};
 
 }  // namespace gracetree::dpdk
