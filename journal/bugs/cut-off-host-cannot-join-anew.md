@@ -12,5 +12,3 @@ When no coordinator has answered, it also asks its parent for an offer. The pare
 **Test** `tests/cases/members/cut-off-host-cannot-join-anew`, and `ProtocolDetour.ARebootedHostJoinsAnewBehindACut`.
 
 **Cost** The parent keeps that checkpoint on its disk for 30 s, or until it is sent.
-
-**Limit** Batches that are only in the store do not pass through a proxy. A host that holds part of the log, and needs such batches, waits for the root or for a trim.

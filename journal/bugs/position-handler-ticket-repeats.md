@@ -12,4 +12,17 @@ is a lost handler's. The whole `HandlerTicket` differs.
 since they tell two histories apart only where both are present. Taking away the conversion to `Position` would break every handler that needs only
 the order.
 
+Refusing or waiting does not help. Take a run that starts from some disks and clock, and gives a handler position p. Put those disks and that clock back.
+Every member now sees what it saw the first time, so each choice of the first run is open to the second, p among them. A rule that refuses or waits for ever
+in the second run does so in the first, which is an ordinary start. A wait that ends moves both runs alike.
+
+Only chance is left, and it cannot be widened for free:
+
+| Way | Why not |
+|---|---|
+| Skip at random, and then wait until the clock has passed the skip | That keeps the certainty under a right clock, but is the same as a later first handler. A wait of a second spreads the positions no more than a boot's own timing does. It would pass the case, whose clock stands still, and help nobody |
+| More positions a microsecond | Four keep a position under 2^53 for 71 years, so that JSON and metrics hold it exactly |
+
+A witness that does not go back would do, and the handler's destination is one. That is what storing the whole ticket uses.
+
 **Test.** `tests/cases/members/position-handler-ticket-repeats`, which is expected to fail.

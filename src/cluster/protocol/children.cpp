@@ -25,10 +25,19 @@ void Children::forget(Address address) {
   erase_if([&](const Child& child) { return child.address == address; });
 }
 
+void Children::unreachable(Address peer) {
+  erase_if([&](const Child& child) { return (child.proxy != 0 ? child.proxy : child.address) == peer; });
+}
+
+void Children::send(const Child& child, const Frame& frame) {
+  if (child.proxy == 0) return network_.send(child.address, frame);
+  network_.send(child.proxy, to_frame(Tunnel{root_, child.address, {*frame}}));
+}
+
 void Children::dismiss_if(const std::function<bool(const Child&)>& unwanted) {
   erase_if([&](const Child& child) {
     if (!unwanted(child)) return false;
-    network_.send(child.address, to_frame(Dismiss{child.link}));
+    send(child, to_frame(Dismiss{child.link}));
     return true;
   });
 }
@@ -51,7 +60,8 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
   child->told_depth = welcome.depth;
   child->heard_at = child->spoke_at = child->heartbeat_at = now;
   welcome.link = attach.link;
-  network_.send(from, to_frame(std::move(welcome)));
+  child->proxy = welcome.proxy;
+  send(*child, to_frame(std::move(welcome)));
 }
 
 void Children::receive(Address from, ProgressAck report, Time now) {
@@ -88,7 +98,7 @@ void Children::receive(Address from, const Detach& detach, Time /*now*/) {
 }
 
 void Children::send_batch(Child& child, const LogPoint& point, const Frame& frame, Time now) {
-  network_.send(child.address, frame);
+  send(child, frame);
   child.sent_batches = point.batches;
   child.sent_offset = point.offset;
   child.spoke_at = now;
@@ -173,8 +183,7 @@ void Children::keep_alive(Child& child, PollClock& clock, Depth depth, Position 
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + 2 * config_.heartbeat)
                  : child.heartbeat_at + config_.heartbeat;
   if (child.told_depth == depth && !clock.due(next, config_.heartbeat_slack())) return;
-  network_.send(child.address,
-                to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child)}));
+  send(child, to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child)}));
   child.told_depth = depth;
   child.spoke_at = child.heartbeat_at = clock.now();
   clock.wake_by(clock.now() + config_.heartbeat + config_.heartbeat_slack());

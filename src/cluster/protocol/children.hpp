@@ -19,6 +19,7 @@ namespace gracetree::protocol {
 
 struct Child {
   Address address = 0;
+  Address proxy = 0;  ///< As in Welcome.
   Link link;
   Incarnation incarnation;
   /// Where it said that its log ends, until that is checked against the store. Its claim waits for the check.
@@ -44,10 +45,12 @@ struct Child {
 
 class Children {
  public:
-  Children(const Config& config, Network& network, const LogCache& log)
-      : config_(config), network_(network), log_(log) {}
+  /// The root gives its own address, for tunnels.
+  Children(const Config& config, Network& network, const LogCache& log, Address root = 0)
+      : config_(config), network_(network), log_(log), root_(root) {}
 
-  /// The caller has checked `attach.have` against the log, unless it is older than the cache.
+  /// The caller has checked `attach.have` against the log, unless it is older than the cache. If the
+  /// `welcome` names a proxy, all that the child is sent goes through that.
   void adopt(Address from, const Attach& attach, Welcome welcome, Time now);
   void receive(Address from, ProgressAck report, Time now);
   void receive(Address from, Findings findings, Time now);
@@ -56,6 +59,9 @@ class Children {
   /// At `time` the log had nothing after `head`. Heartbeats pass that on.
   void note_current(Time time, Position head) { current_ = {time, head}; }
   void forget(Address address);
+  /// Forgets the children whose links go to or through `peer`.
+  void unreachable(Address peer);
+  void send(const Child& child, const Frame& frame);
   void dismiss_if(const std::function<bool(const Child&)>& unwanted);
 
   /// Throttles the children that the ledger names. To be called before each poll().
@@ -99,6 +105,7 @@ class Children {
   const Config& config_;
   Network& network_;
   const LogCache& log_;
+  Address root_;
   std::vector<Child> children_;
   std::pair<Time, Position> current_{kLongAgo, {}};
   bool findings_changed_ = false;

@@ -109,6 +109,29 @@ TEST_P(ProtocolDetour, AFencedHostBehindACutIsStoppedAndReported) {
   EXPECT_EQ(alerts_of(world), (std::vector<std::string>{"silent-host host4", "breach host4"}));
 }
 
+TEST_P(ProtocolDetour, AHostBehindACutGetsBatchesThatNoRelayHasAndMovesBack) {
+  Machine& host = world.host(4);
+  const std::optional<Address> parent = host.host_status().parent;
+  cut_from_coordinators(host);
+  host.pause();
+  world.run_for(3s);
+  for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
+    if (index == 4) continue;
+    world.host(index).kill_agent();
+    world.host(index).start_agent();
+  }
+  world.run_for(3s);
+  host.resume();
+  EXPECT_TRUE(world.frees_within(2s));
+  world.alerts.clear();
+  world.run_for(15s);
+  EXPECT_EQ(alerts_of(world), std::vector<std::string>{});
+  world.heal();
+  world.run_for(10s);
+  EXPECT_EQ(host.host_status().parent, parent);
+  world.drain(5s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, ProtocolDetour, testing::Values(0, 3));
 
 }  // namespace

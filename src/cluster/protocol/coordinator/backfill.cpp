@@ -91,7 +91,7 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
   for (const Child& child : root_.children.feed(batches, now)) {
     if (!child.cached) reception_.note_lost_log(child.address, child.incarnation, now);
     const Position have = child.unverified.value_or(LogPoint{}).position;
-    root_.driver.send(child.address, to_frame(Refuse{child.link, Reason::kLogDiffers, have}));
+    root_.children.send(child, to_frame(Refuse{child.link, Reason::kLogDiffers, have}));
   }
 }
 

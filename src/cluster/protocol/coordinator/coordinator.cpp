@@ -53,6 +53,8 @@ class CoordinatorMachine final : public Coordinator {
       answer_lead(from, lead->epoch, now);
     } else if (const auto* recall = std::get_if<Recall>(&message)) {
       if (from < config_.coordinators) share_sightings(from, *recall, now);
+    } else if (const auto* tunnel = std::get_if<Tunnel>(&message)) {
+      return !root_ || open(*tunnel, now);
     } else if (root_) {
       if (lead != nullptr && from < config_.coordinators) ask_for_sightings(from, now);
       root_->receive(from, std::move(message), now);
@@ -193,6 +195,13 @@ class CoordinatorMachine final : public Coordinator {
       if (address != host) return address;
     }
     return 0;
+  }
+
+  bool open(const Tunnel& tunnel, Time now) try {
+    root_->receive(tunnel.child, from_frame(tunnel.frame.bytes), now);
+    return true;
+  } catch (const Malformed&) {
+    return false;
   }
 
   void answer_lead(Address root, Epoch epoch, Time now) {

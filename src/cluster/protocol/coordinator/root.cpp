@@ -131,6 +131,11 @@ void Root::note_commit(const Batch& batch, Time now) {
 
 void Root::poll(PollClock& clock) {
   reception_.poll(clock.now());
+  // The proxy can serve such a child by now, unless the cut has healed.
+  children.dismiss_if([&](const Child& child) {
+    return child.proxy != 0 && clock.now() - child.adopted_at > 5 * config.unavailable_after &&
+           child.report.offset + config.window_bytes >= log.head().offset;
+  });
   children.note_current(store.confirmed_at(), store.head().point.position);
   children.note_standings(ledger);
   children.poll(clock, 0, log.head().position);

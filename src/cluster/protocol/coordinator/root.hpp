@@ -29,7 +29,7 @@ class Root : private RootState {
 
   void receive(Address from, Message message, Time now);
   void arriving(Address peer, Time now) { children.arriving(peer, now); }
-  void unreachable(Address peer) { children.forget(peer); }
+  void unreachable(Address peer) { children.unreachable(peer); }
   /// Throws Malformed if the store returned something that is not a batch.
   void receive(const LogStore::News& news, Time now);
   void poll(PollClock& clock);

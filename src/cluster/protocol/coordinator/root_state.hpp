@@ -12,7 +12,7 @@ struct RootState {
   LogStore& store;
   Ledger ledger;  ///< At the last committed batch,
   LogCache log;   ///< as is this.
-  Children children{config, driver, log};
+  Children children{config, driver, log, store.head().owner};
   std::optional<std::uint64_t>
       damaged_after;  ///< The batches before the last stored one that failed its hash.
 

@@ -67,7 +67,9 @@ void ParentFinder::drop(Time now) {
 }
 
 void ParentFinder::send(const std::optional<Address>& to, const Message& message) {
-  if (to) network_.send(*to, to_frame(message));
+  if (!to) return;
+  if (to != parent_ || proxy_ == 0) return network_.send(*to, to_frame(message));
+  network_.send(proxy_, to_frame(Tunnel{*to, self_.address, {*to_frame(message)}}));
 }
 
 // After a heal or a change of root, another member may merely have found the root first.
@@ -91,6 +93,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   }
   send(Detach{link_});
   parent_ = from;
+  proxy_ = welcome.proxy;
   parent_depth_ = welcome.depth;
   parent_head_ = welcome.head;
   heard_at_ = now;
@@ -192,7 +195,7 @@ void ParentFinder::arriving(Address peer, Time now) {
 }
 
 void ParentFinder::unreachable(Address peer, Time now) {
-  if (peer == parent_) {
+  if (peer == next_hop()) {
     lose_parent(now);
   } else if (!parent_) {
     unanswered_since_.erase(peer);
@@ -292,7 +295,7 @@ void ParentFinder::ask(Address peer, Attach attach) {
   attach.name = self_.name;
   attach.site = self_.site;
   attach.incarnation = self_.incarnation;
-  attach.insist = failed_redirects_ >= kMaxFailedRedirects;
+  attach.insist = failed_redirects_ >= kMaxFailedRedirects || (seated_ && attach.asker != 0);
   attach.application = config_.application;
   network_.send(peer, to_frame(std::move(attach)));
 }
