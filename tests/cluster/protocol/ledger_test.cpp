@@ -71,6 +71,22 @@ TEST_F(ProtocolLedger, ANewcomerOwesNothingBeforeItsJoinAndInheritsNoClaim) {
   EXPECT_EQ(complete({claim(20, {0}), claim(9, {1})}), 10U);
 }
 
+TEST_F(ProtocolLedger, MachinesThatRebootInAnotherOrderKeepTheirParentsUntilTheFence) {
+  const auto above = [this](std::uint64_t id) {
+    std::vector<Address> addresses;
+    for (const Member* each : ledger.ancestors(*ledger.find({id}), {.fanout = 2}))
+      addresses.push_back(each->identity.address);
+    return addresses;
+  };
+  for (std::uint64_t id = 1; id <= 7; ++id) join(identity(id));
+  for (std::uint64_t id = 7; id >= 1; --id) {
+    Identity rebooted = identity(id);
+    rebooted.incarnation = {100 + id};
+    join(rebooted);
+  }
+  for (std::uint64_t id = 1; id <= 7; ++id) EXPECT_EQ(above(100 + id), above(id)) << id;
+}
+
 TEST_F(ProtocolLedger, TheTreeStaysFullAndWritersSitAtTheTop) {
   for (std::uint64_t id = 1; id <= 7; ++id) join(identity(id, {}, id == 6));
   EXPECT_THAT(seats(), testing::ElementsAre(6, 2, 3, 4, 5, 1, 7));

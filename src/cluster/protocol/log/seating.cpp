@@ -89,12 +89,18 @@ std::span<const MemberBit> Seating::seats_of(std::string_view site) const {
   return sites_[found].seats;
 }
 
+// A machine serves the children of every seat that has its name, so it sits in the first of those. Otherwise
+// two machines that await a fence could each sit below the other's earlier incarnation.
 std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape shape,
                                               std::size_t sites_under_root) const {
   const std::size_t own = find_site(member.identity.site);
   const Site& site = sites_[own];
   std::vector<const Member*> result;
   std::size_t top = places_[member.slot].seat;
+  for (const Identity& other : namesakes(member.identity.name, member.identity.incarnation)) {
+    if (other.site == site.name && other.address == member.identity.address)
+      top = std::min<std::size_t>(top, places_[find(other.incarnation)->slot].seat);
+  }
   for (const std::size_t seat : seats_above(top, shape.top, shape.fanout)) {
     result.push_back(&in_slot(site.seats[seat]));
     top = seat;
