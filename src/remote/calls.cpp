@@ -11,12 +11,6 @@ std::string certificate_of(const grpc::ServerContext& context) {
   return pems.empty() ? "" : std::string(pems[0].data(), pems[0].size());
 }
 
-// The peer is named as in "ipv4:127.0.0.1:40000".
-std::uint16_t peer_port_of(const grpc::ServerContext& context) {
-  const std::string peer = context.peer();
-  return static_cast<std::uint16_t>(std::stoul(peer.substr(peer.rfind(':') + 1)));
-}
-
 }  // namespace
 
 void Calls::stop_longest_stalled() {
@@ -48,7 +42,7 @@ void Calls::sweep() {
 Call::Call(Calls& calls, grpc::ServerContext& context)
     : calls_(calls),
       context_(context),
-      peer_port_(peer_port_of(context)),
+      peer_(context.peer()),
       certificate_(certificate_of(context)),
       rights_(calls.callers_.rights_of(certificate_)),
       memory_(calls.memory_) {
@@ -70,7 +64,7 @@ Call::~Call() {
 }
 
 void Call::require_wanted() {
-  if (context_.IsCancelled() || !calls_.sockets_.has_peer_at(peer_port_)) lose_client();
+  if (context_.IsCancelled() || !calls_.sockets_.has(peer_)) lose_client();
   try {
     calls_.callers_.rights_of(certificate_);
   } catch (const Stranger&) {

@@ -85,7 +85,7 @@ class Call {
 
   Calls& calls_;
   grpc::ServerContext& context_;
-  const std::uint16_t peer_port_;
+  const Peer peer_;
   const std::string certificate_;
   const cluster::ClientRights rights_;
   std::stop_source stop_;

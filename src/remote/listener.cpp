@@ -71,10 +71,10 @@ void Listener::accept(tcp::acceptor& acceptor) {
 
 void Listener::hand_over(tcp::socket socket) {
   asio::error_code error;
-  const std::uint16_t peer_port = socket.remote_endpoint(error).port();
+  const tcp::endpoint peer = socket.remote_endpoint(error);
   if (!error) socket.native_non_blocking(true, error);
   if (!error) socket.set_option(tcp::no_delay(true), error);
-  if (error || !sockets_.add(socket.native_handle(), peer_port)) return;
+  if (error || !sockets_.add(socket.native_handle(), peer)) return;
   const int descriptor = socket.release();
   setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMilliseconds, sizeof(int));
   take_(descriptor);
