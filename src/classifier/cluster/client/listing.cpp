@@ -198,10 +198,12 @@ RuleClient::Listing list_rules(const Table& table, std::chrono::milliseconds tim
   std::optional<RuleClient::Listing> listing = lister.attempt();
   unsigned laps = 0;
   // Time without a core says nothing of how fast the table can be listed.
-  for (const auto deadline = host::thread_cpu_time() + timeout; !listing; listing = lister.attempt()) {
-    if (lister.has_switched() && ++laps <= kLapsForgiven) continue;
-    if (host::thread_cpu_time() > deadline)
+  for (auto deadline = host::thread_cpu_time() + timeout; !listing; listing = lister.attempt()) {
+    if (lister.has_switched() && ++laps <= kLapsForgiven) {
+      deadline = host::thread_cpu_time() + timeout;
+    } else if (host::thread_cpu_time() > deadline) {
       throw cluster::Error("the table changes faster than it can be listed");
+    }
   }
   return std::move(*listing);
 }
