@@ -103,6 +103,7 @@ class FileFetcher::Download {
 
   void try_trees() {
     const auto coordinators = context_.config.coordinator_count();
+    is_cut_off_ = true;
     for (std::size_t tried = 0; tried < coordinators; ++tried) {
       if (try_tree(static_cast<MemberIndex>((context_.id() + tried) % coordinators))) return;
     }
@@ -125,6 +126,7 @@ class FileFetcher::Download {
         if (is_unwanted() || Clock::now() > deadline) return false;
       }
       const Requests::Reply reply = asked.get();
+      if (reply) is_cut_off_ = false;
       if (!reply || reply->empty()) return false;
       std::string_view in = *reply;
       source = take<MemberIndex>(in);
@@ -172,7 +174,8 @@ class FileFetcher::Download {
     };
     const Pace asked = pace();
     send(FileFrame::kWant, pack_id(id_) + pack(static_cast<std::uint8_t>(wait != 0ms),
-                                               static_cast<std::uint8_t>(asked != Pace::kBackground)));
+                                               static_cast<std::uint8_t>(asked != Pace::kBackground),
+                                               static_cast<std::uint8_t>(is_cut_off_)));
     const auto listed = receive(stream, FileFrame::kManifest, wait);
     if (!listed) return;
     Manifest manifest = Manifest::decode(*listed);
@@ -233,6 +236,7 @@ class FileFetcher::Download {
   }
 
   std::optional<TlsSource> tls_;
+  bool is_cut_off_ = false;            // No coordinator has answered in this round.
   std::optional<MemberIndex> detour_;  // As of this round's start.
   milliseconds silence_ = kFirstSilence;
   // Of the chunk that is due. Only more is progress, or a source that always breaks off would be waited for.

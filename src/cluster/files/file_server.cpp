@@ -74,8 +74,10 @@ void FileServer::serve(MemberIndex to, Stream& stream) {
   std::string_view want = receive(FileFrame::kWant);
   const Pin pin = store_.pin(take_id(want));
   const bool may_wait = take<std::uint8_t>(want) != 0;
-  if (take<std::uint8_t>(want) != 0 && fetcher_.is_fetching(*pin))
-    fetcher_.fetch(*pin, FileFetcher::Pace::kFull);
+  const bool hurries = take<std::uint8_t>(want) != 0;
+  const bool has_no_other_source = !want.empty() && take<std::uint8_t>(want) != 0;
+  if (has_no_other_source || (hurries && fetcher_.is_fetching(*pin)))
+    fetcher_.fetch(*pin, hurries ? FileFetcher::Pace::kFull : FileFetcher::Pace::kBackground);
   const auto answer = [&](FileFrame type, const std::function<std::optional<std::string>()>& get) {
     for (auto told = Clock::now();;) {
       if (should_cancel()) throw Error("the link is down");
