@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <tuple>
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/client/session.hpp"
@@ -149,7 +150,9 @@ Client::Client(const Config& config, MemberIndex member, ClientOptions options) 
 
 Client::~Client() {
   const host::CancellationHeld held;
-  session_.reset();
+  // Not reset(), which clears the pointer first: the last callbacks may still use this client.
+  session_.get_deleter()(session_.get());
+  std::ignore = session_.release();
 }
 
 void Client::submit(const Submission& submission, Done accepted) {
