@@ -21,7 +21,9 @@ enum class FileQuestion : std::uint8_t {
 /// The frames of a stream that carries one file.
 enum class FileFrame : std::uint8_t {
   // To the source.
-  kWant,    ///< File, whether to wait for what the source is still fetching (8), whether to hurry that (8).
+  /// File, whether to wait for what the source is still fetching (8), whether to hurry that (8), and
+  /// optionally whether the source is to fetch the file for the asker (8).
+  kWant,
   kChunks,  ///< After kManifest: the indices (32 bits each) of the chunks to send.
   // From the source, for the manifest and then for each of those chunks in turn.
   kManifest,
