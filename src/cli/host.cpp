@@ -15,7 +15,7 @@ namespace {
 struct Arguments {
   ClusterOptions cluster;
   std::string name;
-  std::string incarnation;
+  std::optional<std::string> incarnation;
   std::string site;
   bool revoke = false;
   bool until_boot = false;
@@ -89,7 +89,8 @@ void fence_site(const Arguments& arguments) {
 void fence(const Arguments& arguments) {
   if (arguments.name.empty()) throw cluster::Error("name a host, or a site with --site");
   std::optional<cluster::Incarnation> incarnation;
-  if (const auto& text = arguments.incarnation; !text.empty()) {
+  if (arguments.incarnation) {
+    const std::string& text = *arguments.incarnation;
     std::uint64_t number = 0;
     const auto parsed = std::from_chars(text.data(), text.data() + text.size(), number, 16);
     if (parsed.ec != std::errc{} || parsed.ptr != text.data() + text.size()) {
@@ -128,8 +129,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
     leave_until_boot(*arguments);
   });
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
-  command->add_option("--incarnation", arguments->incarnation,
-                      "Which life of the host; by default its silent one");
+  command->add_option_function<std::string>(
+      "--incarnation", [arguments](const std::string& text) { arguments->incarnation = text; },
+      "Which life of the host; by default its silent one");
   command->add_flag("--revoke", arguments->revoke,
                     "Also have every member refuse the host's present certificates");
   command->add_option("--site", arguments->site, "Fence every silent host of this site")

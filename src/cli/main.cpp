@@ -18,17 +18,11 @@ std::vector<CommandRegistration::Add>& commands() {
   return all;
 }
 
-// CLI11 gives an option the next word even if that is an option, as it is after an unset shell variable.
-std::string check_value(const std::string& word) {
-  return word.starts_with("--") ? fmt::format("the value is missing before {:?}", word) : "";
-}
-
 void read_words_as_typed(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (type.starts_with("UINT") || type.starts_with("INT"))
       option->transform(decimal(type.find("SIZE") != std::string::npos));
-    if (option->nonpositional() && option->get_expected_min() > 0) option->check(check_value);
     // With extra arguments, CLI11 would read a word in square brackets as a list.
     if (option->get_positional() && option->get_allow_extra_args() && option->get_expected_max() > 1)
       option->expected(option->get_expected_max(), option->get_expected_max())
@@ -38,14 +32,32 @@ void read_words_as_typed(CLI::App& command) {
   for (CLI::App* inner : command.get_subcommands({})) read_words_as_typed(*inner);
 }
 
-// In CLI11's order, the last first. "--name=" gets its empty value, for CLI11 would take the next word.
-std::vector<std::string> words_of(std::span<char* const> typed) {
-  std::vector<std::string> words;
-  bool are_options = true;
-  for (const std::string_view word : typed) {
-    are_options = are_options && word != "--";
-    words.emplace_back(word);
-    if (are_options && word.starts_with("--") && word.find('=') == word.size() - 1) words.emplace_back();
+bool takes_value(const CLI::App* command, const std::string& name) {
+  for (; command != nullptr && name.starts_with('-'); command = command->get_parent()) {
+    if (const CLI::Option* option = command->get_option_no_throw(name)) return option->get_expected_min() > 0;
+  }
+  return false;
+}
+
+// In CLI11's order, the last first. Where an unset shell variable has left an option without its value, CLI11
+// would take the next word, even another option. Only an author may be left empty so.
+std::vector<std::string> words_of(const CLI::App* command, std::span<char* const> typed) {
+  std::vector<std::string> words(typed.begin(), typed.end());
+  for (auto word = words.begin(); word != words.end() && *word != "--"; ++word) {
+    const std::string name = word->substr(0, word->find('='));
+    if (!takes_value(command, name)) {
+      const auto inner =
+          command->get_subcommands([&](const CLI::App* each) { return each->check_name(*word); });
+      if (!inner.empty()) command = inner.front();
+    } else if (*word == "--author=") {
+      word = words.emplace(word + 1);
+    } else if (*word == name + "=") {
+      throw std::runtime_error(name + ": the value is missing");
+    } else if (*word == name && word + 1 != words.end()) {
+      ++word;
+      if (word->starts_with("--"))
+        throw std::runtime_error(fmt::format("{}: the value is missing before {:?}", name, *word));
+    }
   }
   std::ranges::reverse(words);
   return words;
@@ -104,7 +116,7 @@ int main(int argc, char** argv) {
   read_words_as_typed(app);
   app.failure_message(explain);
   try {
-    app.parse(words_of({argv + std::min(argc, 1), argv + argc}));
+    app.parse(words_of(&app, {argv + std::min(argc, 1), argv + argc}));
     if (!std::cout.flush() || std::ferror(stdout) != 0) throw std::runtime_error("cannot write the output");
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
