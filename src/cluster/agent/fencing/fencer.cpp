@@ -22,6 +22,10 @@ bool precedes(const protocol::MemberStatus& earlier, const protocol::MemberStatu
   return earlier.identity.name == later.identity.name && earlier.joined_at < later.joined_at;
 }
 
+bool has_successor(const protocol::MemberStatus& member, const protocol::ClusterStatus& status) {
+  return std::ranges::any_of(status.members, [&](const auto& other) { return precedes(member, other); });
+}
+
 }  // namespace
 
 Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
@@ -57,6 +61,9 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   });
   for (const auto& member : status.members) {
     const auto incarnation = member.identity.incarnation;
+    // Nothing will now account for the machine that returned, so the program is asked again.
+    if (is_confirmed(member) && attempts_.at(incarnation).returned && !has_successor(member, status))
+      attempts_.erase(incarnation);
     if (is_gone(member, status)) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
     if (std::ranges::count(due, &member.identity) > 0 && !attempts_.contains(incarnation))
       start(member, status);
@@ -95,8 +102,7 @@ void Fencer::start(const protocol::MemberStatus& silent, const protocol::Cluster
   auto arguments = config.fence_program;
   arguments.insert(arguments.end(),
                    {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
-  attempt.returned =
-      std::ranges::any_of(status.members, [&](const auto& other) { return precedes(silent, other); });
+  attempt.returned = has_successor(silent, status);
   if (attempt.returned) arguments.emplace_back("returned");
   context_.log.warn("running the fencing program for {}", member.name);
   try {
