@@ -40,6 +40,7 @@ struct gracetree_dpdk_reader {
   uint64_t passed;      /* the newest token that it has reported */
   uint32_t last_thread; /* tells when another thread has taken the id */
   bool registered;
+  bool registering;
   uint16_t awaits_in; /* the low bits of the view in which the id is online but not registered, or 0 */
 } __attribute__((aligned(64)));
 

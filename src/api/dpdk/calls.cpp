@@ -50,20 +50,33 @@ std::uint16_t short_view(const rte_rcu_qsbr* v) { return static_cast<std::uint16
 void register_id(rte_rcu_qsbr* v, unsigned id) {
   const dpdk::Pin variable(*v);
   dpdk::Reader& reader = reader_of(v, id);
-  const bool online = !reader.registered && awaits_in(reader) == short_view(v);
-  if (online) variable->take_over(*v, id);
-  if (awaits_in(reader).exchange(0) == 0 && online) variable->evict(*v, id);
+  std::atomic_ref(reader.registering).store(true);  // pairs with settled_registration()
+  if (!reader.registered && awaits_in(reader) == short_view(v)) variable->take_over(*v, id);
+  awaits_in(reader) = 0;
   std::atomic_ref(reader.registered).store(true);
   variable.note_registered();
+}
+
+// For the id's own thread, which has just changed `awaits_in`. Either a registration in another thread sees
+// that change, or this waits for it. That thread's process may have been killed.
+bool settled_registration(dpdk::Reader& reader) noexcept {
+  const std::atomic_ref registering(reader.registering);
+  if (registering) {
+    for (const host::Instant begin = host::now(); registering;
+         host::back_off(host::now() - begin, host::kLockPatience)) {
+      if (host::now() - begin > host::kLockPatience) registering = false;
+    }
+  }
+  return std::atomic_ref(reader.registered);
 }
 
 // As in DPDK, no grace period waits for an id that is not registered.
 [[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
   if (!dpdk::lacks_domain(*v)) std::ignore = dpdk::Pin(*v);  // which refuses a variable that DPDK has made
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
-  const bool registered = std::atomic_ref(reader_of(v, id).registered);
-  awaits_in(reader_of(v, id)).store(registered ? 0 : short_view(v), host::kRelease);
-  if (!registered) return;
+  awaits_in(reader_of(v, id)) = short_view(v);
+  if (!settled_registration(reader_of(v, id))) return;
+  awaits_in(reader_of(v, id)) = 0;
   const dpdk::Pin variable(*v);
   variable.note_registered();  // perhaps by another process
   variable->take_over(*v, id);
@@ -96,6 +109,7 @@ int rte_rcu_qsbr_thread_register(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
   const int result = or_fail("rte_rcu_qsbr_thread_register", [&] { register_id(v, thread_id); });
   if (result != 0) std::atomic_ref(reader_of(v, thread_id).registered).store(true);
+  std::atomic_ref(reader_of(v, thread_id).registering).store(false);
   return result;
 }
 
@@ -142,7 +156,7 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
   } else {
-    if (awaits_in(reader) != 0) awaits_in(reader) = 0;  // pairs with the exchange in register_id()
+    if (awaits_in(reader).exchange(0) != 0) settled_registration(reader);
     if (std::atomic_ref(reader.online_in) != 0) variable_of(v)->evict(*v, thread_id);
   }
 }
