@@ -101,7 +101,8 @@ Activity activity_of(pid_t thread) {
   if (status.find("\nState:\tR") != std::string::npos || status.find("\nState:\tD") != std::string::npos)
     return Activity::working;
   long call = 0;
-  system_call_of(path_of(thread)) >> call;
+  std::ifstream file = system_call_of(path_of(thread));
+  if (file.is_open() && !(file >> call)) return Activity::working;  // The thread has just woken.
   return call == SYS_clock_nanosleep || call == SYS_nanosleep ? Activity::sleeping : Activity::waiting;
 }
 

@@ -81,6 +81,8 @@ void ExitWatch::look(bool children_are_blocked) {
 void ExitWatch::count_waiting(const Sample& current) {
   if (current.sleeps != last_.sleeps) woke_ = current.time;
   const Activity activity = activity_of(thread_);
+  // A probe would make poll() and its like fail.
+  if (activity == Activity::waiting) probes_ = registers_.size();
   if (activity == Activity::working && !is_unchanged(current, last_)) return;
   if (activity == Activity::sleeping && current.time - woke_ > kLongestNap) return;
   waited_ += std::min(current.time - last_.time, kLongestNap);  // The process may have been stopped.
