@@ -29,6 +29,8 @@ class TimedWrite {
     std::exchange(result_, {}).get();
   }
 
+  [[nodiscard]] bool has_left_one_behind() const { return result_.valid(); }
+
   /// Waits for a write that run() has left behind, and forgets it.
   void finish() {
     if (result_.valid()) std::exchange(result_, {}).wait();

@@ -143,14 +143,18 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
 
 void Folder::save(FolderIdentity identity, Wait wait) {
   identity.version = kVersion;
-  if (identity == identity_) return;
-  const auto write = [file = path_ / kIdentityFile, text = text_of(identity)] { replace_file(file, text); };
+  if (identity != identity_) write(std::move(identity), wait);
+}
+
+void Folder::write(FolderIdentity identity, Wait wait) {
+  const auto replace = [file = path_ / kIdentityFile, text = text_of(identity)] { replace_file(file, text); };
   if (wait == Wait::kUnlessDiskHangs) {
-    timed_write_.run(text_of(identity), write);
+    timed_write_.run(text_of(identity), replace);
   } else {
     timed_write_.finish();
-    write();
+    replace();
   }
+  may_say_left_ = false;
   identity_ = std::move(identity);
 }
 
@@ -176,7 +180,14 @@ void Folder::set_application(std::string_view application, std::uint64_t lineage
 void Folder::set_left(bool left) {
   auto identity = identity_;
   identity.left = left;
-  save(std::move(identity), left ? Wait::kUnlessDiskHangs : Wait::kUntilWritten);
+  if (!left)
+    return may_say_left_ ? write(std::move(identity), Wait::kUnlessDiskHangs) : save(std::move(identity));
+  try {
+    save(std::move(identity), Wait::kUnlessDiskHangs);
+  } catch (const Error&) {
+    may_say_left_ = may_say_left_ || timed_write_.has_left_one_behind();
+    throw;
+  }
 }
 
 void Folder::set_leave_term(const LeaveTerm& term) {

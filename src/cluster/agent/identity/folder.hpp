@@ -92,12 +92,14 @@ class Folder {
   enum class Wait : std::uint8_t { kUntilWritten, kUnlessDiskHangs };
 
   void save(FolderIdentity identity, Wait wait = Wait::kUntilWritten);
+  void write(FolderIdentity identity, Wait wait);
 
   fs::path path_;
   bool is_hosts_;
   std::optional<Lock> lock_;
   FolderIdentity identity_;
   TimedWrite timed_write_;
+  bool may_say_left_ = false;  // The write of a leave was given up, and may have taken effect since.
 };
 
 /// A folder's device and inode, which a copy does not share.
