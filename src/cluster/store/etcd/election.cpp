@@ -22,6 +22,8 @@ constexpr auto kLonelyLook = 400ms;
 constexpr int kRoundTripsOfLook = 5;
 constexpr auto kRetryPause = 25ms;
 constexpr auto kLookPause = 100ms;
+/// etcd logs each connection that ends with no handshake.
+constexpr auto kPeerPortRest = 500ms;
 /// An election between healthy members takes less than this.
 constexpr milliseconds kTurn = 150ms;
 constexpr milliseconds kLongestTurn = 5s;
@@ -74,10 +76,8 @@ void Elector::run() {
 void Elector::stand_while_leaderless() {
   doubts_leader_ = false;
   Findings found = look();
-  if (leader_found_ && std::ranges::count(found, Role::kFollower, &Finding::role) == 0 && !can_read()) {
-    doubts_leader_ = true;
-    found = look();
-  }
+  doubts_leader_ = is_leader_cut_off(found);
+  if (doubts_leader_) found = look();
   auto waits_since = Clock::now();
   for (int tries = 0; const auto rank = rank_among(found); found = look()) {
     const auto turn =
@@ -93,15 +93,15 @@ void Elector::stand_while_leaderless() {
   }
 }
 
-bool Elector::can_read() {
+bool Elector::is_leader_cut_off(const Findings& found) {
+  const auto leader =
+      static_cast<Coordinator>(std::ranges::find(found, Role::kLeader, &Finding::role) - found.begin());
+  if (leader == kCoordinators || leader == self_ || Clock::now() < leader_trusted_until_) return false;
   look_began_ = Clock::now();
   look_lasts_ = kShortestLook + slack_;
-  try {
-    clients_[self_]->read(longest_look_);
-    return true;
-  } catch (const Unavailable&) {
-    return false;
-  }
+  if (!accepts_peers(leader)) return true;
+  leader_trusted_until_ = Clock::now() + kPeerPortRest;
+  return false;
 }
 
 // The kernel answers for a process that is starved or waits for its disk, so only a cut fails this.

@@ -51,7 +51,7 @@ class Elector {
 
   void run();
   void stand_while_leaderless();
-  bool can_read();
+  bool is_leader_cut_off(const Findings& found);
   [[nodiscard]] bool accepts_peers(Coordinator member) const;
   Findings look();
   Finding examine(Coordinator member);
@@ -69,10 +69,11 @@ class Elector {
   Alarm alarm_;
   std::array<std::unique_ptr<Client>, kCoordinators> clients_;
   Electorate last_electorate_;  // This member's, in the look before.
+  Clock::time_point leader_trusted_until_;
 
   // Of the look that is under way, which has a thread for each member.
   Clock::time_point look_began_;
-  bool doubts_leader_ = false;         // A member says that it leads, and yet this one cannot read.
+  bool doubts_leader_ = false;         // A member says that it leads, and yet took no connection.
   std::chrono::milliseconds slack_{};  // Added to its times, for this machine's own slowness.
   std::chrono::milliseconds longest_look_{};
   std::atomic<Clock::duration> look_lasts_{};
