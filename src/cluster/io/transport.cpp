@@ -26,6 +26,7 @@ constexpr int kUnixBufferBytes = 4 << 20;
 constexpr std::size_t kMaxConnectionsOfLink = 3;
 constexpr std::size_t kMaxStrangers = 2048;
 constexpr auto kGreetingTimeout = 10s;
+constexpr auto kLongestHandshake = 6s;
 constexpr auto kSweepPeriod = 1s;
 // It counts for the link and again for the name, and a silent host must still be named within 2 s.
 constexpr auto kMostForStarvedHost = 200ms;
@@ -174,11 +175,17 @@ void Transport::flush() {
 }
 
 // A handshake that advances is slow, not stuck. Beginning it again would add to the load that slows it.
+// So is one with a starved peer, which can say so only afterwards. Each that is given up earns the next more
+// time.
 void Transport::reset(MemberId member) {
   links_[member].waiting.clear();
   const auto now = Clock::now();
   for (const auto& connection : std::vector(links_[member].connections)) {
-    if (now >= peers_.at(connection.get()).spared_until) drop(*connection, {});
+    const Peer& peer = peers_.at(connection.get());
+    if (now < peer.spared_until) continue;
+    if (!peer.greeted)
+      links_[member].handshake_time = std::min<Clock::duration>(3 * (now - peer.opened), kLongestHandshake);
+    drop(*connection, {});
   }
 }
 
@@ -313,7 +320,8 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                                                .socket = descriptor};
   if (dialled) {
     slowness_.note_round_trip(*dialled, round_trip);
-    peer.spared_until = peer.opened + slowness_.handshake_allowance(*dialled);
+    peer.spared_until = peer.opened + std::max<Clock::duration>(slowness_.handshake_allowance(*dialled),
+                                                                links_[*dialled].handshake_time);
   }
   strangers_.push_back(connection);
   connection->start({.frame = [this, &peer](Connection&, Frame frame) { receive(peer, frame); },
@@ -404,6 +412,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   directory_.note_hearsay(from);
   if (from.id < coordinators_) shut_out_.clear();
   slowness_.note_round_trip(from.id, round_trip_of(peer.socket));
+  links_[from.id].handshake_time = {};
   // The first answer may take as long as the handshake did.
   peer.spared_until = Clock::now() + std::min<Clock::duration>(Clock::now() - peer.opened,
                                                                kDialTimeout + slowness_.allowance(from.id));

@@ -102,6 +102,7 @@ class Transport {
     /// What the member's name resolved to, less those that have failed since. The last is dialled.
     std::vector<asio::ip::tcp::endpoint> endpoints;
     Clock::time_point dialled{};
+    Clock::duration handshake_time{};        ///< reset() spares the next handshake for this long.
     bool used = false;                       // Since the last check for idle links.
     std::string waiting;                     // Frames for the connection being dialled.
     std::optional<std::string> listed_home;  // What the machine at the listed address calls its address.

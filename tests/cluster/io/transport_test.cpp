@@ -109,6 +109,22 @@ TEST_F(Links, CarryMessagesOfEverySizeInOrderBothWays) {
   EXPECT_THAT(first.received, ElementsAre("back"));
 }
 
+TEST_F(Links, ReachAStarvedPeerThoughTheyAreResetBetweenItsTurns) {
+  asio::io_context starved_io;
+  bool received = false;
+  Transport starved(
+      starved_io, config_, 0, log_,
+      {.receive = [&](MemberIndex, const Frame&) { received = true; }, .unreachable = [](MemberIndex) {}});
+  auto& caller = open(1, config_);
+  for (int turn = 0; turn < 60 && !received; ++turn) {
+    caller.transport.reset(0);
+    caller.transport.send(0, Channel::kProtocol, "anyone there?");
+    io_.run_for(200ms);
+    starved_io.poll();
+  }
+  EXPECT_TRUE(received);
+}
+
 TEST_F(Links, SendALongMessageInSlicesWithoutCopyingIt) {
   auto& first = open(0, config_);
   auto& second = open(1, config_);

@@ -106,7 +106,7 @@ class CoordinatorMachine final : public Coordinator {
         quiet_since_ -= patience();
       } else if (store_.writing_for(now) > 2 * timeout) {
         step_down("the store does not take writes", now);
-      } else if (root_ && root_->outdone_for(now) > tolerance(now)) {
+      } else if (root_ && root_->outdone_for(now) > tolerance(now) + 2 * driver_.allowance(self_)) {
         outdone_tolerance_ = std::min(2 * tolerance(now), kLongestTolerance);
         outdone_at_ = now;
         step_down("a standby reaches more hosts", now);
