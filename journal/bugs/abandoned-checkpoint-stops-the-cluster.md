@@ -8,8 +8,8 @@ coordinators waited for the operator, moving that folder away did not help, and 
 **Cause.** A coordinator restores its checkpoint at once. That replica then counted as a copy of lost changes, and was announced to members that
 were waiting for a root.
 
-**Fix.** A replica that holds only its own checkpoint speaks to no root until its etcd serves. If etcd's folder was abandoned on the way, a root first
-judges the checkpoints, and those of another history are set aside. Such a replica is forgotten once its checkpoint has gone. A coordinator announces
+**Fix.** A replica that holds only its own checkpoint speaks to no root until its etcd serves. If etcd's folder was abandoned on the way, all its
+checkpoints are first set aside. Such a replica is forgotten once its checkpoint has gone. A coordinator announces
 no checkpoint until its etcd serves.
 
 **Test.** `tests/cases/store/abandoned-checkpoint-stops-the-cluster`.

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "cluster/files/abandoned_log.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -43,7 +45,7 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
       unconfirmed_(domain, resume) {
   if (context.is_coordinator()) {
     membership_.finish_leaving();  // No grace period waits for a coordinator, so it admits no reader.
-    recover();
+    given_up_.emplace(context, folder.path(), replica_.shelf(), [this] { recover(); });
     return;
   }
   if (const auto why = prover_.own().doubt_of_reboots())
@@ -60,21 +62,22 @@ HostRole::HostRole(Context& context, Domain& domain, Replica& replica, ResumeSta
 
 HostRole::~HostRole() = default;
 
+// A replica that the log has confirmed goes on following it.
 void HostRole::recover() {
-  given_up_.emplace(context_, folder_.path(), replica_.shelf(), [this] {
-    applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
-      doubts_disk_ = unconfirmed_.holds() && resume_.restoring == 0;
-      start(checkpoint.value_or(protocol::LogPoint{}));
-    });
+  if (std::exchange(doubts_disk_, false)) host_.reset();
+  recovering_ = true;
+  applier_.recover([this](std::optional<protocol::LogPoint> checkpoint) {
+    recovering_ = false;
+    if (host_) return;
+    doubts_disk_ = unconfirmed_.holds() && resume_.restoring == 0;
+    start(checkpoint.value_or(protocol::LogPoint{}));
   });
 }
 
-// Before etcd serves from a disk whose log it has abandoned, it leaves the mark that has the checkpoints
-// judged.
-void HostRole::heed_store() {
+// A new session asks the root at once.
+void HostRole::end_doubt() {
   doubts_disk_ = false;
-  host_.reset();
-  has_given_up_lost_changes(folder_.path()) ? recover() : start(context_.checkpoint);
+  start(context_.checkpoint);
 }
 
 void HostRole::send(const protocol::Address& to, protocol::Frame frame) {
@@ -150,7 +153,7 @@ void HostRole::unreachable(MemberIndex peer) {
 }
 
 protocol::Time HostRole::poll() {
-  if (doubts_disk_ && context_.stored_head) heed_store();
+  if (doubts_disk_ && context_.stored_head && !has_abandoned_log(folder_.path())) end_doubt();
   gateway_.submissions().poll();
   note_application();
   replica_.poll(host_.get());
@@ -195,16 +198,15 @@ void HostRole::tick() {
 void HostRole::look_at_files() {
   looked_at_files_ = now();
   segment_.look();
+  if (host_ && !recovering_ && context_.stored_head && has_abandoned_log(folder_.path())) recover();
   try {
     const auto* ledger = host_ ? host_->ledger() : nullptr;
     if (ledger != nullptr && ledger->application() == context_.application)
       folder_.set_application(context_.application, ledger->lineage().value);
-    // A replica that the log has confirmed speaks for itself, whatever has become of etcd's folder.
-    if (context_.is_coordinator() && host_ && !doubts_disk_) keep_later_changes(folder_.path());
     // The domain's word decides. The folder may be an earlier release's, or put back from a copy.
     if (!context_.is_coordinator() && membership_.state() != State::leaving)
       folder_.set_left(membership_.state() == State::left);
-  } catch (const std::runtime_error&) {
+  } catch (const Error&) {
     // The write is tried again. Until then the domain and the log refuse another application.
   }
   struct stat file {};

@@ -72,7 +72,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void warn(std::string_view text) override;
 
   void recover();
-  void heed_store();
+  void end_doubt();
   void start(const protocol::LogPoint& checkpoint);
   void end_incarnation();
   void finish_leaving();
@@ -124,6 +124,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   PendingHandlers pending_handlers_;
   LoggedSettings settings_{context_, resume_, [this] { return host_.get(); }};
   UnconfirmedReplica unconfirmed_;
+  bool recovering_ = false;
   bool doubts_disk_ =
       false;  // The replica is unconfirmed, and etcd has yet to take this disk for one of its log.
   std::optional<GivenUpChanges> given_up_;  // On a coordinator.

@@ -141,6 +141,11 @@ void CheckpointShelf::abandon(protocol::Position position) {
   held_.erase(position);
 }
 
+void CheckpointShelf::abandon_all() {
+  const std::lock_guard names_lock(names_mutex_);
+  for (const protocol::Position position : list()) abandon(position);
+}
+
 void CheckpointShelf::open_one(protocol::Position position) {
   const std::vector<Held> newer = held();
   if (std::ranges::any_of(newer,

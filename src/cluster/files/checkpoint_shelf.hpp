@@ -78,6 +78,7 @@ class CheckpointShelf {
   /// Before open(): gives a checkpoint of a history that was given up a name that is never read. Throws
   /// Error.
   void abandon(protocol::Position position);
+  void abandon_all();
   /// Gives a flushed checkpoint its name, and drops those that are no longer needed. Throws Error.
   void add(const CheckpointFile& checkpoint, const LastLoads& last_loads);
   /// Keeps these rollback images, and what arrives of them, until the next add() or the next such call.

@@ -5,6 +5,7 @@
 #include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/agent/apply/unconfirmed_replica.hpp"
 #include "cluster/agent/identity/membership.hpp"
+#include "cluster/files/abandoned_log.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -324,6 +325,7 @@ void Applier::recover(Finished finished) {
     std::exception_ptr foreign;
     // After a failure the replica follows the log from where it is, and asks again if that is too far back.
     attempt("restore a checkpoint", [&] {
+      set_aside_checkpoints_of_abandoned_log(context_.config.directory_of(context_.self), files_.shelf);
       try {
         newest = checkpoints_.newest_whole();
       } catch (const ForeignCheckpoint&) {

@@ -13,8 +13,7 @@ class UnconfirmedReplica {
 
   /// To be called before the coordinator's own checkpoint at `point` is restored.
   void note_restore(const protocol::LogPoint& point) const {
-    if (resume_.point().batches == 0 || holds())
-      *reinterpret_cast<Hash*>(domain_.region(kRegion, sizeof(Hash)).data()) = point.hash;
+    *reinterpret_cast<Hash*>(domain_.region(kRegion, sizeof(Hash)).data()) = point.hash;
   }
 
   [[nodiscard]] bool holds() const {

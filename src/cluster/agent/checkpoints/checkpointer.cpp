@@ -2,6 +2,7 @@
 
 #include <asio/post.hpp>
 
+#include "cluster/files/abandoned_log.hpp"
 #include "cluster/files/wire.hpp"
 
 namespace gracetree::cluster {
@@ -30,10 +31,17 @@ protocol::CheckpointerNews Checkpointer::news() const {
 
 CheckpointerState Checkpointer::state(protocol::Position needed) {
   CheckpointerState state = inventory_.state(needed);
+  if (!is_disk_known() || refuses_log_) state.offer.reset();
   state.news = news();
   state.failing = !applier_.trouble().failure.empty();
   policy_.note_need(needed);
   return state;
+}
+
+bool Checkpointer::is_disk_known() {
+  disk_known_ = disk_known_ || context_.config.coordinator_count() == 1 ||
+                (context_.stored_head && !has_abandoned_log(context_.config.directory_of(context_.self)));
+  return disk_known_;
 }
 
 void Checkpointer::poll(protocol::Host* host) {
@@ -61,8 +69,9 @@ void Checkpointer::tick(protocol::Host* host) {
   has_news_ = false;
   looked_at_ = applier_.holding().point.offset;
   const protocol::Ledger* ledger = host != nullptr ? host->ledger() : nullptr;
+  refuses_log_ = host != nullptr && !host->status().problem.empty();
   // A batch is applied only if it extends the replica's own history.
-  follows_ = ledger != nullptr && host->status().problem.empty() &&
+  follows_ = ledger != nullptr && !refuses_log_ && is_disk_known() &&
              (applier_.marks().batches > 0 || ledger->point() == applier_.holding().point);
   inventory_.tick(follows_);
   poll(host);

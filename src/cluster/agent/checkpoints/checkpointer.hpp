@@ -30,6 +30,8 @@ class Checkpointer {
   [[nodiscard]] bool has_caught_up() const { return caught_up_ || inventory_.lack().empty(); }
 
  private:
+  /// Whether the checkpoints on the disk are of the log: see abandoned_log.hpp.
+  bool is_disk_known();
   [[nodiscard]] protocol::CheckpointerNews news() const;
   CheckpointerState state(protocol::Position needed);
   void ask_others();
@@ -50,6 +52,8 @@ class Checkpointer {
   protocol::StoredFiles reported_;
   std::uint64_t looked_at_ = 0;  // The replica's offset in the log at the last tick.
   bool has_news_ = false;        // Of a checkpoint, since then.
+  bool disk_known_ = false;
+  bool refuses_log_ = false;
   bool follows_ = false;
   bool writing_ = false;
   bool copying_ = false;

@@ -2,7 +2,6 @@
 
 #include "cluster/agent/checkpoints/log_check.hpp"
 #include "cluster/agent/context.hpp"
-#include "cluster/files/set_aside_files.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -50,7 +49,7 @@ void GivenUpChanges::ask() {
           const auto verdicts = log_verdicts(nlohmann::json::parse(reply.value_or("null"), nullptr, false));
           try {
             if (verdicts.size() == points_.size()) return settle(verdicts);
-          } catch (const std::runtime_error& error) {
+          } catch (const Error& error) {
             problem_ = error.what();
           }
           if (--unanswered_ > 0) return;
@@ -64,9 +63,7 @@ void GivenUpChanges::ask() {
 
 void GivenUpChanges::settle(const std::vector<std::optional<bool>>& verdicts) {
   for (std::size_t i = 0; i < verdicts.size(); ++i) {
-    if (verdicts[i] != false) continue;
-    keep_files_of_set_aside_logs(mark_.parent_path());
-    shelf_.abandon(points_[i].position);
+    if (verdicts[i] == false) shelf_.abandon(points_[i].position);
   }
   keep_later_changes(mark_.parent_path());
   problem_.clear();

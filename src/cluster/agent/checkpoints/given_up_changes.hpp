@@ -4,8 +4,6 @@
 // So that command leaves a mark in the folder. An agent that finds the mark neither restores nor offers a
 // checkpoint until a root has judged them. It sets aside only those that the root knows to be of another
 // history. A host that finds the mark sets aside a cache that the log does not extend.
-//
-// A coordinator also leaves the mark when it abandons its folder of etcd for the history of the other two.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -17,7 +15,7 @@ namespace gracetree::cluster {
 
 struct Context;
 
-/// Leaves the mark.
+/// Leaves the mark, for a member whose agent is stopped.
 void give_up_lost_changes(const fs::path& folder);
 bool has_given_up_lost_changes(const fs::path& folder);
 /// Removes the mark.

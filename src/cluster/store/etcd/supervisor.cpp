@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/agent/checkpoints/given_up_changes.hpp"
+#include "cluster/files/abandoned_log.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/store/etcd/database_file.hpp"
 #include "cluster/store/etcd/redial.hpp"
@@ -359,7 +359,7 @@ ActionResult Supervisor::perform(const Action& action) {
         disk_.record(action.generation, action.end, action.ancestry);
         break;
       case Kind::kAbandon:
-        give_up_lost_changes(config_.directory_of(self_));
+        note_abandoned_log(config_.directory_of(self_));
         disk_.abandon();
         break;
       case Kind::kStartAlone:
