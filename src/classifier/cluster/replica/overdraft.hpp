@@ -14,6 +14,11 @@ inline std::uint64_t allow_overdraft(const Domain& domain, std::uint64_t bytes) 
   return host::Attachment::of(domain).tracker.heap.allow_overdraft(bytes);
 }
 
+inline bool has_overdraft(const Domain& domain) {
+  const host::Tracker& tracker = host::Attachment::of(domain).tracker;
+  return tracker.heap.capacity() < tracker.segment.heap.size();
+}
+
 inline void open_overdraft(const Domain& domain) { allow_overdraft(domain, host::MemoryLimits().room() / 2); }
 
 // A small load counts on a quarter of the heap being at least the smallest table. A lesser heap always

@@ -92,7 +92,7 @@ void TableReplica::end_batch() {
 
 void TableReplica::release(Position through) {
   store_->release(through);
-  close_overdraft(commons_.domain);
+  if (!commons_.build_overdraws) close_overdraft(commons_.domain);
   commons_.counters.tend();
 }
 

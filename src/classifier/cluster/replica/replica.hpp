@@ -31,8 +31,9 @@ struct Commons {
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
-  cluster::Position reclaimed{};  // of the last record that needed heap
-  cluster::Position short_at{};   // the last record that found the heap full
+  std::atomic<bool> build_overdraws = false;  // The staging thread writes it.
+  cluster::Position reclaimed{};              // of the last record that needed heap
+  cluster::Position short_at{};               // the last record that found the heap full
 };
 
 // The calls are as in cluster::Replica.

@@ -109,8 +109,14 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       stage->rules->abandon();
       return cluster::Readiness::kReady;
     }
+    std::shared_ptr<void> overdrawing;
+    const auto overdraw = [&] {
+      overdrawing = {nullptr, [this](void* /*unused*/) { commons_.build_overdraws = false; }};
+      commons_.build_overdraws = true;
+      open_overdraft(commons_.domain);
+    };
     const LoadContext context{conditions.value_or(Conditions{}).retired_reserve.value_or(0), std::move(stop),
-                              is_next, [this] { commons_.pack_tables(id_); }};
+                              is_next, [this] { commons_.pack_tables(id_); }, overdraw};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;

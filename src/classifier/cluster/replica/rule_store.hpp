@@ -44,6 +44,7 @@ struct LoadContext {
   std::stop_token stop;
   std::function<bool()> is_next;  // as in cluster::StagedFile
   std::function<void()> pack_tables = {};
+  std::function<void()> overdraw = {};  // If set, opens the overdraft until the build ends.
 };
 
 // Which of a table's sizes of block are gathered at the bottom of the heap.

@@ -3,6 +3,7 @@
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/lookup/packer.hpp"
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/counters/keeper.hpp"
 #include "classifier/forest/compiler.hpp"
@@ -65,14 +66,19 @@ bool HeapRoom::surely_fits(std::uint64_t next) const {
          counters.heap_bytes;
 }
 
+std::uint64_t HeapRoom::bytes_of_old_tables() const {
+  return std::max(old_tables_.held_bytes(table_.domain()), held_room_.bytes_now(table_.domain()));
+}
+
+bool HeapRoom::has_room(std::uint64_t more) const {
+  return bytes_of_old_tables() + shared_.footprint(table_.totals()) + bytes_beside() + more <=
+         smallest_heap(table_.domain());
+}
+
 void HeapRoom::await_old_tables(std::uint64_t next, const LoadContext& load) {
-  const std::uint64_t heap = smallest_heap(table_.domain());
-  const std::uint64_t needed = next + load.retired_reserve + bytes_beside();
   for (const auto deadline = std::chrono::steady_clock::now() + 10s;
        !load.stop.stop_requested() && !load.is_next(); host::sleep_for(5ms)) {
-    const std::uint64_t held =
-        std::max(old_tables_.held_bytes(table_.domain()), held_room_.bytes_now(table_.domain()));
-    if (held == 0 || held + shared_.footprint(table_.totals()) + needed <= heap) return;
+    if (bytes_of_old_tables() == 0 || has_room(next + load.retired_reserve)) return;
     if (std::chrono::steady_clock::now() > deadline)
       throw Error(
           "earlier tables take its room until they are freed; `gracetree status` says who holds frees");
@@ -114,8 +120,14 @@ void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
 
 void HeapRoom::make_for_load(std::uint64_t next, const LoadContext& load) {
   await_old_tables(next, load);
+  const Domain& domain = table_.domain();
+  const Counters heap = domain.counters();
+  const bool overdraws = load.overdraw && has_overdraft(domain) &&
+                         heap.heap_used_bytes + next > heap.heap_bytes && has_room(next);
+  if (overdraws && domain.barrier(kShortWait) != Status::ok) return load.overdraw();
   await(next, load);
   pack_for(next, load);
+  if (overdraws) load.overdraw();
 }
 
 void HeapRoom::note_switch(std::uint64_t gate) {

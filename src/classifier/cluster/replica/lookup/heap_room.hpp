@@ -38,6 +38,9 @@ class HeapRoom {
  private:
   // Of the regions and the other tables.
   std::uint64_t bytes_beside() const;
+  std::uint64_t bytes_of_old_tables() const;
+  // By the log's figures, and in every member's heap.
+  bool has_room(std::uint64_t more) const;
   // Old tables are outside the cap, and must not take the bytes that are set aside for the changes that will
   // be accepted while frees are held. The log does not know of them, so the load is refused here.
   void await_old_tables(std::uint64_t next, const LoadContext& load);
