@@ -9,14 +9,15 @@ the old table is freed. Replacements can spread rules over more spans than they 
 A member mends the last two by moving rules and dropping the forms, which takes a grace period.
 
 **Fix.** A replaced table counts as [held room](deleted-tables-fill-the-heap-behind-a-stall.md), and what that takes past the room comes off the cap.
-For the rest, a member's domain has an overdraft: as much address space again as its heap, which allocations leave alone. A record that finds the heap full twice
-has the tables packed, and may then use it until frees next flow. So may a load that can no longer be refused. What the log accepts during one hold fits in an empty heap, and so in the overdraft.
+For the rest, a member's domain has an overdraft: [more address space](overdraft-bars-a-client-under-ulimit.md), which allocations leave alone. A record that finds the heap full twice
+has the tables packed, and may then use it until frees next flow. So may a load that can no longer be refused. What the log accepts during one hold fits in an empty heap, and so in the overdraft of one of up to 1 GiB.
+A larger heap's overdraft holds the cap, but may not hold new indexes and tables as well.
 
 **Test.** The cases `change-waits-for-held-frees-near-the-room`, `scattered-rules-make-a-change-wait` and `small-heaps-forest-makes-a-change-wait`.
 
 **On the way.** [room.md](../room.md) has why a true bound on spreading leaves no room. Packing early loses the race with a stall that follows another at once.
 A heap that is simply larger is spread over in the same way.
 
-**Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment has twice the length, all of it a hole. During such a hold a host takes
+**Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment is longer by a hole. During such a hold a host takes
 more memory than `heap_bytes`, but at most half of what its control group has free. A domain that is kept from an earlier release has no overdraft until it is made anew,
 nor has one that is made under `ulimit -v` or `-f`.

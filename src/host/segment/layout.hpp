@@ -223,8 +223,8 @@ struct Shape {
   std::uint32_t processors;
   std::uint32_t cores;
   std::uint16_t fanout;
-  // 1 if the domain was made for a cluster's member, whose cap can rise to a quarter of its heap. Since
-  // version 5.
+  // 1 if the domain was made for a cluster's member, whose cap can rise to a quarter of its heap, and 1
+  // more for each whole quarter that `spans` has as an overdraft. Since version 5.
   std::uint16_t cap_may_rise;
   BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
 };

@@ -50,9 +50,9 @@ bool is_unlimited(int resource) {
 std::uint32_t overdraft_spans(const Options& options, std::uint32_t spans) {
   constexpr std::uint32_t kMostSpans = kMaxHeapBytes / kSpanBytes;
   const bool is_members = options.membership.state != Membership::State::standalone;
-  return is_members && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_FSIZE)
-             ? std::min(spans, kMostSpans - spans)
-             : 0;
+  if (!is_members || !is_unlimited(RLIMIT_AS) || !is_unlimited(RLIMIT_FSIZE)) return 0;
+  constexpr std::uint32_t kMostDoubled = (1 << 30) / kSpanBytes;
+  return std::min(std::max(std::min(spans, kMostDoubled), (spans + 3) / 4), kMostSpans - spans);
 }
 
 [[noreturn]] void throw_unmapped(std::size_t bytes) {
@@ -207,6 +207,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   const std::vector<unsigned> cores = is_placed ? cores_in_topology_order() : cores_in_cheap_order();
   Shape shape = shape_for(options, path.empty(), cores.size());
   const std::uint32_t overdraft = overdraft_spans(options, shape.spans);
+  if (overdraft != 0) shape.cap_may_rise = static_cast<std::uint16_t>(1 + 4 * overdraft / shape.spans);
   shape.spans += overdraft;
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
@@ -245,8 +246,8 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   };
   const std::size_t actor_count = actors_in(shape);
   const std::size_t heap_bytes = std::size_t{shape.spans} * kSpanBytes;
-  const std::size_t most_retired =
-      std::clamp<std::size_t>(shape.retired_limit, shape.cap_may_rise != 0 ? heap_bytes / 4 : 0, heap_bytes);
+  const std::size_t most_retired = std::clamp<std::size_t>(
+      shape.retired_limit, shape.cap_may_rise != 0 ? heap_bytes / (3U + shape.cap_may_rise) : 0, heap_bytes);
   const std::size_t queue_count = shape.spans == 0 ? kReadyQueues + 1
                                                    : (kQueuesPerActor + 1) * actor_count +
                                                          most_retired / kClasses[0].bytes / kQueueEntries;

@@ -1,6 +1,6 @@
 // What the log accepts while frees are held fits in an empty heap. A member's own may be taken up by
 // scattered rules and dropped compiled forms, whose spans come back only once frees flow. So until then a
-// record that finds the heap full may use the overdraft, which is as large as the heap.
+// record that finds the heap full may use the overdraft.
 #pragma once
 
 #include "classifier/cluster/replica/room.hpp"
