@@ -5,7 +5,7 @@
 **Symptom.** A destructor waits 25 s for a thread, and pending deleters run meanwhile. They could use an object that has been destroyed.
 
 **Cause.** From outside, that wait is the same as a wait for the deleters beside an unrelated thread, which would never end. After 2 s, so is a lone thread's poll
-that only a signal, another process, a counter off the stack or a clock that leaves no trace will end.
+that only a signal, another process, a counter off the stack or a clock that leaves no trace will end. A loop that computes in registers alone counts as a spinning wait.
 
 **Fix.** None can be exact, since it would have to decide whether a program halts. Call `barrier()` before `main` returns.
 
