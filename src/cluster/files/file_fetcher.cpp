@@ -97,6 +97,10 @@ class FileFetcher::Download {
       if (try_source(after, 0ms)) return;
     }
     // A host may have the only sound copy of a chunk.
+    try_next_host();
+  }
+
+  void try_next_host() {
     if (const auto hosts = context_.directory().hosts(); !hosts.empty())
       try_source(hosts[rounds_++ % hosts.size()].id, 0ms);
   }
@@ -111,7 +115,8 @@ class FileFetcher::Download {
     if (Clock::now() - began_ < kCoordinatorsHeadStart) return;
     if (const MemberId parent = owner_.parent_; parent >= coordinators && try_source(parent, kHostWait))
       return;
-    if (const auto origin = owner_.origin_of(id_)) try_source(*origin, 0ms);
+    if (const auto origin = owner_.origin_of(id_); origin && try_source(*origin, 0ms)) return;
+    if (is_cut_off_) try_next_host();  // The parent's disk may hang.
   }
 
   bool try_tree(MemberIndex coordinator) {
