@@ -16,7 +16,7 @@ import shlex
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -144,6 +144,9 @@ class Route:
     matches: list[str]
     wider: list[Json]  # The forms that it may still take, each wider than the last.
 
+    def around(self) -> Iterator[Network]:
+        return map(self.destination.supernet, range(self.destination.prefixlen + 1))
+
     def give_way(self, why: object) -> None:
         print(f"{'widened' if self.wider else 'left out'} {self.name}: {why}", file=sys.stderr)
         self.matches = []
@@ -188,10 +191,9 @@ def rules_of(routes: list[Route]) -> list[str]:
     discarded: set[Network] = set()
     rules = []
     for route in reversed(routes):
-        around = map(route.destination.supernet, range(route.destination.prefixlen + 1))
         if route.fate == "discard" and route.matches:
             discarded.add(route.destination)
-        if route.fate in ("discard", "accept") or (route.fate == "other" and not discarded.isdisjoint(around)):
+        if route.fate in ("discard", "accept") or (route.fate == "other" and not discarded.isdisjoint(route.around())):
             rules += [f"{match} action {0 if route.fate == 'discard' else 1}" for match in reversed(route.matches)]
     return rules[::-1]
 
@@ -218,6 +220,18 @@ def read_routes(gobgp: list[str]) -> list[Json]:
 def mark_of(rule: str) -> str:
     """A comment by which the rule is known again, since a list may spell it differently."""
     return f'comment "{hashlib.blake2s(rule.encode(), digest_size=6).hexdigest()}"'
+
+
+def safe_routes(routes: list[Route], marks: set[str]) -> list[Route]:
+    """Leaves out each discard that could take the packets of an earlier route whose rules are not all marked."""
+    exposed: set[Network] = set()
+    safe = []
+    for route in routes:
+        if route.fate in ("accept", "other") and not marks.issuperset(mark_of(f"{match} action 1") for match in route.matches):
+            exposed.update(route.around())
+        if route.fate != "discard" or route.destination not in exposed:
+            safe.append(route)
+    return safe
 
 
 class Mirror:
@@ -254,10 +268,12 @@ class Mirror:
         self.renewed_at = time.monotonic()
         return self.edit([f"replace {number} expires-in {self.life}s" for number in self.loaded])
 
-    def keep_only(self, rules: list[str]) -> None:
+    def keep_only(self, routes: list[Route]) -> None:
         """Until a load is taken, renews those of the table's rules that routes still give, and deletes the others."""
-        listing, marks = self.table.list_rules(), set(map(mark_of, rules))
-        stands = {int(line.split()[0]): line[line.rfind("comment"):] in marks for line in listing.rules}
+        listing = self.table.list_rules()
+        marks = {int(line.split()[0]): line[line.rfind("comment"):] for line in listing.rules}
+        wanted = set(map(mark_of, rules_of(safe_routes(routes, set(marks.values())))))
+        stands = {number: mark in wanted for number, mark in marks.items()}
         self.loaded, self.revision = dict.fromkeys(filter(stands.get, stands), ""), listing.revision
         if not self.edit([f"delete {number}" for number in stands if not stands[number]]) and not self.loaded:
             self.revision = None
@@ -297,7 +313,7 @@ class Mirror:
             self.store(rules_of(list(self.known.values())))
         except gracetree.Unavailable:
             with contextlib.suppress(gracetree.Error):
-                self.keep_only(rules_of([new.get(key) or self.known[key] for key in keyed]))
+                self.keep_only([new.get(key) or self.known[key] for key in keyed])
             raise
 
 

@@ -1,13 +1,13 @@
-# The FlowSpec example discards traffic that a route has accepted all along (open)
+# The FlowSpec example discarded what its routes accept, while loads were refused
 
-**Found by** a tester of the fixes.
+**Found by** a tester of fixes.
 
-**Symptom.** While loads have no room, an accepting route inside a discarding one is replaced by a wider one. Its traffic is discarded until a load is taken.
+**Symptom.** An accepting route was widened. Its old rule was deleted, the new one had no room, and the discard around it was renewed.
 
-**Cause.** `keep_only` deletes the old accepting rule, cannot add the new one, and renews the discarding rule.
+**Cause.** Each rule was kept or deleted on its own.
 
-**Fix.** None yet. It should keep a discarding rule only if every accepting rule that precedes and overlaps it is in the table.
+**Fix.** While a route that lets packets pass lacks a rule, each later discard whose destination holds its own is deleted.
 
-**Test.** `tests/cases/classifier/flowspec-discards-what-both-routes-accept`, marked as open.
+**Test.** The case of this name, which failed before.
 
-**Cost.** None.
+**Cost.** Those discards stop until a load is taken.
