@@ -6,8 +6,8 @@
 
 **Cause.** The inner quote ended the comment, so the `#` began a remark.
 
-**Fix.** A remark that is joined to a closing quote, and holds another, is refused.
+**Fix.** A remark that follows a closing quote, and holds another, is refused unless its `#` has a space on each side.
 
 **Test.** `tests/cases/classifier/hash-in-an-unquoted-comment-cuts-the-rule`, whose nested forms failed before.
 
-**Cost.** Such a remark needs a space before its `#`.
+**Cost.** Such a remark needs those spaces.

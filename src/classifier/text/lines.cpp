@@ -45,6 +45,13 @@ bool has_bare_note(std::string_view text) {
   return false;
 }
 
+// As in `comment "see "#7" too"`. A # with a space on each side always begins a remark.
+bool is_between_quotes(std::string_view before, std::string_view remark) {
+  const bool follows_quote = before.substr(0, before.find_last_not_of(" \t") + 1).ends_with('"');
+  return follows_quote && remark.find('"') != std::string_view::npos &&
+         (before.ends_with('"') || !remark.starts_with("# "));
+}
+
 bool is_pipe_or_socket(int descriptor, const std::string& name) {
   struct stat status {};
   if (fstat(descriptor, &status) != 0)
@@ -132,7 +139,7 @@ std::optional<std::string_view> Records::next_line() {
   if (!comment_.empty() && has_bare_note(text_))
     throw InputError(
         R"(this # may be part of the rule's comment; put that in double quotes, as in comment "#7")");
-  if (text_.ends_with('"') && comment_.find('"') != std::string_view::npos)
+  if (!comment_.empty() && is_between_quotes(text_, comment_))
     throw InputError(
         R"(this # may be part of the rule's comment; within double quotes, write a quote as \")");
   if (text_.find_first_not_of(" \t") == std::string_view::npos) {
