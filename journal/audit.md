@@ -420,3 +420,15 @@ These remain:
 - "In turn" and "take turns" are still used as plain English.
 - `ThreadState` has seven bools, and etcd's restart has a cluster too. `CheckpointerNews` has four, which are its wire format.
 - `src/classifier` has no `ensure`.
+
+## On the fixes of 0.7.0
+
+The audit ran on 54b21f00 with seed 343585, at a load of 100 to 250 on 32 cores, so its deadlines say nothing. 145 of 167 runs and planted bugs passed, as did the 8 upgrades and the 11 long suites that were run.
+
+| Failures | Cause |
+|---|---|
+| Both `transactions` runs, and one of their planted bugs | [A bug](bugs/wrapped-replica-cannot-roll-back.md), now fixed |
+| `operators-one-host` | The only host's watchers were behind when it lost power. They were rightly told that their revision was too old, and the judge then lacked those changes |
+| `overload-starved` | A coordinator did not serve within 60 s |
+| `cluster-torrent` | Deadlines, and one host's memory grew by 19 MB |
+| 16 other runs | Deadlines, and the refusals and reports that follow from delays |

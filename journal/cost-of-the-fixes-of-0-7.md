@@ -59,6 +59,26 @@ A third series timed b4496c3f. The waits were 9.8, 1.8 and 6.1 s, and 7.1, 1.1 a
 | | A flood, M changes/s | 1.20, 1.21, 1.04 | 1.14, 1.14, 0.79 |
 | | 100 changes of 0.8 MB, s | 1.84, 1.75, 2.00 | 1.80, 1.97, 2.70 |
 
+A fourth series timed dc1477ca. The waits were 2.3, 2.4 and 7.5 s, and 18.1, 1.8 and 2.1 s. Beside edits, lookups in fw1_10k were slower in every run, by about two fifths, and those in the nested set by a fifth.
+The cause is not known. `rcu_retire` was slower by about a third, and remote lookups by over a quarter.
+
+| Path | Figure | 0.6.0 | dc1477ca |
+|---|---|---|---|
+| Durable job | p50 until in force, ms | 2.3, 2.5, 3.3 | 6.4, 2.5, 2.4 |
+| | p99 | 8.4, 7.1, 14.9 | 22.3, 6.8, 8.5 |
+| fw1_10k | M lookups/s | 40.0, 37.1, 40.1 | 38.6, 39.9, 39.4 |
+| | The same, beside edits | 34.5, 36.6, 37.1 | 24.4, 20.6, 21.7 |
+| nested:10000 | The same, beside edits | 3.8, 3.7, 3.7 | 2.8, 3.4, 2.8 |
+| `rcu_retire` | ns | 101, 133, 162 | 190, 158, 193 |
+| qsbr | A deferred free, ns | 113, 102, 104 | 108, 188, 179 |
+| DPDK, in a plain loop | Offline and online, ns | 17.3, 20.3, 16.2 | 15.3, 20.0, 27.5 |
+| | Start and check, ns | 40.2, 32.9, 27.5 | 35.4, 37.1, 54.7 |
+| Remote | A million lookups, s | 1.08, 1.21, 0.98 | 1.51, 1.41, 1.33 |
+| | A million edits, s | 1.93, 1.80, 1.53 | 2.23, 2.02, 2.11 |
+| Three coordinators | A flood, M changes/s | 1.27, 1.22, 1.28 | 1.12, 1.20, 1.17 |
+| | A load of 3 million rules, s | 1.82, 1.62, 1.78 | 2.04, 1.82, 1.78 |
+| | A restart with those, s | 1.21, 0.96, 0.95 | 0.96, 1.28, 0.94 |
+
 ## Availability
 
 - **A crashed host's reboot holds every free until a fence,** unless `machines_are_never_cloned` is set. The promise of 2 s gives way there to the first promise.
@@ -68,8 +88,11 @@ A third series timed b4496c3f. The waits were 9.8, 1.8 and 6.1 s, and 7.1, 1.1 a
 - Near the room, a change that needs a new span can be refused for one grace period. With over half of the room taken, a load, a rollback or a table's deletion waits up to 1 s for its frees.
 - After an emergency change has borrowed from the cap, the last changes under a full cap may wait for frees.
 - After a huge change of like rules, lookups use the index until the next plan. A table whose plan passes the limit on memory stays uncompiled.
-- Before a remote load's switch, writers are held for one round trip to its client. A server takes fewer than 1,000 calls under a hard limit of 10,160 open files.
-- A static destructor that polls for closures without a barrier now waits for good. One that blocks gets them after 2 s.
+- Before a remote load's switch, writers are held for up to two round trips to its client, of up to 1 s each. A client that is farther away needs a pause in the writes, also to delete a table.
+- A server takes fewer than 1,000 calls under a hard limit of 10,160 open files.
+- A host's segment has a quarter more address space, and a host may take memory beyond `heap_bytes` while frees are held.
+- After all three coordinators restart, a host with no cache fetches a checkpoint only once etcd serves. A host that left while its disk hangs joins only once the disk answers.
+- A static destructor that waits for closures without a barrier gets them after 2 to 15 s. Up to six of its sleeps may be cut short by `SIGURG`.
 - A starved coordinator that dies is dropped or replaced up to 6 s later for each step. So is any member while the root is starved, and for 12 s after. A round trip over 250 ms adds twice the excess to that link's timeouts.
 - A file's first window is 1 KiB, not 8, so a transfer takes three more round trips. Making or deleting a table through a server takes one more.
 - A 0.6.0 client's load, rollback or deletion is refused beside other writers of that table.
