@@ -163,10 +163,8 @@ void LookupStore::release(Position through) {
   thread_writer().processor.open_gate(static_cast<std::uint64_t>(through));
 }
 
-void LookupStore::drop_leftovers() {
-  const std::lock_guard editing(edit_mutex_);
-  free_fillers(table_.domain(), shared_);
-}
+// Nothing edits or packs before the tables are open, and the caller's lock comes after edit_mutex_.
+void LookupStore::drop_leftovers() { free_fillers(table_.domain(), shared_); }
 
 void LookupStore::erase_table(const Disposal& disposal) {
   if (const auto next = staged()) next->abandon();
