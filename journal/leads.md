@@ -12,6 +12,10 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | During a revocation, some refusals said that no root can be reached. Two later tries did not show it |
 | Stores | A disk whose reads hang was not run. The event loop still lists its folder, and flushes `identity` at the cluster's first join |
+| Stores | Checkpoints of another history that are copied in without their `etcd/` folder may be offered to hosts. `verify_wal` may take a torn tail for damage. Under overload, `abandoned-checkpoint-stops-the-cluster` failed once, and a new cluster once took over 20 s to start |
+| Table | With a `/dev/shm` that is smaller than the heaps, scattered rules failed both replicas, since `memory_full` starts no packing |
+| Commands | The check of root's first start may refuse a container with a user's bind mount. Python refuses a whole gzip pipe that lacks its last newline |
+| Host | Opening thousands of handles in one process, as `Deaths.ADomainWhoseEveryPlaceIsDeadOpensAndRunsItsFrees` does, takes several times as long as in 0.6.0, and over 600 s at a load of several hundred |
 | Stores | A running coordinator's deleted checkpoint was not copied again until its next start. Unpacking a backup over three stopped coordinators' folders once left them unable to start |
 | Input | An empty cell in a rule in words is no term, so the rule matches more. Deleting and inserting a rule in one change keeps its count |
 | Reports | A coordinator's failing replica raises no report at the root. A library client beside an agent of 0.4.0 is told no cause |
