@@ -16,7 +16,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | With a `/dev/shm` that is smaller than the heaps, scattered rules failed both replicas, since `memory_full` starts no packing |
 | Commands | The check of root's first start may refuse a container with a user's bind mount. Python refuses a whole gzip pipe that lacks its last newline |
 | Host | Opening thousands of handles in one process, as `Deaths.ADomainWhoseEveryPlaceIsDeadOpensAndRunsItsFrees` does, takes several times as long as in 0.6.0, and over 600 s at a load of several hundred |
-| Protocol | Beside that test, `Overload.AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter` once took 29 s, and its stuck host took 402 more records |
+| Protocol | Beside that test, `Overload.AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter` once took 29 s, and its stuck host took 402 more records. By reading, `QueueDeadline::note_first` forgets a flood after a pause of 1 s, even while its answers are overdue |
 | Stores | A running coordinator's deleted checkpoint was not copied again until its next start. Unpacking a backup over three stopped coordinators' folders once left them unable to start |
 | Input | An empty cell in a rule in words is no term, so the rule matches more. Deleting and inserting a rule in one change keeps its count |
 | Reports | A coordinator's failing replica raises no report at the root. A library client beside an agent of 0.4.0 is told no cause |
