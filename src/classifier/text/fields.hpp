@@ -106,6 +106,11 @@ class Fields {
     return !done() && letters.find(static_cast<char>(rest_.front() | ' ')) != std::string_view::npos;
   }
 
+  // Whether two tabs come before the next word.
+  bool at_empty_cell() const {
+    return std::ranges::count(rest_.substr(0, rest_.find_first_not_of(" \t")), '\t') >= 2;
+  }
+
   bool at_digit() { return !done() && is_digit(rest_.front()); }
 
   // Whether the next word is a whole number that stands alone, and so is no part of an address.

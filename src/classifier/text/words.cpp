@@ -145,11 +145,21 @@ class WordReader {
         notes.counter = term == kCounter;
         return;
       case kComment:
-        notes.comment = fields_.text("comment");
-        return;
+        return read_comment();
       default:
         return read_values(static_cast<Field>(term));
     }
+  }
+
+  // Any word may be a comment's text, so an empty cell in its place would hide the next term.
+  void read_comment() {
+    if (fields_.at_empty_cell()) {
+      if (const std::string_view word = Fields(fields_).word_before("", "comment");
+          term_named(word) != kTerms)
+        throw InputError(fmt::format(
+            "the comment's cell is empty; if {} is its text, put that in double quotes", quoted(word)));
+    }
+    notes.comment = fields_.text("comment");
   }
 
   void narrow_family(Family family, std::string_view word) {

@@ -37,6 +37,8 @@ TEST(Words, HaveOnePrintedForm) {
       {"tcp-flags 0/0x12", "proto tcp tcp-flags none/syn,ack"},
       {"fragment later,first ipv6 interface 0 dscp 46 length 0-65535",
        "ipv6 dscp 46 length 0-65535 interface 0 fragment yes"},
+      {"any\t\tcomment\t\taligned", R"(any comment "aligned")"},
+      {"any\tcomment\tipv6", R"(any comment "ipv6")"},
       {R"(any comment "a \"b\" C:\d é")", R"(any comment "a \"b\" C:\\d é")"},
   };
   for (const auto& [given, printed] : cases) {
@@ -76,6 +78,8 @@ TEST(Words, AMistakeIsRefusedWithItsLineAndWord) {
       {"ipv6 proto 0,43-44 fragment first", "extension header"},
       {"fragment maybe", "\"maybe\""},
       {"5 action 1", "has no match"},
+      {"proto\tudp\tcomment\t\tipv6", "cell is empty"},
+      {"proto\tudp\tdport\t\tipv6", "\"ipv6\""},
       {"any comment \"open # still", "no closing quote"},
       {"any comment \"\x1B[2J\"", "control character"},
       {"any comment \"caf\xE9\"", "not UTF-8"},
