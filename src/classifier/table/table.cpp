@@ -15,12 +15,12 @@
 #include "classifier/write/lanes.hpp"
 #include "gracetree/identity.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/segment/directory.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 constexpr std::string_view kHeaderRegion = "classifier.table";
-constexpr std::string_view kLocksRegion = "classifier.locks.";
 constexpr std::string_view kUnlinkLogRegion = "classifier.trail";
 
 // A table that an earlier release made must open even if it has filled its heap. Its lookups do without.
@@ -131,7 +131,7 @@ Table::Table(Domain domain, TableHeader& header)
     throw Error(fmt::format("the rule table has format {}, and this release reads up to format {}", format,
                             TableHeader::kFormat));
   }
-  const std::string name = std::string(kLocksRegion) + to_string(domain_.id());
+  const std::string name = std::string(host::kLocksRegion) + to_string(domain_.id());
   if (domain_.find_region(name).empty()) back_indexes(domain_, header);
   locks_ = reinterpret_cast<TableLocks*>(domain_.region(name, sizeof(TableLocks)).data());
   if (header.unlink_log.load() == 0) add_unlink_log(domain_, header);

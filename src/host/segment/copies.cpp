@@ -150,6 +150,8 @@ void Segment::make_own(const std::filesystem::path& path) {
   file_.resize(length_after(0));
   if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
   take_identity();
+  Heap contents(*this);
+  Directory(*this, contents).reuse_locks_region();
 }
 
 bool Segment::is_known_copy() const {

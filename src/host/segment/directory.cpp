@@ -121,6 +121,21 @@ void Directory::annex_region(std::string_view name) {
   heap_.annex(bytes_of(found, segment_.heap));
 }
 
+// A region that is not ready holds only zeros, so a kill at any step at worst leaves the region unused.
+void Directory::reuse_locks_region() {
+  Found found;
+  for (Binding& binding : segment_.header->directory) {
+    found.units = static_cast<std::uint32_t>(binding.key.load() & kUnitsMask);
+    found.units_from_top += found.units;
+    if (found.units == 0 || !std::string_view(binding.name.load().data()).starts_with(kLocksRegion)) continue;
+    if (binding.ready.load()) std::ranges::fill(bytes_of(found, segment_.heap), std::byte{0});
+    binding.ready.store(false);
+    binding.key.store(hash_of(std::string(kLocksRegion) + to_string(segment_.holdings.header->id)) |
+                      found.units);
+    return;
+  }
+}
+
 // Release 0.4.0 bound a region before it had the room. Regions lie in the order of their bindings, so each
 // must have its room, or never get it, before the next is placed. A region has no root, so that word held the
 // verdict.

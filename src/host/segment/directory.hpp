@@ -10,6 +10,9 @@
 
 namespace gracetree::host {
 
+// With the domain's id, this names the region of a table's locks. A copy must not inherit their holders.
+inline constexpr std::string_view kLocksRegion = "classifier.locks.";
+
 class Directory {
  public:
   Directory(Segment& segment, Heap& heap) : segment_(segment), heap_(heap) {}
@@ -21,6 +24,9 @@ class Directory {
   void forget_region(std::string_view name);
   // Gives the heap the spans of a region and of the forgotten ones just above it; see Heap::annex().
   void annex_region(std::string_view name);
+  // For a copy with a new id, which nobody else has open. Clears the earlier id's region of locks, and binds
+  // the new id's name to it, since the heap may have no room for another.
+  void reuse_locks_region();
   // For an upgrade: places or drops each region that its maker left without room.
   void settle_old_regions() noexcept;
   // As Heap::commit_spans().

@@ -66,6 +66,25 @@ TEST_F(Identity, TheOwnerChangesOnlyFromWhatWasExpected) {
   EXPECT_FALSE(domain.set_owner(first, {"last"}));
 }
 
+TEST_F(Identity, ACopyHasClearedLocksInThePlaceOfTheOriginals) {
+  const auto name_in = [](const Domain& domain) { return "classifier.locks." + to_string(domain.id()); };
+  std::ptrdiff_t place = 0;
+  {
+    const Domain original = open_small("original");
+    for (const std::string& name : {std::string("above"), name_in(original), std::string("below")})
+      std::ranges::fill(original.region(name, 64 << 10), std::byte{1});
+    place = original.find_region(name_in(original)).data() - original.base();
+  }
+  copy();
+  const Domain domain = open_small("copy");
+  EXPECT_TRUE(domain.find_region(name_in(domain)).empty());
+  const std::span<std::byte> locks = domain.region(name_in(domain), 64 << 10);
+  EXPECT_EQ(locks.data() - domain.base(), place);
+  EXPECT_EQ(std::ranges::count(locks, std::byte{1}), 0);
+  for (const char* name : {"above", "below"})
+    EXPECT_EQ(std::ranges::count(domain.find_region(name), std::byte{1}), 64 << 10);
+}
+
 TEST_F(Identity, ACopyAtRestKeepsItsDataAndIsToldFromTheOriginal) {
   DomainId original;
   {
