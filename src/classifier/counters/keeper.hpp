@@ -30,7 +30,7 @@ class CounterKeeper {
 
   // Unless the name has a counter. Throws Error if memory is short.
   void add(const CounterName& name, std::uint64_t first_revision);
-  // The same for a counter of a snapshot, which replaces any other with its name. The table is still at
+  // The same, but replaces a counter of that name that began at another revision. The table is still at
   // `live_revision`.
   void restore(const CounterName& name, std::uint64_t first_revision, std::uint64_t live_revision);
   // Lets the table's readers count, once a counter has been added.

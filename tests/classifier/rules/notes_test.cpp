@@ -325,6 +325,18 @@ TEST_F(Counting, LastsAsLongAsTheRulesNumberAndMatch) {
   EXPECT_EQ(counts(), "1:0/0 ");
 }
 
+TEST_F(Counting, EndsWithinAChangeAsItDoesBetweenChanges) {
+  member_.load(counted_rules(1, 4));
+  for (const std::uint32_t source : {1, 2, 3, 4}) send(source, 50);
+  member_.change({parse_edit("delete 1"), parse_edit("insert 1 src 0.0.0.1 counter"),
+                  parse_edit("replace 2 no-counter"), parse_edit("replace 2 counter"),
+                  parse_edit("replace 3 src 0.0.0.9"), parse_edit("replace 3 src 0.0.0.3"),
+                  parse_edit("replace 4 action 1"), parse_edit("replace 4 src 0.0.0.4 counter")},
+                 in_table(kMainTable));
+  for (const std::uint32_t source : {1, 2, 3, 4}) send(source, 1);
+  EXPECT_EQ(counts(), "1:1/100 2:1/100 3:1/100 4:51/5100 ");
+}
+
 TEST_F(Counting, IsExactBesideRulesThatComeAndGo) {
   member_.edit("insert 1 src 0.0.0.1 counter");
   std::atomic<std::uint64_t> sent = 0;

@@ -27,6 +27,10 @@ std::set<RuleKey> counted_after(std::span<const Step> steps) {
   return keys;
 }
 
+bool ends_count(const Step& step) {
+  return step.after.rule.key != step.before.key || !has_counter(step.after.details.get());
+}
+
 }  // namespace
 
 TableReplica::TableReplica(Commons& commons, StoredTable table)
@@ -79,6 +83,15 @@ void TableReplica::add_counter(const RuleKey& key, std::uint64_t revision) {
   if (for_lookups_) commons_.counters.show_to(*for_lookups_);
 }
 
+void TableReplica::add_counters(std::span<const Step> steps, std::uint64_t revision) {
+  const std::set<RuleKey> counted = counted_after(steps);
+  for (const RuleKey& key : counted) add_counter(key, revision);
+  for (const Step& step : steps) {
+    if (counted.contains(step.before.key) && ends_count(step))
+      commons_.counters.restore({id_, step.before.key}, revision, revision - 1);
+  }
+}
+
 void TableReplica::begin_batch(const std::function<void()>& before_waiting) {
   sizes_.get();
   if (counters_charged_ != 0) allow_counters();
@@ -104,14 +117,26 @@ void TableReplica::give_back(Position failed) {
   const std::optional<Status> refusal = store_->give_back();
   const bool lacked_counter = commons_.counters.take_shortage();
   if (refusal == Status::heap_full || lacked_counter) return make_room(failed);
+  if (refusal == Status::memory_full) return free_memory(failed);
   if (refusal) drop_uncounted();
+}
+
+// The first shortage may pass with the frees that are on their way.
+bool TableReplica::is_short_again(Position failed) {
+  return std::exchange(commons_.short_at, failed) == failed;
+}
+
+void TableReplica::free_memory(Position failed) {
+  drop_uncounted();
+  if (!is_short_again(failed)) return;
+  // Packing lists the blocks in private memory, for which a full control group would kill a process.
+  if (host::MemoryLimits().room() >= commons_.domain.counters().heap_used_bytes)
+    commons_.pack_tables(std::nullopt);
 }
 
 void TableReplica::make_room(Position failed) {
   drop_uncounted();
-  // The first shortage may pass with the frees that are on their way.
-  const bool is_first = std::exchange(commons_.short_at, failed) != failed;
-  if (is_first) return;
+  if (!is_short_again(failed)) return;
   commons_.pack_tables(id_);
   // Nothing bounds what waits only for the readers of a host that is behind, so that host waits too.
   if (commons_.reclaimed <= Position{commons_.domain.gate()}) open_overdraft(commons_.domain);
@@ -231,9 +256,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   }
   const bool had_counters = counters_charged_ != 0;
   const std::uint64_t revision = verdict.value + 1;
-  if (after.counters != 0) {
-    for (const RuleKey& key : counted_after(change.steps)) add_counter(key, revision);
-  }
+  if (after.counters != 0) add_counters(change.steps, revision);
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();

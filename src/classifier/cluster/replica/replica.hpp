@@ -24,7 +24,8 @@ struct Commons {
   Domain domain;
   ReplicaOptions options;
   SharedState& main;
-  std::function<void(TableId needy)> pack_tables;  // as RuleStore::pack()
+  // Packs all the rules of the needy table, and the scattered rules of the others.
+  std::function<void(std::optional<TableId> needy)> pack_tables;
   History history{domain};
   CounterKeeper counters{domain};
   HeldRoom held{main.held_room};
@@ -33,7 +34,7 @@ struct Commons {
   std::uint64_t counters_used = 0;
   std::atomic<bool> build_overdraws = false;  // The staging thread writes it.
   cluster::Position reclaimed{};              // of the last record that needed heap
-  cluster::Position short_at{};               // the last record that found the heap full
+  cluster::Position short_at{};               // the last record that found the heap or the memory full
 };
 
 // The calls are as in cluster::Replica.
@@ -62,6 +63,8 @@ class TableReplica {
   void give_back(cluster::Position failed);
   // After the record has found the heap full. Not for use within a batch.
   void make_room(cluster::Position failed);
+  // The same, if the heap had room and the memory behind it had none.
+  void free_memory(cluster::Position failed);
   void pack(Packing which) { store_->pack(which); }
   // Frees what a host holds for any table and the room does not count. Not for use within a batch.
   void drop_uncounted();
@@ -116,6 +119,8 @@ class TableReplica {
   };
 
   bool has_taken_effect(const cluster::Record& record) const;
+  // Notes the record's shortage.
+  bool is_short_again(cluster::Position failed);
   // Follows a change whose steps are not known, and gives the revision.
   std::uint64_t take_stock();
   void raise_largest_block(std::uint32_t bytes);
@@ -128,6 +133,8 @@ class TableReplica {
   bool may_have(std::uint32_t counters) const;
   // Comes before the change that gives this revision.
   void add_counter(const RuleKey& key, std::uint64_t revision);
+  // The same for a change's steps. A count that one step ends and a later one begins starts from 0.
+  void add_counters(std::span<const Step> steps, std::uint64_t revision);
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
   // For a change that the judge has passed. Also notes the spans that it leaves held.

@@ -14,7 +14,7 @@ TableSet::TableSet(const Domain& domain, ReplicaOptions options)
     : TableSet(domain, open_main_table(domain, options), options) {}
 
 TableSet::TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options)
-    : commons_{domain, std::move(options), main.shared, [this](TableId needy) { pack(needy); }},
+    : commons_{domain, std::move(options), main.shared, std::bind_front(&TableSet::pack, this)},
       main_(std::make_shared<TableReplica>(commons_, std::move(main))),
       tables_{{kMainTable, main_}} {
   close_overdraft(domain);
@@ -112,11 +112,11 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   main_->make_room(record.position);
   throw;
 } catch (const Error&) {
-  main_->drop_uncounted();
+  main_->free_memory(record.position);
   throw;
 }
 
-void TableSet::pack(TableId needy) {
+void TableSet::pack(std::optional<TableId> needy) {
   for (const auto& [id, table] : share_all()) table->pack(id == needy ? Packing::kAll : Packing::kScattered);
 }
 

@@ -39,7 +39,7 @@ class TableSet {
   void open();
   TableList list();
   // Any table's scattered rules may have the spans that another needs, and a new index needs a run of them.
-  void pack(TableId needy);
+  void pack(std::optional<TableId> needy);
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
   Rejection judge(const cluster::Record& record, const Conditions& conditions) const;
