@@ -20,4 +20,5 @@ A heap that is simply larger is spread over in the same way.
 
 **Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment is longer by a hole. During such a hold a host takes
 more memory than `heap_bytes`, but at most half of what its control group has free. A domain that is kept from an earlier release has no overdraft until it is made anew,
-nor has one that is made under `ulimit -v` or `-f`.
+nor has one that is made under `ulimit -v` or `-f`. A kept heap cannot grow under its readers, and a longer segment may pass the limit.
+The cases `change-waits-in-a-domain-kept-from-0-6` and `change-waits-in-a-domain-made-under-ulimit` are expected to fail.

@@ -10,5 +10,5 @@ A limit that is first set after opening was missed at first, so a process that t
 **What is left** The look and the taking are two steps, so the program's own `malloc`, or many writers at once, can still pass the reserve.
 
 **Test** `tests/cases/host/full-control-group-kills-the-writer`. Its group is a mock of the kernel's files, since CI may not be able to
-make a real one. What is left has no test. It shows only as the kernel's own charging and killing, which a mock lacks. A real group would be made in the machine's
-hierarchy, beneath the one that runs the tests, and a case changes nothing outside its own namespaces.
+make a real one. The case `many-writers-fill-a-control-group` holds eight writers between the two steps, and is expected to fail.
+A fix needs a count of promised memory that all of a group's processes and domains share, and that outlasts their deaths.
