@@ -1,4 +1,4 @@
-# A last DPDK synchronize makes a domain that is kept for good (open)
+# A last DPDK synchronize makes a domain that is kept for good
 
 **Found by** a tester of fixes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A variable that [was given up](dpdk-freed-variables-fill-shm.md) gets a new domain at `start`, which is never given up.
 
-**Fix.** None has been tried. With no id registered, `start` and `check` could answer without a domain.
+**Fix.** A variable with no id, whose domain has ended, counts its own tokens again. One that gets a domain back can be given up again.
+Only a new variable makes others give theirs up, so variables that take turns keep theirs.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
-**Cost.** None.
+**Cost.** Beside a stream of new variables, a variable with no id may need a new domain at each registration.

@@ -50,6 +50,8 @@ extern uint64_t gracetree_dpdk_process;
 static __inline__ uint64_t gracetree_dpdk_view(const struct rte_rcu_qsbr* v) {
   return gracetree_dpdk_process ^ (uintptr_t)v;
 }
+/* The calling thread's number. Only an id's `last_thread` is sure that the domain stays mapped. */
+extern __thread uint32_t gracetree_dpdk_thread __attribute__((tls_model("initial-exec")));
 void gracetree_dpdk_pass_safe_point(struct rte_rcu_qsbr* v, unsigned int thread_id);
 
 /* Variables. The size is 1 if there can be no such variable. */
@@ -67,7 +69,8 @@ void rte_rcu_qsbr_thread_offline(struct rte_rcu_qsbr* v, unsigned int thread_id)
 
 static __inline__ void rte_rcu_qsbr_quiescent(struct rte_rcu_qsbr* v, unsigned int thread_id) {
   const struct gracetree_dpdk_reader* reader = (const struct gracetree_dpdk_reader*)(v + 1) + thread_id;
-  if (__builtin_expect(reader->online_in != gracetree_dpdk_view(v), 0) || gracetree_watch_due(reader->watch))
+  if (__builtin_expect(reader->online_in != gracetree_dpdk_view(v), 0) ||
+      __builtin_expect(reader->last_thread != gracetree_dpdk_thread, 0) || gracetree_watch_due(reader->watch))
     gracetree_dpdk_pass_safe_point(v, thread_id);
 }
 

@@ -9,13 +9,9 @@ namespace {
 
 using namespace gracetree;
 using dpdk::fail;
+using Need = dpdk::Pin::Need;
 
 constexpr std::uint32_t kMostIds = kMaxProcessors / dpdk::Variable::kPlacesForAnId;
-
-// A thread is known by a number, since a later one may have its addresses.
-constexpr std::uint32_t kUnnumbered = ~0U;
-[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint32_t this_thread = kUnnumbered;
-constinit std::atomic<std::uint32_t> threads{0};
 
 dpdk::Reader& reader_of(rte_rcu_qsbr* v, unsigned id) { return reinterpret_cast<dpdk::Reader*>(v + 1)[id]; }
 
@@ -24,7 +20,9 @@ Processor& processor_of(const dpdk::Reader& reader) {
 }
 
 // Only for a reader that was placed in the caller's view.
-bool has_lost_place(const dpdk::Reader& reader) { return dpdk::ProcessorSlot::of(reader.watch).is_empty(); }
+bool is_callers(const dpdk::Reader& reader) {
+  return reader.last_thread == gracetree_dpdk_thread && !dpdk::ProcessorSlot::of(reader.watch).is_empty();
+}
 
 template <class Call>
 int or_fail(const char* name, Call call) noexcept try {
@@ -36,8 +34,8 @@ int or_fail(const char* name, Call call) noexcept try {
 }
 
 // For the calls that have no way to fail.
-dpdk::Pin variable_of(rte_rcu_qsbr* v) noexcept try {
-  return dpdk::Pin(*v);
+dpdk::Pin variable_of(rte_rcu_qsbr* v, Need need) noexcept try {
+  return dpdk::Pin(*v, need);
 } catch (const std::exception& error) {
   host::die(error.what());
 }
@@ -54,7 +52,7 @@ void register_id(rte_rcu_qsbr* v, unsigned id) {
   if (!reader.registered && awaits_in(reader) == short_view(v)) variable->take_over(*v, id);
   awaits_in(reader) = 0;
   std::atomic_ref(reader.registered).store(true);
-  variable.note_registered();
+  variable->note_registered();
 }
 
 // For the id's own thread, which has just changed `awaits_in`. Either a registration in another thread sees
@@ -72,17 +70,18 @@ bool settled_registration(dpdk::Reader& reader) noexcept {
 
 // As in DPDK, no grace period waits for an id that is not registered.
 [[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
-  if (!dpdk::lacks_domain(*v)) std::ignore = dpdk::Pin(*v);  // which refuses a variable that DPDK has made
+  std::ignore = dpdk::Pin(*v, Need::for_readers);  // which refuses a variable that DPDK has made
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
+  // An id that was unregistered on its way online must not stay in the tree, since it will not report.
+  if (!std::atomic_ref(reader_of(v, id).registered)) rte_rcu_qsbr_thread_offline(v, id);
   awaits_in(reader_of(v, id)) = short_view(v);
   if (!settled_registration(reader_of(v, id))) return;
   awaits_in(reader_of(v, id)) = 0;
   const dpdk::Pin variable(*v);
-  variable.note_registered();  // perhaps by another process
   variable->take_over(*v, id);
   dpdk::note_passed(reader_of(v, id));
-  if (this_thread == kUnnumbered) this_thread = ++threads;
-  reader_of(v, id).last_thread = this_thread;
+  variable.keep_for_thread(id);
+  reader_of(v, id).last_thread = gracetree_dpdk_thread;
 } catch (const std::exception& error) {
   host::die(error.what());
 }
@@ -129,14 +128,15 @@ int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
   return or_fail("rte_rcu_qsbr_thread_unregister", [&] {
     const dpdk::Pin variable(*v);
     variable->evict(*v, thread_id);
-    variable.note_unregistered(*v, thread_id);
+    variable.release_for_thread(thread_id);
+    variable->note_unregistered(*v, thread_id);
   });
 }
 
 void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
   const std::uint64_t view = gracetree_dpdk_view(v);
-  if (reader.placed_in != view || reader.last_thread != this_thread || has_lost_place(reader)) [[unlikely]]
+  if (reader.placed_in != view || !is_callers(reader)) [[unlikely]]
     return take_over(v, thread_id);
   const bool was_online = reader.online_in == view;
   // The record comes first, so that the fence in busy() orders it before the reader's loads. That fence pairs
@@ -152,20 +152,19 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
 void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
   const std::uint64_t online_in = std::atomic_ref(reader.online_in).load(host::kAcquire);
-  if (online_in == gracetree_dpdk_view(v) && !has_lost_place(reader)) [[likely]] {
+  if (online_in == gracetree_dpdk_view(v) && is_callers(reader)) [[likely]] {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
   } else {
     if (awaits_in(reader).exchange(0) != 0) settled_registration(reader);
-    if (std::atomic_ref(reader.online_in) != 0) variable_of(v)->evict(*v, thread_id);
+    if (std::atomic_ref(reader.online_in) != 0) variable_of(v, Need::always)->evict(*v, thread_id);
   }
 }
 
 // As in DPDK, a quiescent state brings an id that is offline back.
 void gracetree_dpdk_pass_safe_point(rte_rcu_qsbr* v, unsigned thread_id) {
   dpdk::Reader& reader = reader_of(v, thread_id);
-  if (reader.online_in != gracetree_dpdk_view(v) || reader.last_thread != this_thread ||
-      has_lost_place(reader)) [[unlikely]]
+  if (reader.online_in != gracetree_dpdk_view(v) || !is_callers(reader)) [[unlikely]]
     return rte_rcu_qsbr_thread_online(v, thread_id);
   processor_of(reader).quiescent();
   dpdk::note_passed(reader);
@@ -173,16 +172,16 @@ void gracetree_dpdk_pass_safe_point(rte_rcu_qsbr* v, unsigned thread_id) {
 
 uint64_t rte_rcu_qsbr_start(rte_rcu_qsbr* v) {
   const std::atomic_ref tokens(v->tokens);
-  for (std::uint64_t last = tokens.load(); dpdk::lacks_domain(*v);) {
-    last &= ~dpdk::kHasDomain;
+  for (;;) {
+    if (const dpdk::Pin variable = variable_of(v, Need::for_readers)) return variable->start().number();
+    std::uint64_t last = tokens.load() & ~dpdk::kHasDomain;
     if (tokens.compare_exchange_weak(last, last + 1)) return last + 1;
   }
-  return variable_of(v)->start().number();
 }
 
 int rte_rcu_qsbr_check(rte_rcu_qsbr* v, uint64_t token, bool wait) {
-  if (dpdk::lacks_domain(*v)) return 1;
-  const dpdk::Pin variable = variable_of(v);
+  const dpdk::Pin variable = variable_of(v, Need::for_readers);
+  if (!variable) return 1;
   return (wait ? variable->await(*v, Ticket{token}) : variable->is_over(*v, Ticket{token})) ? 1 : 0;
 }
 
@@ -194,12 +193,13 @@ void rte_rcu_qsbr_synchronize(rte_rcu_qsbr* v, unsigned thread_id) {
 
 int rte_rcu_qsbr_dump(FILE* f, rte_rcu_qsbr* v) {
   if (f == nullptr || v == nullptr) return fail(EINVAL);
-  if (dpdk::lacks_domain(*v)) {
-    std::fputs("gracetree: no id has been registered\n", f);
-    return 0;
-  }
   return or_fail("rte_rcu_qsbr_dump", [&] {
-    const Snapshot snapshot = dpdk::Pin(*v)->domain().snapshot();
+    const dpdk::Pin variable(*v, Need::for_readers);
+    if (!variable) {
+      std::fputs("gracetree: no id is registered\n", f);
+      return;
+    }
+    const Snapshot snapshot = variable->domain().snapshot();
     std::string text = std::string("gracetree domain ") + v->domain_name + ": newest token " +
                        std::to_string(snapshot.counters.started.number()) + ", over through " +
                        std::to_string(snapshot.counters.completed.number()) + "\n";

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "api/dpdk/eal.hpp"
 #include "api/environment.hpp"
@@ -13,6 +14,9 @@
 #include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
+// A thread is known by a number, since a later one may have its addresses.
+constexpr std::uint32_t kUnnumbered = ~0U;
+[[gnu::tls_model("initial-exec")]] __thread std::uint32_t gracetree_dpdk_thread = kUnnumbered;
 std::uint64_t gracetree_dpdk_process = 1;
 
 namespace gracetree::dpdk {
@@ -35,6 +39,34 @@ struct Handles {
 };
 constinit Handles* handles = nullptr;
 
+// The ids that one thread has taken. It holds one pin of each of these handles.
+using TakenIds = std::map<Handle*, std::set<unsigned>>;
+constinit pthread_key_t taken_ids_key;
+constinit std::atomic<std::uint32_t> threads{0};
+
+TakenIds* taken_ids() noexcept { return static_cast<TakenIds*>(pthread_getspecific(taken_ids_key)); }
+
+// A call from a later destructor takes its id again.
+void end_thread(void* ids) {
+  gracetree_dpdk_thread = kUnnumbered;
+  const std::unique_ptr<TakenIds> taken(static_cast<TakenIds*>(ids));
+  for (const auto& each : *taken) --each.first->pins;
+}
+
+std::optional<host::Instant> unused_since(const Handle& handle) {
+  return handle.variable ? handle.variable->unused_since() : std::nullopt;
+}
+
+// Every id of an unused variable has been evicted, so this thread's next call on one is not a quick one.
+void release_unused_handles() {
+  if (taken_ids() == nullptr) return;
+  std::erase_if(*taken_ids(), [](const auto& each) {
+    if (each.first->variable && !unused_since(*each.first)) return false;
+    --each.first->pins;
+    return true;
+  });
+}
+
 std::uint64_t random_number() noexcept {
   std::uint64_t number = 0;
   if (getentropy(&number, sizeof number) != 0) host::die("cannot get a random number");
@@ -46,9 +78,13 @@ void begin_process() {
   gracetree_dpdk_process = random_number();
   alignas(Handles) static constinit std::array<std::byte, sizeof(Handles)> storage{};
   handles = new (storage.data()) Handles;
+  gracetree_dpdk_thread = kUnnumbered;
+  pthread_setspecific(taken_ids_key, nullptr);
 }
 
 [[gnu::constructor]] void load() {
+  if (pthread_key_create(&taken_ids_key, end_thread) != 0)
+    host::die("cannot register the thread-exit handler");
   begin_process();
   if (pthread_atfork(nullptr, nullptr, begin_process) != 0) host::die("cannot register the fork handler");
 }
@@ -157,6 +193,15 @@ bool has_no_user(const rte_rcu_qsbr& shared) try {
   return false;
 }
 
+// Lets a variable count its own tokens again, if it has no id and its domain has ended.
+bool try_doing_without_domain(rte_rcu_qsbr& shared) {
+  const SharedLock lock(shared);
+  if (lacks_domain(shared)) return true;
+  if (has_ids(shared) || (shared.home_lock != 0 && !has_no_user(shared))) return false;
+  std::atomic_ref(shared.tokens).store(ticket_of_this_moment().number());
+  return true;
+}
+
 Domain open_domain(rte_rcu_qsbr& shared) {
   const SharedLock lock(shared);
   Options options = options_for(shared);
@@ -201,24 +246,22 @@ void watch_moved_ids(Variable& variable, rte_rcu_qsbr& shared) {
 
 void end_handle(Handle& handle) {
   handle.home_lock = Handle::kNone;
-  handle.unused_since = host::Instant::max();
   if (!handle.variable) return;
   handle.variable->remove_if_last();
   handles->lender->run([&] { handle.variable.reset(); });
 }
 
 void give_up_unused_handles() {
+  release_unused_handles();
   std::multimap<host::Instant, Handle*> unused;
   for (auto& [address, handle] : handles->by_address) {
-    if (const host::Instant since = handle.unused_since;
-        since != host::Instant::max() && handle.variable && !handle.was_given_up)
-      unused.emplace(since, &handle);
+    if (const auto since = unused_since(handle)) unused.emplace(*since, &handle);
   }
   for (; unused.size() > kUnusedHandles; unused.erase(unused.begin())) {
     Handle& handle = *unused.begin()->second;
     const std::int64_t home_lock = handle.home_lock.exchange(Handle::kNone);
-    handle.was_given_up = handle.pins == 0 && handle.unused_since.load() != host::Instant::max();
-    if (handle.was_given_up) {
+    if (handle.pins == 0 && unused_since(handle)) {
+      handle.given_up = home_lock;
       end_handle(handle);
     } else {
       handle.home_lock = home_lock;
@@ -239,7 +282,7 @@ void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
   const auto earlier = handles->by_address.find(&shared);
   if (earlier != handles->by_address.end()) {
     end_handle(earlier->second);
-    earlier->second.was_given_up = false;
+    earlier->second.given_up = Handle::kNone;
   } else if (handles->by_address.size() >= kEagerVariables) {
     return;
   }
@@ -251,17 +294,29 @@ void initialise(rte_rcu_qsbr& shared, std::uint32_t ids) {
   }
 }
 
-void Pin::note_unregistered(rte_rcu_qsbr& shared, unsigned id) const noexcept {
-  const auto is_registered = [](Reader& reader) { return std::atomic_ref(reader.registered).load(); };
-  const std::span readers = readers_of(shared);
-  // Without a home, nothing would prove that the domain has ended. The search begins at the id's neighbours.
-  handle_.unused_since = host::now();
-  if (shared.home_inode == 0 || std::ranges::any_of(readers.subspan(id - std::min(id, 1U)), is_registered) ||
-      std::ranges::any_of(readers.first(id), is_registered))
-    note_registered();
+void Pin::keep_for_thread(unsigned id) const {
+  const std::scoped_lock lock(handles->mutex);
+  release_unused_handles();
+  if (taken_ids() == nullptr) {
+    if (pthread_setspecific(taken_ids_key, new TakenIds) != 0) throw std::bad_alloc();
+    gracetree_dpdk_thread = ++threads;
+  }
+  std::set<unsigned>& ids = (*taken_ids())[handle_];
+  if (ids.empty()) ++handle_->pins;
+  ids.insert(id);
 }
 
-Handle& Pin::find_and_pin(rte_rcu_qsbr& shared) {
+void Pin::release_for_thread(unsigned id) const noexcept {
+  if (taken_ids() == nullptr) return;
+  const auto found = taken_ids()->find(handle_);
+  if (found == taken_ids()->end()) return;
+  found->second.erase(id);
+  if (!found->second.empty()) return;
+  taken_ids()->erase(found);
+  --handle_->pins;
+}
+
+Handle* Pin::find_and_pin(rte_rcu_qsbr& shared, Need need) {
   if (shared.magic != kMagic)
     throw Error(
         "the variable was not made by gracetree's rte_rcu_qsbr_init; link gracetree-dpdk before DPDK's "
@@ -270,15 +325,17 @@ Handle& Pin::find_and_pin(rte_rcu_qsbr& shared) {
   Handle& handle = handles->by_address[&shared];
   if (handle.home_lock == shared.home_lock) {
     ++handle.pins;
-    return handle;
+    return &handle;
   }
 
   const host::CancellationHeld held;
   end_handle(handle);
-  give_up_unused_handles();
+  // Variables that take turns must not keep ending one another's domains.
+  if (handle.given_up != shared.home_lock) give_up_unused_handles();
   const std::uint64_t view = gracetree_dpdk_view(&shared);
   const bool is_copy = shared.maker != view && is_private_memory(&shared);
   if (is_copy) part_from_original(shared);
+  if (!is_copy && need == Need::for_readers && try_doing_without_domain(shared)) return nullptr;
   if (handles->lender == nullptr) {
     remove_what_killed_processes_left();
     handles->lender = new Lender(host::service_cores(options_for(shared).housekeeping_cores));
@@ -286,6 +343,7 @@ Handle& Pin::find_and_pin(rte_rcu_qsbr& shared) {
   auto made = std::make_unique<Variable>(open_domain(shared), shared.max_threads, *handles->lender,
                                          handles->slots, handles->mutex);
   is_copy ? made->inherit_online_ids(shared) : watch_moved_ids(*made, shared);
+  if (need == Need::for_readers) made->note_unregistered(shared, 0);
   handle.variable = std::move(made);
   handle.home_lock = host::identity_lock_offset(handle.variable->domain().id());
   if (is_copy || shared.maker == view) {
@@ -294,7 +352,7 @@ Handle& Pin::find_and_pin(rte_rcu_qsbr& shared) {
     std::atomic_ref(shared.handle_in).store(view, host::kRelease);
   }
   ++handle.pins;
-  return handle;
+  return &handle;
 }
 
 }  // namespace gracetree::dpdk

@@ -6,6 +6,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <span>
@@ -17,11 +18,21 @@ namespace gracetree::dpdk {
 using Reader = gracetree_dpdk_reader;
 
 inline constexpr std::uint64_t kMagic = 0x32'6b'64'70'64'2d'74'67;
-// In `tokens`, from the first registration on. The domain then counts them.
+// In `tokens`, while a domain counts them.
 inline constexpr std::uint64_t kHasDomain = std::uint64_t{1} << 63;
 
 inline std::span<Reader> readers_of(rte_rcu_qsbr& shared) {
   return {reinterpret_cast<Reader*>(&shared + 1), shared.max_threads};
+}
+
+// Whether any id is registered, or has yet to lose its place.
+inline bool has_ids(rte_rcu_qsbr& shared, unsigned likely = 0) {
+  const auto is_in_use = [](Reader& reader) {
+    return std::atomic_ref(reader.registered).load() || std::atomic_ref(reader.placed_in).load() != 0;
+  };
+  const std::span readers = readers_of(shared);
+  return std::ranges::any_of(readers.subspan(likely), is_in_use) ||
+         std::ranges::any_of(readers.first(likely), is_in_use);
 }
 
 // After each report. Release: pairs with the load in Variable::is_over().
@@ -47,7 +58,7 @@ class SharedLock {
   pthread_mutex_t& mutex_;
 };
 
-// Whether no id has ever been registered, so that every token is over.
+// Whether the variable counts its own tokens. It then has no reader, so every token is over.
 inline bool lacks_domain(rte_rcu_qsbr& shared) {
   return (std::atomic_ref(shared.tokens).load() & kHasDomain) == 0 && shared.magic == kMagic;
 }

@@ -93,8 +93,23 @@ void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
 void Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
   const SharedLock lock(shared);
   Reader& reader = readers_of(shared)[id];
-  reader.placed_in = reader.online_in = 0;
+  reader.placed_in = reader.online_in = reader.last_thread = 0;
   evict_place(reader.place, Mode::idle);
+}
+
+void Variable::note_registered() const noexcept { tracker_.header.unused_since = host::Instant{}; }
+
+void Variable::note_unregistered(rte_rcu_qsbr& shared, unsigned id) const noexcept {
+  const SharedLock lock(shared);
+  // Without a home, nothing would prove that the domain has ended.
+  if (shared.home_inode == 0 || has_ids(shared, id - std::min(id, 1U))) return;
+  tracker_.header.unused_since = host::now();
+  if (has_ids(shared)) note_registered();  // A registration takes no lock.
+}
+
+std::optional<host::Instant> Variable::unused_since() const noexcept {
+  const host::Instant since = tracker_.header.unused_since;
+  return since == host::Instant{} ? std::nullopt : std::optional(since);
 }
 
 bool Variable::try_placing(unsigned id) try {
@@ -110,6 +125,7 @@ bool Variable::try_placing(unsigned id) try {
 // The processor may have been evicted, so it begins from offline. A stall report is to give the calling
 // thread.
 void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
+  note_registered();
   Processor& processor = processors_[id]->processor();
   host::Racy<host::Identity>& shown = tracker_.roster.actor(place_of(processor)).identity;
   host::Identity identity = shown.load();

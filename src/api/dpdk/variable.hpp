@@ -44,6 +44,12 @@ class Variable {
   // Takes an id offline, wherever it is.
   void evict(rte_rcu_qsbr& shared, unsigned id) noexcept;
 
+  // Each follows the change of an id's `registered`.
+  void note_registered() const noexcept;
+  void note_unregistered(rte_rcu_qsbr& shared, unsigned id) const noexcept;
+  // When any process unregistered the last id. The domain keeps this, since the variable may have been freed.
+  std::optional<host::Instant> unused_since() const noexcept;
+
   Ticket start() const noexcept;
   // Sees at once every reader that has reported or gone offline, as DPDK's tables expect.
   bool is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept;

@@ -270,6 +270,7 @@ struct Header {
   Word stalls;
   Word hurry_count;
   Word housekeeper_cpu_ns;
+  std::atomic<Instant> unused_since;  // for a DPDK variable that has no reader's id left, or else zero
   alignas(128) std::array<Word, std::tuple_size_v<decltype(Counters::latency_buckets)>> latency_buckets;
 
   std::array<std::uint16_t, kCoreTableSize> core_ranks;  // fixed: from the system's number to topology order
