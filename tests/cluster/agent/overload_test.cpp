@@ -1,6 +1,9 @@
 // Who is refused when an agent has more requests than the cluster can take.
+#include <fcntl.h>
+
 #include <future>
 
+#include "cluster/agent/local_frames.hpp"
 #include "cluster/rig.hpp"
 
 namespace gracetree::cluster {
@@ -11,13 +14,14 @@ class SlowReplica : public ListReplica {
  public:
   Verdict decide(const Record& record) override {
     if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
-    while (record.update == "hold" && held) std::this_thread::sleep_for(1ms);
+    for (; record.update == "hold" && held; std::this_thread::sleep_for(1ms)) stopped = true;
     if (record.position > watched_after && record.position <= watched_through) ++watched;
     return ListReplica::decide(record);
   }
 
   /// While set, a record that says "hold" stops the replica.
   std::atomic<bool> held{false};
+  std::atomic<bool> stopped{false};  ///< Such a record has come.
   std::atomic<Position> watched_after{}, watched_through{};
   std::atomic<int> watched{0};  ///< Records between those two.
 };
@@ -104,6 +108,46 @@ TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
   replica.held = false;
   EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
   EXPECT_EQ(replica.watched, 0);
+}
+
+// The test plays the client, so that it counts as flooding on a machine of any speed.
+TEST(PausedFlood, IsStillRefusedWhileItsAnswersAreLate) {
+  Rig rig(1, 1);
+  rig.make_replica = [] { return std::make_unique<SlowReplica>(); };
+  rig.start_all();
+  auto& replica = dynamic_cast<SlowReplica&>(*rig[rig.host(0)].replica);
+  asio::io_context io;
+  Socket socket(io);
+  const File folder(rig.config.directory_of(rig.host(0)), O_PATH | O_DIRECTORY);
+  socket.connect(socket_in(folder));
+  send(socket, Local::kHello, pack(kLocalWireVersion, std::uint64_t{7}, std::uint64_t{0}));
+  AgentState state;
+  while (!state.takes_records) state = AgentState::decode(await(socket, Local::kState));
+  RequestsHeader header{.incarnation = state.incarnation};
+  const auto submit = [&](std::string_view update) {
+    ++header.first;
+    std::string body = header.encode();
+    Request{.submission = {.update = update}}.append_to(body);
+    send(socket, Local::kRequests, body);
+  };
+  const auto next_outcome = [&] { return Receipts::decode(await(socket, Local::kReceipts)).first.outcome; };
+  Client other(rig.config, rig.host(0), {.timeout = 60s});
+
+  replica.held = true;
+  submit("hold");
+  EXPECT_TRUE(eventually([&] { return replica.stopped.load(); }));
+  send(socket, Local::kShed, pack(std::uint64_t{1}));
+  EXPECT_TRUE(eventually([&] { return other.node_status().refused == 1; }));
+  std::this_thread::sleep_for(1100ms);
+  submit("after the pause");
+  EXPECT_TRUE(eventually([&] { return other.node_status().refused == 2; }));
+  replica.held = false;
+  EXPECT_NE(next_outcome(), Outcome::kOk);
+  EXPECT_EQ(next_outcome(), Outcome::kOk);
+  EXPECT_TRUE(eventually([&] {
+    submit("after the answer");
+    return next_outcome() == Outcome::kOk;
+  }));
 }
 
 TEST(LargeRecords, LetOtherWritersGoBetweenThem) {

@@ -1,12 +1,9 @@
 // A client, with the test playing its agent.
 #include <fcntl.h>
 
-#include <asio/read.hpp>
-#include <asio/write.hpp>
 #include <future>
 
-#include "cluster/client/wire.hpp"
-#include "cluster/io/frames.hpp"
+#include "cluster/agent/local_frames.hpp"
 #include "cluster/support.hpp"
 #include "gracetree/cluster_client.hpp"
 
@@ -15,7 +12,6 @@ namespace {
 
 class PlayedAgent : public testing::Test {
  protected:
-  using Socket = asio::local::stream_protocol::socket;
   static constexpr std::uint64_t kHistory = 77;
 
   PlayedAgent() {
@@ -29,22 +25,6 @@ class PlayedAgent : public testing::Test {
     const AgentState state{Membership::State::joined, true, incarnation, kHistory, {.accepted = accepted}};
     send(socket, Local::kState, state.encode());
     return socket;
-  }
-
-  static void send(Socket& socket, Local type, std::string_view body) {
-    std::string frame;
-    put_frame(frame, code(type), body, {});
-    asio::write(socket, asio::buffer(frame));
-  }
-
-  static std::string await(Socket& socket, Local type) {
-    for (;;) {
-      std::uint32_t length = 0;
-      asio::read(socket, asio::buffer(&length, sizeof length));
-      std::string frame(length, '\0');
-      asio::read(socket, asio::buffer(frame));
-      if (static_cast<std::uint8_t>(frame.front()) == code(type)) return frame.substr(1);
-    }
   }
 
   static constexpr MemberIndex kHost = 3;

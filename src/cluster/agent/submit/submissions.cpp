@@ -77,7 +77,8 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
   if (source->waiting_.empty()) {
     round_robin_.push_back(source);
-    source->queue_deadline_.note_first(now());
+    const protocol::Time time = now();
+    source->queue_deadline_.note_first(time, source->has_late_answers(time));
     source->yields_since_.reset();
   }
   // A wait for room has to end before the client's timeout, which began with the call.
@@ -114,8 +115,12 @@ void Submissions::poll() {
   std::erase_if(round_robin_, [](const auto& source) { return source->waiting_.empty(); });
 }
 
+bool Submissions::Source::has_late_answers(protocol::Time now) const {
+  return !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
+}
+
 bool Submissions::Source::outruns_answers(protocol::Time now) const {
-  return queue_deadline_.flooding() && !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
+  return queue_deadline_.flooding() && has_late_answers(now);
 }
 
 bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {

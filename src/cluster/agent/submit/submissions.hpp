@@ -49,6 +49,7 @@ class Submissions {
       protocol::Time since;
     };
 
+    [[nodiscard]] bool has_late_answers(protocol::Time now) const;
     /// Whether it floods while its own answers are late, so that further ones would be too.
     [[nodiscard]] bool outruns_answers(protocol::Time now) const;
     [[nodiscard]] protocol::Duration longest_wait(protocol::Time now) const;

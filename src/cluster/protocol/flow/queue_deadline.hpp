@@ -6,7 +6,7 @@
 //   less of the second for waiting here.
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
-//   delays the records that are accepted.
+//   delays the records that are accepted. A pause ends a flood too, unless the client's answers are late.
 // - A change of root is no overload, and nor is a small backlog behind a large record.
 // - Nothing here decides what is accepted twice, lost or freed.
 #pragma once
@@ -34,10 +34,10 @@ class QueueDeadline {
   };
 
   /// Something has arrived, and nothing else was waiting.
-  void note_first(Time now) {
+  void note_first(Time now, bool answers_are_late = false) {
     moved_at_ = now;
     stalled_ = {};
-    flooding_ = flooding_ && now - refused_at_ < kFloodMemory;
+    flooding_ = flooding_ && (answers_are_late || now - refused_at_ < kFloodMemory);
   }
 
   /// The host has taken `bytes`, which had waited since `since`. `drained` says that nothing is left.
