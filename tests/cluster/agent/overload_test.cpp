@@ -15,28 +15,29 @@ class SlowReplica : public ListReplica {
   Verdict decide(const Record& record) override {
     if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
     for (; record.update == "hold" && held; std::this_thread::sleep_for(1ms)) stopped = true;
-    if (record.position > watched_after && record.position <= watched_through) ++watched;
+    stopped = false;
     return ListReplica::decide(record);
   }
 
   /// While set, a record that says "hold" stops the replica.
   std::atomic<bool> held{false};
-  std::atomic<bool> stopped{false};  ///< Such a record has come.
-  std::atomic<Position> watched_after{}, watched_through{};
-  std::atomic<int> watched{0};  ///< Records between those two.
+  std::atomic<bool> stopped{false};
 };
 
 /// Offers 40 MB a second, and stays under the client's own limit of 32 MiB even if the agent gets no core.
 class Overload : public testing::Test {
  protected:
+  static constexpr std::size_t kRecordBytes = 4096;
+  static constexpr std::size_t kRecordsPerMebibyte = (1 << 20) / kRecordBytes;
+
   void SetUp() override {
     rig_.make_replica = [] { return std::make_unique<SlowReplica>(); };
     rig_.start_all();
     flood_.emplace(rig_.config, rig_.host(0), ClientOptions{.timeout = 60s});
     flooder_ = std::jthread([this](const std::stop_token& stop) {
-      const std::string filler(4096, '#');
+      const std::string filler(kRecordBytes, '#');
       for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-        for (int i = 0; i < 10 && unanswered_ * filler.size() < 30 << 20; ++i) submit(filler);
+        for (int i = 0; i < 10 && unanswered_ < most_unanswered_; ++i) submit(filler);
       }
     });
     ASSERT_TRUE(eventually([&] { return refused_ > 0; }));
@@ -44,14 +45,37 @@ class Overload : public testing::Test {
 
   void submit(std::string_view update) {
     ++unanswered_;
-    flood_->submit({.update = update}, [this, caller = std::this_thread::get_id()](Receipt receipt) {
+    const bool watched = watching_;
+    watched_ += watched ? 1 : 0;
+    flood_->submit({.update = update}, [this, watched, caller = std::this_thread::get_id()](Receipt receipt) {
       --unanswered_;
+      watched_busy_ += watched && receipt.outcome == Outcome::kBusy ? 1 : 0;
       refused_ += receipt ? 0 : 1;
       refused_at_once_ += std::this_thread::get_id() == caller ? 1 : 0;
     });
   }
 
+  /// Leaves the replica stopped, unless the agent takes the whole offer, which then was no flood.
+  bool stop_during_flood(SlowReplica& replica, Client& observer) {
+    replica.held = true;
+    const bool stopped = eventually([&] {
+      submit("hold");
+      return replica.stopped.load();
+    });
+    const std::uint64_t before = observer.node_status().refused;
+    const auto is_refused = [&] { return observer.node_status().refused > before; };
+    EXPECT_TRUE(eventually([&] { return is_refused() || unanswered_ >= most_unanswered_; }));
+    if (stopped && is_refused()) return true;
+    replica.held = false;
+    EXPECT_TRUE(eventually([&] { return !replica.stopped && is_refused(); }));
+    return false;
+  }
+
   Rig rig_{1, 1};
+  std::atomic<std::size_t> most_unanswered_{30 * kRecordsPerMebibyte};
+  std::atomic<bool> watching_{false};
+  std::atomic<std::size_t> watched_{0};       ///< Records that were offered while watching_,
+  std::atomic<std::size_t> watched_busy_{0};  ///< and those of them that got kBusy.
   std::atomic<std::size_t> unanswered_{0};
   std::atomic<std::size_t> refused_{0};
   std::atomic<std::size_t> refused_at_once_{0};
@@ -96,58 +120,80 @@ TEST_F(Overload, ANormalSynchronizeOutlastsTheRefusedRecordsAroundIt) {
 TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
   auto& replica = dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica);
   Client other(rig_.config, rig_.host(0), {.timeout = 60s});
-  replica.held = true;
-  other.submit({.update = "hold"}, [](Receipt) {});
-  std::this_thread::sleep_for(3s);
+  ASSERT_TRUE(eventually([&] { return stop_during_flood(replica, other); }));
+  std::this_thread::sleep_for(1s);
   // The client's own limit would refuse too, but only after 32 MiB had been left without an answer.
-  const auto before = other.node_status();
-  EXPECT_TRUE(eventually([&] { return other.node_status().refused > before.refused + 2000; }));
-  // A batch with no record, such as a checkpoint's, takes a position too.
-  replica.watched_after = before.progress.accepted;
-  replica.watched_through = other.node_status().progress.accepted;
+  const std::uint64_t before = other.node_status().refused;
+  watching_ = true;
+  most_unanswered_ += kRecordsPerMebibyte;
+  EXPECT_TRUE(eventually([&] { return watched_ > 2000 && other.node_status().refused > before + 2000; }));
+  watching_ = false;
+  EXPECT_TRUE(eventually([&] { return watched_busy_ == watched_; }));
   replica.held = false;
   EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
-  EXPECT_EQ(replica.watched, 0);
 }
 
-// The test plays the client, so that it counts as flooding on a machine of any speed.
-TEST(PausedFlood, IsStillRefusedWhileItsAnswersAreLate) {
-  Rig rig(1, 1);
-  rig.make_replica = [] { return std::make_unique<SlowReplica>(); };
-  rig.start_all();
-  auto& replica = dynamic_cast<SlowReplica&>(*rig[rig.host(0)].replica);
-  asio::io_context io;
-  Socket socket(io);
-  const File folder(rig.config.directory_of(rig.host(0)), O_PATH | O_DIRECTORY);
-  socket.connect(socket_in(folder));
-  send(socket, Local::kHello, pack(kLocalWireVersion, std::uint64_t{7}, std::uint64_t{0}));
-  AgentState state;
-  while (!state.takes_records) state = AgentState::decode(await(socket, Local::kState));
-  RequestsHeader header{.incarnation = state.incarnation};
-  const auto submit = [&](std::string_view update) {
-    ++header.first;
-    std::string body = header.encode();
-    Request{.submission = {.update = update}}.append_to(body);
-    send(socket, Local::kRequests, body);
-  };
-  const auto next_outcome = [&] { return Receipts::decode(await(socket, Local::kReceipts)).first.outcome; };
-  Client other(rig.config, rig.host(0), {.timeout = 60s});
+/// The test plays the client, so that it counts as flooding on a machine of any speed.
+class PlayedFlood : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig_.make_replica = [] { return std::make_unique<SlowReplica>(); };
+    rig_.start_all();
+    observer_.emplace(rig_.config, rig_.host(0), ClientOptions{.timeout = 60s});
+    const File folder(rig_.config.directory_of(rig_.host(0)), O_PATH | O_DIRECTORY);
+    socket_.connect(socket_in(folder));
+    send(socket_, Local::kHello, pack(kLocalWireVersion, std::uint64_t{7}, std::uint64_t{0}));
+    AgentState state;
+    while (!state.takes_records) state = AgentState::decode(await(socket_, Local::kState));
+    header_.incarnation = state.incarnation;
+  }
 
-  replica.held = true;
-  submit("hold");
-  EXPECT_TRUE(eventually([&] { return replica.stopped.load(); }));
-  send(socket, Local::kShed, pack(std::uint64_t{1}));
-  EXPECT_TRUE(eventually([&] { return other.node_status().refused == 1; }));
-  std::this_thread::sleep_for(1100ms);
-  submit("after the pause");
-  EXPECT_TRUE(eventually([&] { return other.node_status().refused == 2; }));
-  replica.held = false;
-  EXPECT_NE(next_outcome(), Outcome::kOk);
-  EXPECT_EQ(next_outcome(), Outcome::kOk);
-  EXPECT_TRUE(eventually([&] {
-    submit("after the answer");
-    return next_outcome() == Outcome::kOk;
-  }));
+  SlowReplica& replica() { return dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica); }
+  Outcome next_outcome() { return Receipts::decode(await(socket_, Local::kReceipts)).first.outcome; }
+
+  void submit(std::string_view update) {
+    ++header_.first;
+    std::string body = header_.encode();
+    Request{.submission = {.update = update}}.append_to(body);
+    send(socket_, Local::kRequests, body);
+  }
+
+  void stop_the_replica_and_flood() {
+    replica().held = true;
+    submit("hold");
+    EXPECT_TRUE(eventually([&] { return replica().stopped.load(); }));
+    send(socket_, Local::kShed, pack(std::uint64_t{1}));
+    EXPECT_TRUE(eventually([&] { return observer_->node_status().refused > 0; }));
+  }
+
+  void expect_refusal_until_the_replica_goes_on() {
+    std::this_thread::sleep_for(1100ms);
+    submit("too late");
+    EXPECT_TRUE(eventually([&] { return observer_->node_status().refused > 1; }));
+    replica().held = false;
+    EXPECT_NE(next_outcome(), Outcome::kOk);
+    EXPECT_TRUE(eventually([&] {
+      submit("after");
+      return std::ranges::count(replica().updates(), "after") > 0;
+    }));
+  }
+
+  Rig rig_{1, 1};
+  std::optional<Client> observer_;
+  asio::io_context io_;
+  Socket socket_{io_};
+  RequestsHeader header_;
+};
+
+TEST_F(PlayedFlood, IsRefusedBehindAStuckReplicaThoughItHasPaused) {
+  stop_the_replica_and_flood();
+  expect_refusal_until_the_replica_goes_on();
+}
+
+TEST_F(PlayedFlood, IsRefusedBehindAStuckReplicaThoughItsWholeBacklogWasTaken) {
+  stop_the_replica_and_flood();
+  submit("the last of the backlog");
+  expect_refusal_until_the_replica_goes_on();
 }
 
 TEST(LargeRecords, LetOtherWritersGoBetweenThem) {

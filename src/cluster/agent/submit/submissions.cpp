@@ -101,7 +101,7 @@ void Submissions::poll() {
   while (host != nullptr && !round_robin_.empty() && host->has_room(time)) {
     auto source = std::move(round_robin_.front());
     round_robin_.pop_front();
-    if (source->outruns_answers(time) || must_yield(*source, *host, time)) {
+    if (outruns_answers(*source, time) || must_yield(*source, *host, time)) {
       held.push_back(std::move(source));
     } else if (admit_some(source, *host, time)) {
       (source->held_by_ ? held : round_robin_).push_back(std::move(source));
@@ -119,8 +119,13 @@ bool Submissions::Source::has_late_answers(protocol::Time now) const {
   return !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
 }
 
-bool Submissions::Source::outruns_answers(protocol::Time now) const {
-  return queue_deadline_.flooding() && has_late_answers(now);
+// A stuck replica sets no pace, so the host may take a flood's whole backlog though the flood goes on.
+bool Submissions::outruns_answers(const Source& source, protocol::Time now) const {
+  if (!source.has_late_answers(now)) return false;
+  const bool replica_is_late =
+      !unapplied_.empty() && now - unapplied_.begin()->second.accepted_at > kLateAnswer;
+  return source.queue_deadline_.flooding() ||
+         (replica_is_late && source.queue_deadline_.flooded_around(source.unanswered_.front().since));
 }
 
 bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {

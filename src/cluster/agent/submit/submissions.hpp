@@ -50,8 +50,6 @@ class Submissions {
     };
 
     [[nodiscard]] bool has_late_answers(protocol::Time now) const;
-    /// Whether it floods while its own answers are late, so that further ones would be too.
-    [[nodiscard]] bool outruns_answers(protocol::Time now) const;
     [[nodiscard]] protocol::Duration longest_wait(protocol::Time now) const;
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
@@ -117,6 +115,8 @@ class Submissions {
     protocol::Time since;
   };
 
+  /// Whether the source floods while its own answers are late, so that further ones would be too.
+  [[nodiscard]] bool outruns_answers(const Source& source, protocol::Time now) const;
   /// For a source that is not in round_robin_.
   bool must_yield(Source& source, const protocol::Host& host, protocol::Time now) const;
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);

@@ -72,6 +72,8 @@ class QueueDeadline {
     refused_at_ = now;
   }
   [[nodiscard]] bool flooding() const { return flooding_; }
+  /// Whether the client was refused just before `time`, or has been since.
+  [[nodiscard]] bool flooded_around(Time time) const { return time - refused_at_ < kFloodMemory; }
 
   /// For a backlog of `bytes`, whose first has waited since `since`.
   [[nodiscard]] Duration longest_wait(std::uint64_t bytes, Time since, Time now) const {
