@@ -98,6 +98,9 @@ class Networked : public Driver {
   [[nodiscard]] protocol::Duration allowance(const protocol::Address& peer) const override {
     return context_.transport.slowness().allowance(peer);
   }
+  [[nodiscard]] bool is_sending(const protocol::Address& peer) const override {
+    return context_.transport.is_sending(peer);
+  }
 
  protected:
   Context& context_;

@@ -24,13 +24,27 @@ constexpr int kTurnsAllowed = 40;
 constexpr int kRoundTripsOfHandshake = 4;
 /// A starved peer repeats its word, so an old one is void.
 constexpr auto kWordLasts = 2s;
+/// A socket that has sent nothing for this long has a peer that does not read, or none.
+constexpr auto kLongestSendGap = 200ms;
 
-}  // namespace
-
-milliseconds round_trip_of(int socket) {
+/// All zero for a Unix socket.
+tcp_info tcp_info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+bool has_moving_backlog(int socket) {
+  const tcp_info info = tcp_info_of(socket);
+  return info.tcpi_notsent_bytes > 0 && info.tcpi_retransmits == 0 &&
+         milliseconds(info.tcpi_last_data_sent) < kLongestSendGap;
+}
+
+milliseconds round_trip_of(int socket) {
+  const tcp_info info = tcp_info_of(socket);
   const std::chrono::microseconds quickest(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
   return std::min(std::chrono::floor<milliseconds>(quickest), kLongestRoundTrip);
 }

@@ -22,6 +22,8 @@ inline constexpr std::chrono::milliseconds kLongestRoundTrip{2000};
 
 /// The quickest that this socket has seen, up to that limit. Zero for a Unix socket.
 std::chrono::milliseconds round_trip_of(int socket);
+/// Whether bytes wait in a TCP socket only because its link is busy with earlier ones.
+bool has_moving_backlog(int socket);
 
 /// Turns one thread's waits for a core into the time that its messages may be late.
 class StarvationGauge {

@@ -189,6 +189,13 @@ void Transport::reset(MemberId member) {
   }
 }
 
+bool Transport::is_sending(MemberId member) const {
+  const auto link = links_.find(member);
+  return link != links_.end() && std::ranges::any_of(link->second.connections, [this](const auto& each) {
+           return has_moving_backlog(peers_.at(each.get()).socket);
+         });
+}
+
 bool Transport::link_up(MemberId member) const {
   if (is_operators(member)) return links_.contains(member);
   return !handlers_.link_up || handlers_.link_up(member);

@@ -64,6 +64,8 @@ class Transport {
   void flush();
   /// Drops the connections to a member and whatever waits in them.
   void reset(MemberId member);
+  /// Whether messages to a member are queued for a link that is carrying earlier ones.
+  [[nodiscard]] bool is_sending(MemberId member) const;
   /// `accept` gets each connection that a member makes with open_stream, to use on another thread.
   using AcceptStream = std::function<void(MemberId from, std::unique_ptr<Stream>)>;
   void serve_streams(StreamKind kind, AcceptStream accept) { accept_stream_[kind] = std::move(accept); }

@@ -124,6 +124,8 @@ class Network {
   /// How much later than usual `peer` may be heard just now though it lives, as when either machine is known
   /// to be starved of cores. Every timeout for that peer grows by as much.
   [[nodiscard]] virtual Duration allowance(const Address& /*peer*/) const { return {}; }
+  /// Whether frames for `peer` have yet to leave only because the link is slow.
+  [[nodiscard]] virtual bool is_sending(const Address& /*peer*/) const { return false; }
 };
 
 }  // namespace gracetree::protocol

@@ -51,6 +51,8 @@ class Outbox {
   std::optional<Probe> poll(PollClock& clock, const Ledger& ledger, Duration allowance = {});
   /// Whether the root has left the probes unanswered, so that another route should be tried.
   [[nodiscard]] bool unanswered() const { return unanswered_ > kProbesBeforeResend; }
+  /// The probes so far may still be behind the records, on this host's own link.
+  void excuse_probes() { unanswered_ = 0; }
   /// What to ask for, if the root keeps the next run waiting at the cap on handlers or on retired bytes.
   [[nodiscard]] std::optional<Withdraw> withdrawal(const Ledger& ledger) const;
   /// Appends copies of the runs that are to be sent.

@@ -62,6 +62,9 @@ class ParentFinder {
   [[nodiscard]] Duration allowance(const std::optional<Address>& peer) const {
     return peer ? network_.allowance(*peer) : Duration(0);
   }
+  [[nodiscard]] bool is_sending(const std::optional<Address>& peer) const {
+    return peer && network_.is_sending(*peer);
+  }
   [[nodiscard]] Position parent_head() const { return parent_head_; }
 
  private:

@@ -94,6 +94,7 @@ void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& le
       outbox.poll(clock, ledger, finder_.allowance(direct_ ? direct_ : finder_.parent()));
   if (!probe) return;
   probe_standbys(*probe, clock.now());
+  if (finder_.is_sending(direct_ ? direct_ : finder_.next_hop())) outbox.excuse_probes();
   if (outbox.unanswered()) {
     if (std::exchange(direct_, std::nullopt)) direct_failed_at_ = clock.now();
     outbox.rewind();
