@@ -72,8 +72,8 @@ int futex_signal(Futex& futex, int count, std::uint32_t channels) noexcept {
   return static_cast<int>(syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, count, nullptr, nullptr, channels));
 }
 
-void futex_wake(Futex& futex, std::uint32_t channels) noexcept {
-  syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, kEveryone, nullptr, nullptr, channels);
+void futex_wake(Futex& futex, std::uint32_t channels, int count) noexcept {
+  syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, count, nullptr, nullptr, channels);
 }
 
 void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept {

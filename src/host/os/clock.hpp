@@ -28,10 +28,10 @@ void futex_wait(Futex& futex, std::uint32_t seen, Duration limit) noexcept;
 int futex_signal(Futex& futex, int count, std::uint32_t channels = ~0U) noexcept;
 // Sleeps as futex_wait() does, but only a signal on one of the 32 channels that are named wakes it.
 void futex_wait_until(Futex& futex, std::uint32_t seen, Instant deadline, std::uint32_t channels) noexcept;
-// Wakes the sleepers on those channels, and leaves the futex as it is. One that is about to sleep misses
-// this.
-void futex_wake(Futex& futex, std::uint32_t channels) noexcept;
 inline constexpr int kEveryone = 0x7fffffff;
+// Wakes up to `count` sleepers on those channels, and leaves the futex as it is. A thread that is about to
+// sleep misses this.
+void futex_wake(Futex& futex, std::uint32_t channels, int count = kEveryone) noexcept;
 
 // May return early.
 void nap(Duration length) noexcept;

@@ -32,6 +32,9 @@ constexpr Duration kRollOverdue = 20ms;
 constexpr unsigned kRollsToLookClosely = 16;
 // A housekeeper keeps its place while it sleeps only if that is among the first so many service places.
 constexpr unsigned kKeptPlaces = 768;
+// Every handle's patrol sees the same undone work, and any housekeeper can do it. More than one is woken in
+// case some belong to a process that is frozen or exiting.
+constexpr int kWokenForWork = 4;
 
 Futex& standby(Tracker& tracker) noexcept {
   return tracker.options.runs_frees ? tracker.header.reaping.standby() : tracker.header.tracking_call;
@@ -321,7 +324,7 @@ void Housekeeper::wake_if_needed(Tracker& tracker, Instant time) noexcept {
   const bool unattended = job.vacant() || job.wanted(time);
   if (time >= tracker.header.next_roll_call.load(kRelaxed) + kRollOverdue ||
       (tracker.options.runs_frees && job.wanted(time)) || (unattended && frees_waiting(tracker)))
-    wake(tracker);
+    futex_wake(standby(tracker), own_channel(), kWokenForWork);
 }
 
 Housekeeper::~Housekeeper() {

@@ -16,8 +16,9 @@ class Housekeeper {
   Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks);
   ~Housekeeper();
 
-  // Wakes this handle's housekeeper, if it has one, when other processes' have left work undone.
+  // Wakes a few of this process's housekeepers when others have left work undone.
   static void wake_if_needed(Tracker& tracker, Instant time) noexcept;
+  // Wakes them all, and so this handle's if it has one.
   static void wake(Tracker& tracker) noexcept;
 
  private:

@@ -278,6 +278,12 @@ void StallDetector::describe_threads() {
 }
 
 void StallDetector::deliver() {
+  // Every handle finds the same things, and a look at a thread is costly.
+  if (!has_listener()) {
+    std::erase_if(findings_, [this](const Finding& finding) {
+      return !tracker_.options.log_reports || (finding.logged != nullptr && *finding.logged == finding.key);
+    });
+  }
   describe_threads();
   // During exit(), the log takes the place of the program's callbacks.
   const ExitPass pass;

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
@@ -34,6 +36,12 @@ void SegmentFile::reset(int descriptor) noexcept {
 FileId SegmentFile::identify(const std::filesystem::path& path) {
   const struct stat status = examine(path);
   return id_.emplace(FileId{status.st_dev, status.st_ino});
+}
+
+void SegmentFile::renumber(int lowest) noexcept {
+  if (descriptor_ >= lowest) return;
+  if (const int higher = fcntl(descriptor_, F_DUPFD_CLOEXEC, lowest); higher >= 0)
+    close(std::exchange(descriptor_, higher));
 }
 
 int SegmentFile::checked() const noexcept {

@@ -49,6 +49,8 @@ class SegmentFile {
 
   // Ends the set-up. The program may now close the descriptor, and its number may pass to another file.
   FileId identify(const std::filesystem::path& path);
+  // Gives the descriptor a number from `lowest` on, if one is free.
+  void renumber(int lowest) noexcept;
   // The descriptor if it is still this file's, or else -1.
   int checked() const noexcept;
   // Whether anybody else has the byte locked. Nothing if the program has closed the descriptor.

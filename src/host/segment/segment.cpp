@@ -17,6 +17,11 @@ namespace {
 
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
+// Each new sentinel gets copies of the process's first descriptors, and closes them. For each that is a
+// segment's, the kernel goes through all of that file's locks. So few handles of a file may have such a
+// number.
+constexpr int kFirstDescriptors = 64;
+constexpr unsigned kFewHandles = 4;
 constexpr auto kUpgradePoll = 50ms;
 constexpr int kMadviseGuardInstall = 102;  // MADV_GUARD_INSTALL, which glibc 2.36 does not declare
 
@@ -100,7 +105,9 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
   }
   file_id_ = file_.identify(path);
   if (sentinel_) kept_file_ = sentinel_->keep(path, file_id_);
-  record_.emplace(file_id_, base_);
+  unsigned others = 0;
+  record_.emplace(file_id_, base_).for_each_other([&](const ClosureTally&) { ++others; });
+  if (others >= kFewHandles) file_.renumber(kFirstDescriptors);
 }
 
 std::optional<bool> Segment::is_locked(off_t offset) const noexcept {
