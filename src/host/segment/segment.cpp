@@ -333,7 +333,9 @@ void Segment::map(const Shape& shape) {
     sparse_.emplace(std::span(base_, bytes));
     stop_locking_early(shape);
   }
-  if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0) ||
+  // The mapping has already fitted in the limit. So ENOMEM means that another thread has changed the locking
+  // since, even during this call, and that change stands.
+  if ((locked && mlock2(base_, bytes, MLOCK_ONFAULT) != 0 && errno != ENOMEM) ||
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }

@@ -1,31 +1,27 @@
-// One thread makes domains while another calls mlockall and munlockall.
-#include <sys/mman.h>
-#include <sys/resource.h>
+// A program makes domains after mlockall, and another thread calls munlockall just as the library locks each
+// one. In the control that thread does nothing.
+#include "case.hpp"
 
-#include <cstdio>
-#include <gracetree/gracetree.hpp>
-#include <thread>
+#include <sys/syscall.h>
 
-static auto make() { return gracetree::Domain::anonymous({.heap_bytes = 128 << 20, .max_processors = 8}); }
+extern "C" int mlock2(const void* address, size_t bytes, unsigned flags) noexcept {
+  std::atomic<bool> began{false};
+  const std::jthread unlocker([&](const std::stop_token& stop) {
+    for (began = true; !control() && !stop.stop_requested();) munlockall();
+  });
+  while (!began) continue;
+  return static_cast<int>(syscall(SYS_mlock2, address, bytes, flags));
+}
 
 int main() {
-  const int more = MCL_ONFAULT;
-  const auto first = make();
-  const time_t end = time(nullptr) + 20;
-  const std::jthread locker([=] {
-    for (int i = 1; time(nullptr) < end; ++i) {
-      mlockall(MCL_CURRENT | (i % 2 ? 0 : MCL_FUTURE) | more);
-      if (i % 3 == 0) munlockall();
-    }
-  });
   long tries = 0, failures = 0;
-  for (; time(nullptr) < end; ++tries) try {
-      make();
+  for (const time_t end = time(nullptr) + 6; time(nullptr) < end; ++tries) try {
+      if (mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) set_up_failed("mlockall");
+      std::ignore =
+          gracetree::Domain::anonymous({.heap_bytes = 1, .max_processors = 1, .housekeeping = false});
     } catch (const gracetree::Error& error) {
       if (failures++ == 0) std::puts(error.what());
     }
-  rusage used{};
-  getrusage(RUSAGE_SELF, &used);
-  std::printf("%ld of %ld opens failed; peak %ld MiB\n", failures, tries, used.ru_maxrss >> 10);
-  return failures != 0;
+  std::printf("%ld of %ld opens failed\n", failures, tries);
+  finish(failures != 0);
 }
