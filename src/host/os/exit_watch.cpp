@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <set>
 
 #include "host/os/deadlock.hpp"
 
@@ -17,6 +18,10 @@ constexpr Duration kSteadyFor = 1200ms;    // A reading of the clock may leave o
 constexpr Duration kLongestNap = 1s;
 constexpr Duration kLongestWait = 15s;
 constexpr Duration kLongestExit = 90s;
+// Enough to see a state twice in a spinning wait that has a thousand.
+constexpr std::size_t kProbesOfWork = 128;
+constexpr int kMostUnanswered = 4;
+constexpr Duration kWorkBetweenProbes = 1ms;
 constexpr std::uintptr_t kExitsFrames = 512;  // bytes, between the destructors' caller and the constructor
 
 }  // namespace
@@ -29,6 +34,7 @@ ExitWatch::ExitWatch() noexcept
 bool ExitWatch::is_stuck(bool children_are_blocked) noexcept try {
   if (waited_ > kLongestWait || now() - begun_ > kLongestExit) return true;
   if (now() - last_.time >= kLookEvery) look(children_are_blocked);
+  if (waited_ > kLongestWait && computes()) waited_ = {};
   if (now() - begun_ < kExitIsSlowAfter) return false;
   if (now() < stuck_until_) return true;
   const bool stuck =
@@ -86,6 +92,25 @@ void ExitWatch::count_waiting(const Sample& current) {
   if (activity == Activity::working && !is_unchanged(current, last_)) return;
   if (activity == Activity::sleeping && current.time - woke_ > kLongestNap) return;
   waited_ += std::min(current.time - last_.time, kLongestNap);  // The process may have been stopped.
+}
+
+// Whether the thread runs without a sleep, and its registers never repeat. Such work may leave the stack as
+// it is.
+bool ExitWatch::computes() const {
+  std::set<std::size_t> states;
+  int unanswered = 0;
+  Duration probed_at = sample().cpu_time;
+  while (states.size() < kProbesOfWork && unanswered < kMostUnanswered && now() - begun_ < kLongestExit) {
+    sleep_for(kWorkBetweenProbes);
+    const Sample current = sample();
+    if (current.sleeps != last_.sleeps || activity_of(thread_) != Activity::working) break;
+    if (current.cpu_time - probed_at < kWorkBetweenProbes) continue;
+    const std::optional<Registers> registers = read_registers(thread_);
+    if (registers && !states.insert(registers->digest).second) return false;
+    unanswered += registers ? 0 : 1;
+    probed_at = sample().cpu_time;
+  }
+  return states.size() == kProbesOfWork || (unanswered == kMostUnanswered && states.size() > 1);
 }
 
 void ExitWatch::probe(const Sample& current) {

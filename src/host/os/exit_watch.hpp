@@ -43,6 +43,7 @@ class ExitWatch {
   bool is_unchanged(const Sample& current, const Sample& earlier) const;
   void look(bool children_are_blocked);
   void count_waiting(const Sample& current);
+  bool computes() const;
   void probe(const Sample& current);
 
   pid_t thread_;

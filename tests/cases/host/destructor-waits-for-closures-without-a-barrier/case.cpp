@@ -19,7 +19,7 @@ struct Pool {
   void poll() {
     std::unique_lock lock(mutex);
     while (out != 0) {
-      if (way == "polls-yielding") {
+      if (way.starts_with("polls-yielding")) {
         std::this_thread::yield();
       } else if (way == "polls-with-timeouts") {
         unused.wait_for(lock, 10ms);
@@ -27,6 +27,14 @@ struct Pool {
         usleep(1000);
       }
     }
+  }
+
+  // Changes nothing but registers.
+  void compute(unsigned seconds) {
+    std::thread([this, seconds] { sleep(seconds), flushed = true; }).detach();
+    std::uint64_t state = 1;
+    while (!flushed && out != 0) state = state * 6364136223846793005 + 1;
+    std::printf("computed %lu\n", state);
   }
 
   ~Pool() {
@@ -41,6 +49,7 @@ struct Pool {
       std::thread([this] { sleep(way == "awaits-a-thread" ? 4 : 25), flushed = true; }).detach();
       while (!flushed && out != 0) usleep(1000);
     }
+    if (way.starts_with("computes")) compute(way == "computes" ? 20 : 120);
     if (way == "sleeps") std::this_thread::sleep_for(17s);
     std::printf("%s: %d deleters ran\n", way.c_str(), kObjects - out);
     finish(out != (way.starts_with("polls") ? 0 : kObjects));
@@ -51,7 +60,7 @@ int main(int, char** words) {
   static Pool pool;
   pool.way = words[1];
   if (pool.way == "polls-as-another-user" && setuid(65534) != 0) set_up_failed("setuid");
-  if (pool.way == "polls-beside-a-timer") std::thread([] { sleep(1000); }).detach();
+  if (pool.way.ends_with("beside-a-timer")) std::thread([] { sleep(1000); }).detach();
   rcu_default_domain().lock();
   for (int i = 0; i < kObjects; ++i) rcu_retire(new int, [](int* object) { delete object, --pool.out; });
 }
