@@ -10,4 +10,13 @@
 
 **Test.** `tests/cases/host/reader-sees-a-restore-before-it-is-aborted`, marked as open.
 
+**On the way.** These were tried on a mapped file of `/dev/shm` that a second handle had open. `dd` wrote the file after each.
+
+| Way | Result |
+|---|---|
+| `F_SEAL_FUTURE_WRITE` | Refused, since the file has a name. It would also bar later openers |
+| A lease, whose break would warn of the restore | Refused while another handle has the file open for writing |
+| A mandatory lock | Linux has had none since 5.15 |
+| Mode 0400 | Root's `dd` ignores it, and it would bar other users' openers as it bars their `dd` |
+
 **Cost.** None.
