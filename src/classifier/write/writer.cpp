@@ -232,9 +232,13 @@ Replacement Writer::prepare(const Edit& edit) {
 
 Edit Replacement::edit() const {
   const bool moves = plan_.after.key != plan_.before.key;
-  return {Operation::kReplace, plan_.after.key,
-          plan_.after.action,  bytes_,
-          plan_.after.version, moves ? Target::kNumberWithNewMatch : Target::kKey};
+  return {Operation::kReplace,
+          plan_.after.key,
+          plan_.after.action,
+          bytes_,
+          plan_.after.version,
+          moves ? Target::kNumberWithNewMatch : Target::kKey,
+          details_};
 }
 
 // Nothing if the match changes, the lane is in use, or the lock has been taken since the replacement was
