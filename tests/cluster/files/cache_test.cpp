@@ -66,13 +66,16 @@ TEST(OldCaches, AreNoFailureOfTheReplica) {
 
 class HostCaches : public testing::Test {
  protected:
-  /// Leaves host 1 with a cached checkpoint and some of the log after it, and stops everything.
+  /// Leaves host 1 with a cached checkpoint and two stretches of the log after it, and stops everything. The
+  /// log is trimmed past the load, so an empty host has to restore a checkpoint.
   void SetUp() override {
     rig_.start_all();
     expected_ = random_lines(8 << 20, 1);
     ASSERT_TRUE(rig_.load(expected_));
     ASSERT_TRUE(eventually([&] { return !checkpoints_in(folder()).empty(); }));
-    write_until_cached("first");
+    ASSERT_TRUE(log_is_trimmed_past_the_load());
+    write("first", 24);
+    ASSERT_TRUE(caches("first 12 "));
     rig_.lose_power();
   }
 
@@ -84,11 +87,38 @@ class HostCaches : public testing::Test {
     }
   }
 
-  /// Less log than a new checkpoint needs, and more than two stretches.
-  void write_until_cached(std::string_view word) {
-    const std::size_t before = stretches().size();
-    write(word, 24);
-    ASSERT_TRUE(eventually([&] { return stretches().size() >= before + 2; }));
+  /// Two coordinators have flushed a load's file before it is accepted, and keep it until that trim.
+  bool log_is_trimmed_past_the_load() {
+    const ScratchFolder elsewhere;
+    FileStore store(elsewhere.path(), [](const std::string&) {});
+    const std::string name = to_hex(store.put(writer_of(expected_))->digest);
+    const auto has_file = [&](MemberIndex member) {
+      return fs::exists(rig_.config.directory_of(member) / "files" / name);
+    };
+    return eventually([&] { return !has_file(0) && !has_file(1) && !has_file(2); });
+  }
+
+  /// Whether host 1's cached log comes to hold this text.
+  bool caches(std::string_view text) {
+    const auto holds = [&](const std::string& name) {
+      return read_file(folder() / "cached-log" / name).find(text) != std::string::npos;
+    };
+    return eventually([&] {
+      try {
+        return std::ranges::any_of(stretches(), holds);
+      } catch (const Error&) {
+        return false;  // A stretch was dropped meanwhile.
+      }
+    });
+  }
+
+  /// The log holds the settings, so a changed file would not be followed.
+  void make_the_log_small_and_trim() {
+    rig_.make_the_log_small();
+    Client client(rig_.config, rig_.host(0), {.timeout = 60s});
+    client.set_setting("checkpoint_bytes", std::to_string(rig_.config.checkpoint_bytes));
+    client.set_setting("log_limit_bytes", std::to_string(rig_.config.log_limit_bytes));
+    rig_.trim();
   }
 
   void start_the_others() {
@@ -138,7 +168,7 @@ TEST_F(HostCaches, AHostThatLeavesAndJoinsDuringTheReplayLosesNothing) {
     return slow;
   };
   rig_.start(host_);
-  Client client(rig_.config, host_);
+  Client client(rig_.config, host_, {.timeout = 60s});
   client.leave();
   const std::jthread unblock([this] {
     std::this_thread::sleep_for(500ms);
@@ -204,6 +234,7 @@ TEST_F(HostCaches, KeepTheCheckpointThatALaggingHostRestoredAndDoNotRenewItAtOnc
   EXPECT_TRUE(eventually([&] { return !checkpoints_in(folder()).empty(); }));
   const auto restored = checkpoints_in(folder());
   replica().blocks = false;
+  ASSERT_TRUE(rig_.joins(host_));
   write("second", 50);
   const bool renewed = eventually([&] { return checkpoints_in(folder()) != restored; }, 2s);
   EXPECT_FALSE(renewed && std::chrono::steady_clock::now() - started_at < 10s);
@@ -221,16 +252,22 @@ TEST_F(HostCaches, ADamagedLogCostsOnlyTime) {
 TEST_F(HostCaches, ADiscardThatFailsIsTriedAgain) {
   const fs::path log = folder() / "cached-log";
   const fs::path first = log / stretches().front();
-  // A folder with something in it can be neither read nor removed as a file.
   fs::remove(first);
+  // The host may cache the same batches again, under the same names.
+  const fs::path old = rig_.folder.path();
+  const std::vector<std::string> others = stretches();
+  for (const std::string& name : others) fs::create_hard_link(log / name, old / name);
+  // A folder with something in it can be neither read nor removed as a file.
   fs::create_directories(first / "in the way");
-  const std::vector<std::string> damaged = stretches();
   rig_.start_all();
   EXPECT_TRUE(rig_.all_hold(expected_));
+  EXPECT_TRUE(eventually([&] { return checkpoints_in(folder()).empty(); }));  // The first try has begun.
   fs::remove_all(first);
-  EXPECT_TRUE(eventually([&] {
-    return std::ranges::none_of(damaged, [&](const std::string& name) { return fs::exists(log / name); });
-  }));
+  const auto is_left = [&](const std::string& name) {
+    std::error_code gone;
+    return fs::equivalent(log / name, old / name, gone);
+  };
+  EXPECT_TRUE(eventually([&] { return std::ranges::none_of(others, is_left); }));
 }
 
 TEST_F(HostCaches, ADamagedCheckpointIsMendedFromOthers) {
@@ -253,13 +290,12 @@ TEST_F(HostCaches, AnotherApplicationsCheckpointCostsOnlyTimeAndIsKept) {
 }
 
 TEST_F(HostCaches, OneThatEndsBeforeTheLogStartsIsGivenUp) {
-  rig_.make_the_log_small();
   const fs::path old = rig_.folder.path() / "old";
   fs::create_directory(old);
   fs::copy(checkpoints_in(folder()).back(), old);
   rig_.start_all();
   write("second", 3);
-  rig_.trim();
+  make_the_log_small_and_trim();
   rig_.lose_power();
   for (const fs::path& path : checkpoints_in(folder())) fs::remove(path);
   fs::remove_all(folder() / "cached-log");
@@ -289,6 +325,12 @@ class LostHistory : public HostCaches {
     expected_ = backed_up_;
   }
 
+  /// Ends a third stretch. A fourth would call for a new checkpoint, which takes the cached log's place.
+  void cache_lost_changes() {
+    write("lost", 11);
+    ASSERT_TRUE(caches("lost 5 "));
+  }
+
   /// Host 1 replays a cache that ends with these records, and waits at the first for the cluster's verdict.
   void cache_many_positions() {
     ASSERT_TRUE(
@@ -300,7 +342,7 @@ class LostHistory : public HostCaches {
     ASSERT_TRUE(last);
     // The cache must say that these are freed. A host may join before its last life is proved gone.
     ASSERT_TRUE(eventually([&] { return replica().released.load() >= last.position; }));
-    write_until_cached("lost");
+    cache_lost_changes();
   }
 
  private:
@@ -365,8 +407,7 @@ class ForeignHostCaches : public LostHistory, public testing::WithParamInterface
 TEST_P(ForeignHostCaches, AreSetAsideOnceTheirChangesAreGivenUp) {
   back_up_coordinators();
   rig_.start_all();
-  write("lost", 11);
-  ASSERT_TRUE(eventually([&] { return stretches().size() >= 3; }));
+  cache_lost_changes();
   rig_.lose_power();
   put_coordinators_back();
   fs::path cached = checkpoints_in(folder()).back();
@@ -393,8 +434,7 @@ class LastCopies : public LostHistory {
     LostHistory::SetUp();
     back_up_coordinators();
     rig_.start_all();
-    write("lost", 11);
-    ASSERT_TRUE(eventually([&] { return stretches().size() >= 3; }));
+    cache_lost_changes();
     rig_.lose_power();
     put_coordinators_back();
     keep_later_changes(folder());
@@ -405,14 +445,16 @@ class LastCopies : public LostHistory {
     start_the_others();
     ASSERT_TRUE(rig_.joins(rig_.host(0)));
     Client client(rig_.config, rig_.host(0), {.timeout = 60s});
-    for (const HostStatus& host : client.status().hosts) {
+    std::vector<HostStatus> hosts;
+    ASSERT_TRUE(eventually([&] {
+      hosts = client.status().hosts;
+      return !hosts.empty();
+    }));
+    for (const HostStatus& host : hosts) {
       if (host.name == rig_.config.members[host_].name) client.fence(host.name, host.incarnation);
     }
     for (int i = 0; i < 100; ++i) rig_.submit("#");
-    rig_.make_the_log_small();
-    client.set_setting("checkpoint_bytes", std::to_string(rig_.config.checkpoint_bytes));
-    client.set_setting("log_limit_bytes", std::to_string(rig_.config.log_limit_bytes));
-    rig_.trim();
+    make_the_log_small_and_trim();
     rig_.lose_power();  // No member can then serve the trimmed batches from memory.
     start_the_others();
   }
