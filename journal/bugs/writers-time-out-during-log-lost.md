@@ -1,4 +1,4 @@
-# During `log-lost`, a writer times out and is not refused (open)
+# During `log-lost`, a writer timed out and was not refused
 
 **Found by** a tester.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The root logs no records meanwhile, but tells no host. So the host sends the record, and can then no longer refuse it.
 
-**Fix.** None. The root would have to tell its hosts. The verdict is true.
+**Fix.** Heartbeats carry the loss down the tree, at once when it begins or ends, and a host refuses new records meanwhile.
 
-**Test.** The case `writers-time-out-during-log-lost` is expected to fail.
+A record that was sent before the host heard still ends as unknown, and so does one that its client resends. Withdrawing and refusing those could
+be wrong: the lost end of the log may have held them, and the operator may build the next cluster from the replica that applied it.
 
-**Cost.** None.
+**Test.** The case `writers-time-out-during-log-lost`, and the simulator's scenarios that fork a replica.
+
+**Cost.** One byte in each heartbeat.

@@ -58,6 +58,7 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
     child->sent_offset = attach.have.offset;
   }
   child->told_depth = welcome.depth;
+  child->told_log_lost = false;
   child->heard_at = child->spoke_at = child->heartbeat_at = now;
   welcome.link = attach.link;
   child->proxy = welcome.proxy;
@@ -182,9 +183,12 @@ void Children::keep_alive(Child& child, PollClock& clock, Depth depth, Position 
   const Time next =
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + 2 * config_.heartbeat)
                  : child.heartbeat_at + config_.heartbeat;
-  if (child.told_depth == depth && !clock.due(next, config_.heartbeat_slack())) return;
-  send(child, to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child)}));
+  const bool has_news = child.told_depth != depth || child.told_log_lost != log_lost_;
+  if (!has_news && !clock.due(next, config_.heartbeat_slack())) return;
+  send(child,
+       to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child), log_lost_}));
   child.told_depth = depth;
+  child.told_log_lost = log_lost_;
   child.spoke_at = child.heartbeat_at = clock.now();
   clock.wake_by(clock.now() + config_.heartbeat + config_.heartbeat_slack());
 }

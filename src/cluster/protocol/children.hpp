@@ -36,6 +36,7 @@ struct Child {
   std::deque<std::shared_ptr<const Batch>>
       held;  ///< Read from the store for it, and waiting for the throttle.
   Depth told_depth = 0;
+  bool told_log_lost = false;
   Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end && !is_throttled(); }
@@ -58,6 +59,9 @@ class Children {
   void arriving(Address from, Time now);
   /// At `time` the log had nothing after `head`. Heartbeats pass that on.
   void note_current(Time time, Position head) { current_ = {time, head}; }
+  /// As in Heartbeat. A change is passed on at the next poll().
+  void note_log_lost(bool lost) { log_lost_ = lost; }
+  [[nodiscard]] bool log_lost() const { return log_lost_; }
   void forget(Address address);
   /// Forgets the children whose links go to or through `peer`.
   void unreachable(Address peer);
@@ -108,6 +112,7 @@ class Children {
   Address root_;
   std::vector<Child> children_;
   std::pair<Time, Position> current_{kLongAgo, {}};
+  bool log_lost_ = false;
   bool findings_changed_ = false;
 };
 

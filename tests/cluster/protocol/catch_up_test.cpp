@@ -277,8 +277,11 @@ void fork_a_replica(Duration away) {
   EXPECT_EQ(host.replica().point, before);
   EXPECT_THAT(host.host_status().problem, HasSubstr("differs"));
   EXPECT_THAT(alerts_of(world), testing::Contains("log-lost host6"));
+  EXPECT_GT(world.host(0).writer().refused(Refusal::kUnavailable), 0U);
   host.crash();
   host.boot(Disk::kEmpty);
+  const std::uint64_t accepted = world.host(0).writer().tally.accepted;
+  EXPECT_TRUE(world.run_until([&] { return world.host(0).writer().tally.accepted > accepted + 100; }, 60s));
   world.drain(10s);
 }
 

@@ -138,8 +138,10 @@ void Root::poll(PollClock& clock) {
   });
   children.note_current(store.confirmed_at(), store.head().point.position);
   children.note_standings(ledger);
+  children.note_log_lost(losses_.log_lost());
   children.poll(clock, 0, log.head().position);
   poll_claims(clock);
+  if (children.log_lost() != losses_.log_lost()) clock.wake_by(clock.now() + Duration(1));
   poll_standings(clock.now());
   poll_files(clock);
   poll_commit(clock);

@@ -103,6 +103,8 @@ std::optional<Admission> HostMachine::recall(const Record& record) const {
 
 Admission HostMachine::submit(const Record& record, Time now) {
   if (const std::optional<Admission> earlier = recall(record)) return *earlier;
+  // The first copy of a resent record may be among the changes that only a replica still holds.
+  if (children_.log_lost() && !record.resent) return {Refusal::kUnavailable};
   const Refusal refusal = closed(now);
   return refusal == Refusal::kNone ? outbox_.submit(record, *ledger_) : Admission{refusal};
 }

@@ -58,6 +58,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
   }
   if (!finder_.receive(from, welcome, now)) return;
   problem_.clear();
+  children_.note_log_lost(false);
   sender_.restart();
   retry_now();
   if (offered) {
@@ -139,6 +140,7 @@ void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
 void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
   const bool was_rooted = finder_.rooted();
   if (!finder_.receive(from, heartbeat, now)) return;
+  children_.note_log_lost(heartbeat.log_lost);
   if (const auto& current = heartbeat.current) {
     const Time time = std::min(now, Time(Duration(current->time & INT64_MAX)));
     freshness_.note_current(time, current->head);

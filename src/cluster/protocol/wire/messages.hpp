@@ -264,9 +264,10 @@ struct Heartbeat {
   std::uint64_t sent = 0;  ///< Batches that the child should have.
   Position head;
   std::optional<Current> current;
+  bool log_lost = false;  ///< The root logs no record: see loss_watch.hpp.
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.depth, self.sent, self.head, self.current);
+    visit(self.link, self.depth, self.sent, self.head, self.current, self.log_lost);
   }
 };
 
