@@ -1,4 +1,4 @@
-# A coordinator whose etcd cannot start keeps every loaded file (open)
+# A coordinator whose etcd cannot start kept every loaded file
 
 **Found by** a tester of fixes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** It fetches each load, but collects files only once its own etcd has served.
 
-**Fix.** None has been tried. It could fetch no file until then.
+**Fix.** Until then it collects the files that have arrived since its start, by the root's ledger, unless that is behind one that it has had. Older
+files stay, since the disk may be of another history that is yet to be set aside.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `Store.SparesAnEarlierProcessesFilesWhenItCollectsOnlyNewOnes`.
 
 **Cost.** None.

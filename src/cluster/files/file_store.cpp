@@ -25,7 +25,7 @@ std::shared_ptr<FileCopy> open_named(const fs::path& path) {
 
 FileStore::FileStore(fs::path folder, Warn warn) : folder_(std::move(folder)), warn_(std::move(warn)) {
   for (const std::string& name : list_directory(folder_)) {
-    if (names_a_file(name)) entries_[name].on_disk = true;
+    if (names_a_file(name)) entries_[name] = {.on_disk = true, .inherited = true};
     if (name.starts_with(DraftFile::kPrefix)) remove_file(path_of(name));
   }
   // An earlier agent may have died between a rename and its flush.
@@ -120,9 +120,9 @@ Pin FileStore::pin(const FileId& id) {
   return pinned;
 }
 
-bool FileStore::has_garbage() const {
+bool FileStore::has_garbage(Scope scope) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(entries_, [](const auto& each) { return each.second.is_garbage(); });
+  return std::ranges::any_of(entries_, [scope](const auto& each) { return each.second.is_garbage(scope); });
 }
 
 std::vector<fs::path> FileStore::pinned_paths() const {
@@ -134,12 +134,12 @@ std::vector<fs::path> FileStore::pinned_paths() const {
   return paths;
 }
 
-void FileStore::collect() {
+void FileStore::collect(Scope scope) {
   for (;;) {
     std::unique_lock names_lock(names_mutex_);
     std::unique_lock lock(mutex_);
     const auto unwanted =
-        std::ranges::find_if(entries_, [](const auto& each) { return each.second.is_garbage(); });
+        std::ranges::find_if(entries_, [scope](const auto& each) { return each.second.is_garbage(scope); });
     if (unwanted == entries_.end()) return;
     const auto removed = entries_.extract(unwanted);
     lock.unlock();

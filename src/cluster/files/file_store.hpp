@@ -23,6 +23,8 @@ class FileStore {
  public:
   using Warn = std::function<void(const std::string&)>;
   enum class Medium : std::uint8_t { kDisk, kMemory };
+  /// Which files may be collected. kNew spares all that were on the disk before this store was made.
+  enum class Scope : std::uint8_t { kAll, kNew };
 
   /// A copy that one thread fills, chunk by chunk, in any order. Destroying it unfinished leaves nothing.
   class Arrival {
@@ -70,11 +72,11 @@ class FileStore {
   /// Quick.
   [[nodiscard]] bool is_pinned(const FileId& id) const;
   /// Quick. Whether collect() has anything to do.
-  [[nodiscard]] bool has_garbage() const;
+  [[nodiscard]] bool has_garbage(Scope scope = Scope::kAll) const;
   /// The paths at which the pinned files on the disk should be.
   [[nodiscard]] std::vector<fs::path> pinned_paths() const;
   /// Removes the files that are not pinned. Throws Error.
-  void collect();
+  void collect(Scope scope = Scope::kAll);
 
   /// Empty if no copy here has a sound one.
   std::optional<Manifest> manifest(const FileId& id);
@@ -103,12 +105,15 @@ class FileStore {
   struct Entry {
     std::weak_ptr<const FileId> pin;
     bool on_disk = false;            // A file has its name.
+    bool inherited = false;          // From an earlier process.
     std::shared_ptr<FileCopy> kept;  // Null until it is opened.
     Medium medium = Medium::kDisk;   // Of `kept`.
     std::shared_ptr<FileCopy> arriving;
     std::string problem;  // The last that was warned of.
 
-    [[nodiscard]] bool is_garbage() const { return pin.expired() && !arriving; }
+    [[nodiscard]] bool is_garbage(Scope scope) const {
+      return pin.expired() && !arriving && (scope == Scope::kAll || !inherited);
+    }
   };
 
   [[nodiscard]] fs::path path_of(const std::string& name) const { return folder_ / name; }

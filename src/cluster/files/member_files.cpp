@@ -72,15 +72,15 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
   return std::nullopt;
 }
 
-void MemberFiles::collect() {
+void MemberFiles::collect(FileStore::Scope scope) {
   if (FileFetcher::Clock::now() - relayed_->asked_at > kRelayedFileKept) relayed_->checkpoint.reset();
   const std::uint64_t repairs = store.repairs();
-  if (!store.has_garbage() && repairs == repairs_seen_) return;
-  const bool started = collector_.start("gt-collect", [this, repaired = repairs != repairs_seen_] {
+  if (!store.has_garbage(scope) && repairs == repairs_seen_) return;
+  const bool started = collector_.start("gt-collect", [this, scope, repaired = repairs != repairs_seen_] {
     try {
       if (context_.is_coordinator())
         keep_files_of_set_aside_logs(context_.config.directory_of(context_.self));
-      store.collect();
+      store.collect(scope);
       if (repaired) shelf.link_again();
     } catch (const std::exception& error) {
       context_.log.warn("{}", error.what());

@@ -39,7 +39,7 @@ class MemberFiles {
   ~MemberFiles() { fetcher.stop(); }
 
   /// Removes, in the background, the files that are not pinned, and the damaged ones that were replaced.
-  void collect();
+  void collect(FileStore::Scope scope = FileStore::Scope::kAll);
 
   FileStore store;
   FileFetcher fetcher;

@@ -155,6 +155,18 @@ TEST_F(Store, RemovesOnlyItsOwnFilesThatAreNotPinned) {
   EXPECT_THAT(names(), testing::UnorderedElementsAre(to_hex(kept->digest), "notes.txt"));
 }
 
+TEST_F(Store, SparesAnEarlierProcessesFilesWhenItCollectsOnlyNewOnes) {
+  const FileId earlier = *open().put(writer_of("earlier"));
+  FileStore store = open();
+  store.put(writer_of("earlier"));
+  EXPECT_FALSE(store.has_garbage(FileStore::Scope::kNew));
+  store.put(writer_of("new"));
+  store.collect(FileStore::Scope::kNew);
+  EXPECT_THAT(names(), testing::ElementsAre(to_hex(earlier.digest)));
+  store.collect();
+  EXPECT_THAT(names(), IsEmpty());
+}
+
 TEST_F(Store, ALargeFileIsNotCutShortUnderAnotherNameOrAReader) {
   FileStore store = open();
   const auto put = [&](char filling) {

@@ -79,9 +79,18 @@ void Checkpointer::tick(protocol::Host* host) {
   caught_up_ = has_caught_up();
   const auto own = inventory_.newest_complete();
   context_.checkpoint = own ? own->point : protocol::LogPoint{};
-  if (!follows_) return;
-  if (!writing_ && !copying_) start_work(*ledger);
-  if (files_.shelf.is_known() && inventory_.confirmed_ledger() != nullptr) files_.collect();
+  if (follows_ && !writing_ && !copying_) start_work(*ledger);
+  collect();
+}
+
+// The replica follows the root, and fetches each load, even while this coordinator's own etcd cannot start.
+void Checkpointer::collect() {
+  if (!files_.shelf.is_known() || refuses_log_) return;
+  if (follows_ && inventory_.confirmed_ledger() != nullptr) {
+    files_.collect();
+  } else if (!context_.stored_head && inventory_.latest_ledger() != nullptr) {
+    files_.collect(FileStore::Scope::kNew);
+  }
 }
 
 void Checkpointer::ask_others() {

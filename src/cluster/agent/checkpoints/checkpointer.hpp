@@ -4,7 +4,8 @@
 // - It lists a file only while all of it is flushed and no chunk has failed since.
 // - It lists only a checkpoint that is complete (inventory.hpp), so the log keeps a switch until two
 //   coordinators hold the state from before it.
-// - It lets no file be removed until it knows what the stored log and its own checkpoints pin.
+// - It lets no file from before its start be removed until it knows what the stored log and its own
+//   checkpoints pin. A later file may go once no ledger from then on pins it.
 #pragma once
 
 #include "cluster/agent/checkpoints/inventory.hpp"
@@ -34,6 +35,7 @@ class Checkpointer {
   bool is_disk_known();
   [[nodiscard]] protocol::CheckpointerNews news() const;
   CheckpointerState state(protocol::Position needed);
+  void collect();
   void ask_others();
   void hear(MemberIndex other, const protocol::CheckpointerNews& news);
   void tell_others();

@@ -20,7 +20,7 @@ Inventory::Inventory(Context& context, MemberFiles& files, Applier& applier)
 
 void Inventory::tick(bool follows) {
   follows_ = follows;
-  if (const protocol::Ledger* ledger = confirmed_ledger()) most_batches_ = ledger->point().batches;
+  if (const protocol::Ledger* ledger = latest_ledger()) most_batches_ = ledger->point().batches;
   states_[context_.self] = state({});
   if (follows) {
     for (const LastLoad& own : applier_.last_loads()) replace_lost_image(own);
@@ -28,12 +28,15 @@ void Inventory::tick(bool follows) {
   watch_images();
 }
 
-const protocol::Ledger* Inventory::confirmed_ledger() const {
+const protocol::Ledger* Inventory::latest_ledger() const {
   const protocol::Ledger* ledger = context_.current_ledger();
+  return ledger != nullptr && ledger->point().batches >= most_batches_ ? ledger : nullptr;
+}
+
+const protocol::Ledger* Inventory::confirmed_ledger() const {
+  const protocol::Ledger* ledger = latest_ledger();
   const auto& head = context_.stored_head;
-  const bool confirmed =
-      ledger != nullptr && head && ledger->point().batches >= std::max(head->batches, most_batches_);
-  return confirmed ? ledger : nullptr;
+  return ledger != nullptr && head && ledger->point().batches >= head->batches ? ledger : nullptr;
 }
 
 std::set<protocol::Position> Inventory::given_up() const {

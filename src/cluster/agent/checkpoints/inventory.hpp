@@ -22,7 +22,9 @@ class Inventory {
     states_.at(other) = std::move(state);
   }
 
-  /// Null unless it has reached the head that the store showed after this agent started.
+  /// Null while the ledger is behind one that this agent has had.
+  [[nodiscard]] const protocol::Ledger* latest_ledger() const;
+  /// Null also unless it has reached the head that the store showed after this agent started.
   [[nodiscard]] const protocol::Ledger* confirmed_ledger() const;
   /// Newest first.
   [[nodiscard]] std::vector<CheckpointFile> complete() const;
