@@ -58,7 +58,6 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
   }
   if (!finder_.receive(from, welcome, now)) return;
   problem_.clear();
-  children_.note_log_lost(false);
   sender_.restart();
   retry_now();
   if (offered) {
