@@ -23,7 +23,7 @@ ReplicaRole::ReplicaRole(Context& context, Domain& domain, Replica& replica, Res
       cache_(context.is_coordinator() ? nullptr : std::make_unique<HostCache>(context, files_, folder)),
       applier_(context, domain, replica, resume, files_, cache_.get(), std::move(moved)),
       origin_(context, folder, files_.store, applier_, resume) {
-  if (context.is_coordinator()) checkpointer_.emplace(context, files_, applier_);
+  if (context.is_coordinator()) checkpointer_.emplace(context, resume, files_, applier_);
 }
 
 void ReplicaRole::poll(protocol::Host* host) {

@@ -161,7 +161,7 @@ void CheckpointShelf::open_one(protocol::Position position) {
   owner_.check(header);
   if (header.point.position != position) throw Malformed("its name is not its position");
   const Pin pin = store_.adopt(path);
-  hold({header.point, *pin}, header.last_loads);
+  hold({.checkpoint = {header.point, *pin}, .last_loads = header.last_loads, .found = true});
 }
 
 // The old file gives way only to a flushed copy of all that it holds.
@@ -181,11 +181,12 @@ void CheckpointShelf::convert(protocol::Position position) {
     while (const auto block = reader.next()) out << *block;
   });
   store_.link(*pin, path_of(position));
-  hold({header.point, *pin}, {});
+  hold({.checkpoint = {header.point, *pin}, .found = true});
 }
 
-void CheckpointShelf::hold(const CheckpointFile& checkpoint, const LastLoads& last_loads) {
-  Held held{checkpoint, last_loads, pin_images(store_, last_loads)};
+void CheckpointShelf::hold(Held held) {
+  const CheckpointFile checkpoint = held.checkpoint;
+  held.pins = pin_images(store_, held.last_loads);
   held.pins.push_back(store_.pin(checkpoint.file));
   const std::lock_guard lock(mutex_);
   held_.insert_or_assign(checkpoint.point.position, std::move(held));
@@ -196,7 +197,7 @@ void CheckpointShelf::add(const CheckpointFile& checkpoint, const LastLoads& las
   const protocol::Position position = checkpoint.point.position;
   if (foreign_.contains(position)) throw Error(path_of(position).string() + " belongs to another cluster");
   store_.link(checkpoint.file, path_of(position));
-  hold(checkpoint, last_loads);
+  hold({checkpoint, last_loads});
   {
     const std::lock_guard lock(mutex_);
     expected_images_.clear();

@@ -65,6 +65,7 @@ class CheckpointShelf {
     CheckpointFile checkpoint;
     LastLoads last_loads;
     std::vector<Pin> pins;  ///< Of its file and of the images that it names.
+    bool found = false;     ///< By open(), and not added since.
   };
 
   CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn,
@@ -99,7 +100,7 @@ class CheckpointShelf {
   [[nodiscard]] std::vector<protocol::Position> list() const;
   void open_one(protocol::Position position);
   void convert(protocol::Position position);
-  void hold(const CheckpointFile& checkpoint, const LastLoads& last_loads);
+  void hold(Held held);
 
   const fs::path folder_;
   FileStore& store_;

@@ -48,6 +48,9 @@ struct ResumeState {
   /// `current_at`.
   std::atomic<std::uint64_t> configured_heap;
   std::atomic<std::int64_t> heap_lowered_at;
+  /// On a coordinator: see known_checkpoints.hpp. Written by the event loop.
+  std::atomic<std::uint64_t> lists_checkpoints;
+  std::array<std::atomic<std::uint64_t>, 8> checkpoint_hashes;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

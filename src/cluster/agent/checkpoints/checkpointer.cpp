@@ -13,11 +13,11 @@ constexpr std::uint64_t kTicksInLog = 8;
 
 }  // namespace
 
-Checkpointer::Checkpointer(Context& context, MemberFiles& files, Applier& applier)
+Checkpointer::Checkpointer(Context& context, ResumeState& resume, MemberFiles& files, Applier& applier)
     : context_(context),
       files_(files),
       applier_(applier),
-      inventory_(context, files, applier),
+      inventory_(context, resume, files, applier),
       policy_(context.protocol_config(), context.self),
       asking_(context.config.coordinator_count()),
       newest_of_(asking_.size()) {
@@ -137,6 +137,8 @@ void Checkpointer::start_work(const protocol::Ledger& ledger) {
   for (const auto& [position, file] : ledger.files().switches()) {
     if (position <= applied.position && !files_.store.may_be_whole(file)) policy_.note_need(position);
   }
+  // After a reboot the newest checkpoint is restored, whatever its history.
+  if (const auto unknown = inventory_.newest_unknown()) policy_.note_need(*unknown);
   if (!policy_.should_write(own, ledger, applied, now())) return;
   writing_ = true;
   applier_.write_checkpoint([this](protocol::Duration cost) {

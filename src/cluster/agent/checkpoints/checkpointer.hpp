@@ -15,7 +15,7 @@ namespace gracetree::cluster {
 
 class Checkpointer {
  public:
-  Checkpointer(Context& context, MemberFiles& files, Applier& applier);
+  Checkpointer(Context& context, ResumeState& resume, MemberFiles& files, Applier& applier);
   ~Checkpointer() { stop_.raise(); }
 
   /// Pins and fetches what the log says, and reports what has been flushed. `host` is null until it starts.

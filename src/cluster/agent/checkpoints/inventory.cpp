@@ -8,24 +8,50 @@ using namespace std::chrono_literals;
 /// Copies that are each damaged may still make a whole, so the fetcher gets its try first.
 constexpr auto kTimeToMend = 2s;
 
-template <typename T>
-bool contains(const std::vector<T>& all, const T& one) {
-  return std::ranges::find(all, one) != all.end();
-}
+bool contains(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
 
 }  // namespace
 
-Inventory::Inventory(Context& context, MemberFiles& files, Applier& applier)
-    : context_(context), files_(files), applier_(applier), states_(context.config.coordinator_count()) {}
+Inventory::Inventory(Context& context, ResumeState& resume, MemberFiles& files, Applier& applier)
+    : context_(context),
+      files_(files),
+      applier_(applier),
+      known_(resume),
+      states_(context.config.coordinator_count()) {}
 
 void Inventory::tick(bool follows) {
   follows_ = follows;
   if (const protocol::Ledger* ledger = latest_ledger()) most_batches_ = ledger->point().batches;
+  note_known();
   states_[context_.self] = state({});
   if (follows) {
     for (const LastLoad& own : applier_.last_loads()) replace_lost_image(own);
   }
   watch_images();
+}
+
+void Inventory::note_known() {
+  if (!files_.shelf.is_known()) return;
+  const protocol::Ledger* ledger = latest_ledger();
+  std::vector<Held> all = files_.shelf.held();
+  std::erase_if(all, [&](const Held& held) {
+    const bool is_logged = ledger != nullptr && contains(ledger->files().checkpoints(), held.checkpoint);
+    return !known_.includes(held) && !is_logged && held.checkpoint.point != applier_.holding().point;
+  });
+  known_.set(all);
+}
+
+std::vector<Inventory::Held> Inventory::known() const {
+  std::vector<Held> all = files_.shelf.held();
+  std::erase_if(all, [this](const Held& held) { return !known_.includes(held); });
+  return all;
+}
+
+std::optional<protocol::Position> Inventory::newest_unknown() const {
+  for (const Held& held : files_.shelf.held()) {
+    if (!known_.includes(held)) return held.checkpoint.point.position;
+  }
+  return std::nullopt;
 }
 
 const protocol::Ledger* Inventory::latest_ledger() const {
@@ -60,7 +86,7 @@ bool Inventory::is_complete(const Held& held) const {
 
 std::vector<CheckpointFile> Inventory::complete() const {
   std::vector<CheckpointFile> found;
-  for (const Held& held : files_.shelf.held()) {
+  for (const Held& held : known()) {
     if (is_complete(held)) found.push_back(held.checkpoint);
   }
   return found;
@@ -72,7 +98,7 @@ std::optional<CheckpointFile> Inventory::newest_complete() const {
 }
 
 std::optional<CheckpointFile> Inventory::newest_flushed() const {
-  for (const Held& held : files_.shelf.held()) {
+  for (const Held& held : known()) {
     if (files_.store.is_flushed(held.checkpoint.file)) return held.checkpoint;
   }
   return std::nullopt;
@@ -98,7 +124,7 @@ CheckpointerState Inventory::state(protocol::Position needed) const {
     const LastLoad last = state.last_loads.of(load.part);
     if (load.position == last.position && !last.image) state.last_loads.set(load);
   }
-  for (const Held& held : files_.shelf.held()) {
+  for (const Held& held : known()) {
     const protocol::LogPoint& point = held.checkpoint.point;
     // While the log is empty there can be no later one.
     if (point.position < needed && (point.batches > 0 || holding.point.batches > 0)) continue;

@@ -4,16 +4,18 @@
 //   listed to the root, and so lets the log be trimmed past a switch.
 // - Something is given up only when every coordinator has answered that it neither has it nor can make it.
 //   Waiting would then stop all trimming, and save nothing. A copy that turns up later is used after all.
+// - A checkpoint that is not known (known_checkpoints.hpp) counts only once the log names it.
 // - Nothing is judged by a ledger that is behind the store's, as a replaced root's may be.
 #pragma once
 
 #include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/checkpoints/known_checkpoints.hpp"
 
 namespace gracetree::cluster {
 
 class Inventory {
  public:
-  Inventory(Context& context, MemberFiles& files, Applier& applier);
+  Inventory(Context& context, ResumeState& resume, MemberFiles& files, Applier& applier);
 
   /// To be called a few times a second. `follows`: the replica is known to be of the cluster's history.
   void tick(bool follows);
@@ -30,6 +32,7 @@ class Inventory {
   [[nodiscard]] std::vector<CheckpointFile> complete() const;
   [[nodiscard]] std::optional<CheckpointFile> newest_complete() const;
   [[nodiscard]] std::optional<CheckpointFile> newest_flushed() const;
+  [[nodiscard]] std::optional<protocol::Position> newest_unknown() const;
   /// The loads whose rollback images have been given up.
   [[nodiscard]] std::set<protocol::Position> given_up() const;
   /// Whether a checkpoint of the replica would be complete.
@@ -50,6 +53,9 @@ class Inventory {
     Clock::time_point hoped_at = Clock::now();
   };
 
+  /// Newest first.
+  [[nodiscard]] std::vector<Held> known() const;
+  void note_known();
   [[nodiscard]] bool awaits_image(const LastLoad& load) const;
   [[nodiscard]] bool awaits_images(const LastLoads& loads) const;
   [[nodiscard]] bool is_complete(const Held& held) const;
@@ -63,6 +69,7 @@ class Inventory {
   Context& context_;
   MemberFiles& files_;
   Applier& applier_;
+  KnownCheckpoints known_;
   std::vector<std::optional<CheckpointerState>> states_;  // Of each coordinator, this one too.
   bool follows_ = false;
   std::uint64_t most_batches_ = 0;  // Of any ledger so far.
