@@ -113,7 +113,10 @@ TEST_F(SharedLoop, NoHandlersOverlapAndNoJobIsLost) {
     });
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 200));
   }
-  EXPECT_TRUE(eventually([&] { return finished == 2 * kRounds; }));
+  // Beside busy programs each yield takes several of their turns, so only a halt shows a lost job.
+  for (int seen = 0; seen < 2 * kRounds; seen = finished)
+    ASSERT_TRUE(eventually([&] { return finished > seen; })) << seen << " have finished";
+  EXPECT_EQ(finished, 2 * kRounds);
 }
 
 /// In nanoseconds, or 0 if the kernel does not say.
