@@ -1,13 +1,14 @@
-# A restore that skips zeros in huge blocks is trusted over an unopened one (open)
+# A restore that skipped zeros in huge blocks was trusted over an unopened one
 
-**Found by** the author of [the fix that leaves it](sparse-restore-over-an-unopened-backup.md).
+**Found by** the author of [the fix that left it](sparse-restore-over-an-unopened-backup.md).
 
-**Symptom.** After `dd bs=33M conv=sparse,notrunc` over a restored backup that nobody had opened, the domain opens with bytes of both.
+**Symptom.** After `dd bs=33M conv=sparse,notrunc` over a restored backup that nobody had opened, the domain opened with bytes of both.
 
-**Cause.** One block covers all the words that tell the backups apart. The result is then, byte for byte, a sound backup of a domain with other data.
+**Cause.** One block covered all the words that tell the backups apart.
 
-**Fix.** None. Only a checksum of all data could tell, and a process that is killed writes none. Remove the segment before a restore.
+**Fix.** As a domain's last handle closes, it records how many chunks of 256 KiB are not all zeros. A copy that has more is refused.
 
-**Test.** `tests/cases/host/sparse-restore-in-huge-blocks-is-trusted`, marked as open.
+**Test.** `tests/cases/host/sparse-restore-in-huge-blocks-is-trusted`.
 
-**Cost.** None.
+**Cost.** The last close, and a copy's first open, read each committed chunk up to its first data. The count takes a spare word of the header.
+[A domain that was not closed](sparse-restore-of-a-killed-domain-is-trusted.md) has none.

@@ -14,7 +14,8 @@
 // Such a restore is whole only if it wrote the backup's zeros too. A hole shows that it did not, and each
 // opener sees to it that there is one to fill, past the end of the mapping. Nothing shows that it did, since
 // an earlier restore or a large block may have filled that hole. So it needs the operator's word.
-// A restore over an earlier one that nobody has opened has none of these signs, but leaves that one's flecks.
+// A restore over an earlier one that nobody has opened has none of these signs, but leaves that one's flecks,
+// or more data than the backup had; see closing.cpp.
 //
 // Was a copy written under a running process? That erases its places, so nothing protects its readers. An
 // opener sees a lock of an opening that the bytes do not know. The process itself finds its sentinel's word
@@ -135,7 +136,8 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (is_copy && !vouched) {
     // An earlier release's backup has no flecks, and may have old records in the early ones' place.
     const unsigned openings = flecks().count_openings(path);
-    if (openings > 1 || (openings == 1 && early_flecks().count_openings(path) > 1))
+    if (openings > 1 || (openings == 1 && early_flecks().count_openings(path) > 1) ||
+        has_more_data_than_at_close(path))
       refuse_copy(path, Doubt::overwritten);
   }
   if (is_copy || vouched == Origin::copy) make_own(path);

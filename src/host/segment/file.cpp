@@ -102,6 +102,12 @@ bool SegmentFile::in_use(const std::filesystem::path& path, Users users) const {
   return users == Users::any ? lock.l_type != F_UNLCK : lock.l_type == F_RDLCK;
 }
 
+bool SegmentFile::is_last_user() const noexcept try {
+  return examine({}).st_nlink != 0 && !in_use({});
+} catch (const std::exception&) {
+  return false;
+}
+
 void SegmentFile::resize(std::size_t length) const {
   require_reach(length);
   if (ftruncate(descriptor_, static_cast<off_t>(length)) != 0) throw_errno(cannot_reach(length), errno);

@@ -67,6 +67,8 @@ class SegmentFile {
   short lock_alone(const std::filesystem::path& path) const;
   // Whether anybody else has the domain open.
   bool in_use(const std::filesystem::path& path, Users users = Users::any) const;
+  // Whether the file is known to have a name, and no other user.
+  bool is_last_user() const noexcept;
 
   void resize(std::size_t length) const;
   // Makes the file at least that long, even beside others that do the same, with a hole from `hole` on.

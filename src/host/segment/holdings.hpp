@@ -64,10 +64,12 @@ struct HoldingsHeader {
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
   std::uint32_t overdraft_spans;      // of Shape::spans; see heap.hpp. Fixed at creation, since version 5
+  Word data_at_close;                 // see closing.cpp. Since version 5
   std::array<StructureRecord, kMaxStructures> structures;
 };
 
-static_assert(offsetof(HoldingsHeader, structures_used) == 128);
+static_assert(offsetof(HoldingsHeader, structures_used) == 128 &&
+              offsetof(HoldingsHeader, structures) == 192);
 
 struct Holdings {
   HoldingsHeader* header = nullptr;

@@ -59,6 +59,7 @@ class Segment {
   // An empty path gives an anonymous segment, which has no file. For `vouched`, see Domain::vouch().
   Segment(const std::filesystem::path& path, const Options& options, Purpose purpose = Purpose::ordinary,
           std::optional<Origin> vouched = {});
+  ~Segment();
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
 
@@ -205,6 +206,10 @@ class Segment {
   bool commit_contents();
   void take_identity();
   FileStamp stamp() const;
+
+  // closing.cpp
+  std::optional<std::uint64_t> count_chunks_with_data() const noexcept;
+  bool has_more_data_than_at_close(const std::filesystem::path& path) const;
 
   std::filesystem::path directory_;
   ServiceCores service_cores_;
