@@ -36,3 +36,6 @@
 
 Batches now [grow at once, and stay large](slow-store-shrinks-batches.md), and the simulator carries that load through sudden commits of 0.12 s. The case still fails: its flushes
 make commits of 0.3 s, in which 3.6 MB arrive, and a batch holds 2 MiB.
+
+Batches of 4 MiB, with credit sized for commits of up to 0.4 s, still refused over 9,000 of the case's 24,000 records in each of three runs on a busy machine.
+One run without them refused 13,900. They were not kept.

@@ -14,4 +14,7 @@
 real one. 0.5.0 does record the address, but hosts are now upgraded in turn. One that waits is as silent as a dead one, and powering it off would stop
 its forwarding. So this stays.
 
+The root could spare the hosts whose connections it refuses for their version. But a host whose agent is stopped for its upgrade makes none, and would lose
+its power in mid-install. Nor would that give the address of a host of 0.4.0.
+
 **Cost.** None.
