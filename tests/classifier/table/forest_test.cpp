@@ -98,10 +98,13 @@ TEST_P(Forests, ServeThroughEditsAndIntoNewIndexes) {
     }
     if (round % 50 == 25)
       TableAccess::header(table_).staging_until = TableAccess::header(table_).load_phase().epoch() + 30;
+    const bool wanted_plan = TableAccess::header(table_).tail().wants_compiling;
     ASSERT_NO_FATAL_FAILURE(edit(3));
     if (!is_served()) {
-      // So few edits may end a forest only by filling it, which takes the many entries of wide rules.
-      ASSERT_EQ(std::get<Kind>(GetParam()), Kind::kWide) << round;
+      // So few edits may end a forest only by filling it. That takes the many entries of wide rules, or a
+      // growing table of IPv6 rules whose call for a new plan goes unanswered.
+      const Kind kind = std::get<Kind>(GetParam());
+      ASSERT_TRUE(kind == Kind::kWide || (kind == Kind::kIpv6 && round > 100 && wanted_plan)) << round;
       ASSERT_LT(forest().capacity - forest().used_bytes, 8192U) << round;
       ASSERT_FALSE(forest().has_strays);
       ASSERT_NO_FATAL_FAILURE(expect_scan(20));
