@@ -21,10 +21,13 @@ groups:
           summary: "A handler in {{ $labels.domain }} miscounted its interrupt entries and exits"
 
       - alert: GracetreeNearRetiredCap
-        expr: gracetree_retired_bytes / gracetree_retired_limit_bytes > 0.8
+        # A cluster refuses writers by the log's count, which can be well above a host's own.
+        expr: >-
+          gracetree_retired_bytes / gracetree_retired_limit_bytes > 0.8
+          or gracetree_cluster_retired_bytes / gracetree_cluster_retired_limit_bytes > 0.8
         labels: {severity: warning}
         annotations:
-          summary: "Retired bytes in {{ $labels.domain }} are over 80% of the cap"
+          summary: 'Retired bytes in {{ or $labels.domain "the cluster" }} are over 80% of the cap'
 
       - alert: GracetreeWritersRefused
         expr: increase(gracetree_refused_retirements_total[5m]) > 0

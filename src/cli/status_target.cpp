@@ -18,11 +18,15 @@ std::vector<cluster::MemberId> answering_hosts(const cluster::Status& status) {
 }
 
 // A member's domain was made with the cluster file's cap, but writers are held to the log's.
+std::uint64_t cap_in_force(const Domain& domain, const Counters& counters) {
+  const auto* agent = cluster::ResumeState::find(domain);
+  if (agent == nullptr || agent->retired_limit == 0) return counters.retired_limit;
+  return std::min(agent->retired_limit.load(), agent->heap_bytes / 4);
+}
+
 Snapshot snapshot_of(const Domain& domain) {
   Snapshot snapshot = domain.snapshot();
-  const auto* agent = cluster::ResumeState::find(domain);
-  if (agent != nullptr && agent->retired_limit != 0)
-    snapshot.counters.retired_limit = std::min(agent->retired_limit.load(), agent->heap_bytes / 4);
+  snapshot.counters.retired_limit = cap_in_force(domain, snapshot.counters);
   return snapshot;
 }
 
@@ -86,6 +90,7 @@ void StatusTarget::add_tables(observe::Sample& sample, const Domain& domain,
                               const cluster::Config& config) const {
   sample.table = classifier::table_status(domain, config);
   if (reach_ != Reach::root) return;
+  sample.cluster_retired_limit = cap_in_force(domain, domain.counters());
   for (const classifier::TableInfo& table : classifier::list_tables(domain))
     sample.tables.push_back({table, classifier::local_counts(domain, table.id)});
 }

@@ -256,6 +256,8 @@ std::vector<prometheus::MetricFamily> metrics_of(const Sample& sample) {
   out.gauge("unreadable_targets", "Domains and clusters that could not be read.", {}, sample.failures.size());
   for (const auto& domain : sample.domains) add_domain(out, domain);
   if (sample.cluster) add_cluster(out, *sample.cluster);
+  if (const auto& cap = sample.cluster_retired_limit)
+    out.gauge("cluster_retired_limit_bytes", "The cap on cluster_retired_bytes.", {}, *cap);
   if (sample.table) add_table(out, *sample.table);
   add_tables(out, sample.tables);
   return out.take();

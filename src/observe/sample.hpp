@@ -55,8 +55,9 @@ struct Sample {
   std::vector<DomainSample> domains;
   std::optional<cluster::Status> cluster;
   std::optional<cluster::ProcessorCounts> cluster_processors;
-  std::optional<classifier::TableStatus> table;  // of the member that was asked
-  std::vector<TableSample> tables;               // the same, only for metrics
+  std::optional<classifier::TableStatus> table;        // of the member that was asked
+  std::vector<TableSample> tables;                     // the same, only for metrics
+  std::optional<std::uint64_t> cluster_retired_limit;  // the same
   std::vector<Failure> failures;
 };
 

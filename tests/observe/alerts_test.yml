@@ -28,3 +28,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, domain: d, processor: cpu7}
             exp_annotations: {summary: cpu7 holds up every free in d}
+  # The log's count is held to the cluster's cap, and not to that of another domain on the machine.
+  - interval: 1m
+    input_series:
+      - {series: 'gracetree_retired_bytes{domain="other"}', values: "0x11"}
+      - {series: 'gracetree_retired_limit_bytes{domain="other"}', values: "10x11"}
+      - {series: gracetree_cluster_retired_bytes, values: "70x5 90x5"}
+      - {series: gracetree_cluster_retired_limit_bytes, values: "100x11"}
+    alert_rule_test:
+      - {alertname: GracetreeNearRetiredCap, eval_time: 5m, exp_alerts: []}
+      - alertname: GracetreeNearRetiredCap
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Retired bytes in the cluster are over 80% of the cap}
