@@ -10,6 +10,6 @@
 
 **Test.** `tests/cases/api/first-use-aborts-with-64-kib-to-lock`.
 
-**On the way.** Under such a limit `malloc` cannot grow its heap either, and the first use needs some of it. A program that has used its heap up still aborts: that is the open case `first-use-aborts-when-malloc-cannot-grow`.
+**On the way.** Under such a limit `malloc` cannot grow its heap either, and the first use needs some of it. That was [another bug](first-use-aborts-when-malloc-cannot-grow.md).
 
 **Cost.** None.

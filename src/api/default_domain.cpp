@@ -52,8 +52,9 @@ struct ThreadState {
   bool online_in_fallback = false;  // went online inside another call, so the processor is not busy
   bool only_waits = false;          // the call that it is in changes no section
   bool passed_cap = false;
-  bool exiting = false;    // the key's destructor has run, and may not run again
-  bool inherited = false;  // a section from before fork() is open, as a fallback one
+  bool exiting = false;       // the key's destructor has run, and may not run again
+  bool in_fallback = false;   // its section began before fork(), or with no memory for a processor
+  bool lacks_memory = false;  // its last try for a processor failed
   Role role = Role::none;
   bool reads_in_handlers = false;
   unsigned covered = 0;  // inner regions, counted only while an interrupt is wholly entered
@@ -84,7 +85,7 @@ void handler_fence() noexcept { std::atomic_signal_fence(std::memory_order_seq_c
 void ensure_hooks();
 
 void update_fast_path() {
-  thread_regions.processor = own.passed_cap || own.exiting || own.inherited ? nullptr : own.processor;
+  thread_regions.processor = own.passed_cap || own.exiting || own.in_fallback ? nullptr : own.processor;
 }
 
 // Whoever may start the library's threads calls this first.
@@ -171,18 +172,27 @@ void close_unplaced_region() noexcept {
   Processor* const processor = domain_chain::take_place(name[0] == '\0' ? "thread" : name.data());
   handler_fence();
   own.processor = processor;
-  for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
-  if (own.busy) processor->busy();
+  own.lacks_memory = processor == nullptr;
+  if (processor != nullptr) {
+    for (unsigned left = thread_regions.open; left > 0; --left) processor->lock();
+    if (own.busy) processor->busy();
+  }
   if (online) close_unplaced_region();
   if (!own.exiting) pthread_setspecific(exit_key, &own);
   update_fast_path();
-  if (!own.exiting) domain_chain::start_threads();
+  if (!own.exiting && processor != nullptr) domain_chain::start_threads();
   errno = error;
 }
 
-Processor& own_processor() {
-  if (own.processor == nullptr) join();
-  return *own.processor;
+// Null if malloc() fails. A thread that may be in a signal handler then tries again only in a wait.
+Processor* own_processor() {
+  if (own.processor == nullptr && !(own.lacks_memory && own.reads_in_handlers)) join();
+  return own.processor;
+}
+
+void begin_section_without_processor() {
+  if (!std::exchange(own.in_fallback, true))
+    domain_chain::open_watched_section("it has not left a section that it began while malloc() failed");
 }
 
 // The allocator may be locked here, and an exec may follow. So a section goes on as a fallback one, and
@@ -199,14 +209,14 @@ void forget_parent() {
   wind_downs = 0;
   note_user();
   if (std::exchange(own.online_in_fallback, false)) own.busy = true;
-  own.inherited = thread_regions.open > 0 || own.busy;
-  if (own.inherited)
+  own.in_fallback = thread_regions.open > 0 || own.busy;
+  if (own.in_fallback)
     domain_chain::open_watched_section("it has not left the section in which it called fork()");
   update_fast_path();
 }
 
-void end_inherited_section() {
-  if (!std::exchange(own.inherited, false)) return;
+void end_fallback_section() {
+  if (!std::exchange(own.in_fallback, false)) return;
   domain_chain::close_watched_section();
   update_fast_path();
 }
@@ -227,11 +237,11 @@ void end_thread(void* /*key_value*/) {
   const InCall marked;
   if (own.online_in_fallback) {
     own.online_in_fallback = false;
-    if (own.inherited) domain_chain::close_watched_section();
-    own.inherited = true;
+    if (own.in_fallback) domain_chain::close_watched_section();
+    own.in_fallback = true;
   }
-  if (own.inherited && own.exiting) end_inherited_section();
-  if (own.inherited) pthread_setspecific(exit_key, &own);
+  if (own.in_fallback && own.exiting) end_fallback_section();
+  if (own.in_fallback) pthread_setspecific(exit_key, &own);
   leave();
 }
 
@@ -288,9 +298,9 @@ void close_inner_region() noexcept {
 void open_own_region() noexcept {
   if (thread_regions.in_call) return open_inner_region();
   const InCall marked;
-  Processor& processor = own_processor();
+  Processor* const processor = own_processor();
   ++thread_regions.open;
-  processor.lock();
+  processor != nullptr ? processor->lock() : begin_section_without_processor();
 }
 
 void close_own_region() noexcept {
@@ -298,7 +308,7 @@ void close_own_region() noexcept {
   const InCall marked;
   if (own.processor != nullptr) own.processor->unlock();
   if (--thread_regions.open > 0) return;
-  if (!own.busy) end_inherited_section();
+  if (!own.busy) end_fallback_section();
   if (own.exiting) leave();
   if (own.passed_cap) hold_at_cap();
 }
@@ -307,9 +317,10 @@ void wait_own(Status (*wait)(), const char* call) noexcept {
   const bool outermost = !thread_regions.in_call;
   const InCall marked;
   note_user();
+  if (outermost && own.lacks_memory && !own.exiting) join();
   if (outermost) own.only_waits = true;
   handler_fence();
-  require(own.inherited ? Status::in_section : wait(), call);
+  require(own.in_fallback ? Status::in_section : wait(), call);
   if (outermost) own.only_waits = false;
   handler_fence();
 }
@@ -348,14 +359,16 @@ void set_own_mode(Mode mode) noexcept {
   const InCall marked;
   host::block_signals_in_pauses();  // qsbr's rcu_read_lock is empty, in a handler too
   own.busy = mode == Mode::busy;
-  if (own.busy) return own_processor().busy();
-  Processor& processor = own_processor();
-  // Outside a guard, a change of mode would take an inner region for a lost exit, and end it.
-  const bool in_inner_region = own.covered != 0;
-  if (in_inner_region) processor.lock();
-  mode == Mode::idle ? processor.idle() : processor.offline();
-  if (in_inner_region) processor.unlock();
-  if (thread_regions.open == 0) end_inherited_section();
+  Processor* const processor = own_processor();
+  if (own.busy) return processor != nullptr ? processor->busy() : begin_section_without_processor();
+  if (processor != nullptr) {
+    // Outside a guard, a change of mode would take an inner region for a lost exit, and end it.
+    const bool in_inner_region = own.covered != 0;
+    if (in_inner_region) processor->lock();
+    mode == Mode::idle ? processor->idle() : processor->offline();
+    if (in_inner_region) processor->unlock();
+  }
+  if (thread_regions.open == 0) end_fallback_section();
   if (own.exiting) leave();
 }
 
@@ -366,8 +379,14 @@ void pass_own_safe_point() noexcept {
     return set_own_mode(Mode::busy);
   }
   const InCall marked;
-  own_processor().quiescent();
-  if (thread_regions.open == 0) end_inherited_section();
+  Processor* const processor = own_processor();
+  if (processor != nullptr) processor->quiescent();
+  if (thread_regions.open != 0) return;
+  if (processor != nullptr) [[likely]]
+    return end_fallback_section();
+  const host::SignalsBlocked blocked;  // A handler may read between the two sections.
+  end_fallback_section();
+  if (own.busy) begin_section_without_processor();
 }
 
 void become_own_helper() noexcept {

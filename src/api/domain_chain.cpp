@@ -11,6 +11,7 @@
 #include "api/environment.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
+#include "host/os/shortage.hpp"
 #include "host/os/threads.hpp"
 #include "host/segment/attachment.hpp"
 
@@ -29,6 +30,11 @@ struct Link {
 constinit std::atomic<const Link*> newest_link{nullptr};
 constinit std::atomic<bool> older_link_full{false};  // for the next writer, which sees only the newest's cap
 constinit std::atomic<unsigned> fallback_sections{0};
+// Each of those is also in one of these counts. New watched sections avoid the count that is being awaited.
+constinit std::atomic<unsigned> short_sections{0};
+constinit std::array<std::atomic<unsigned>, 2> watched_sections{};
+constinit std::atomic<unsigned> watched_phase{0};
+constinit thread_local unsigned own_phase = 0;
 
 // How the stall detector learns of a section that has no place. Nothing but the report depends on it.
 struct Notice {
@@ -116,8 +122,42 @@ const Link& newest_with_readers() {
   return link_after(nullptr);
 }
 
+auto null_if_memory_fails(auto make) -> decltype(make()) {
+  try {
+    return make();
+  } catch (const std::bad_alloc&) {
+    return nullptr;
+  } catch (const host::Shortage&) {
+    return nullptr;
+  }
+}
+
+// For a wait. Null if there was no domain, nor the memory to make one, so that no reader had a place.
+const Link* newest_to_await() {
+  return null_if_memory_fails([] { return &link_after(nullptr); });
+}
+
+void count_section(std::atomic<unsigned>& count) noexcept {
+  ++fallback_sections;
+  ++count;
+  host::full_fence();  // pairs with the one in newest_with_readers()
+}
+
+void uncount_section(std::atomic<unsigned>& count) noexcept {
+  host::note_release(&fallback_sections);
+  --count;
+  --fallback_sections;
+}
+
+// Each count must be seen at 0 once. The phase matters only to how soon it is.
 void await_fallback_sections() {
-  while (fallback_sections != 0) host::sleep_for(std::chrono::microseconds(100));
+  constexpr std::chrono::microseconds kPoll{100};
+  while (short_sections != 0) host::sleep_for(kPoll);
+  for (std::array<bool, 2> ended{};; host::sleep_for(kPoll)) {
+    for (const unsigned phase : {0U, 1U}) ended[phase] = ended[phase] || watched_sections[phase] == 0;
+    if (ended[0] && ended[1]) break;
+    if (const unsigned other = 1 - watched_phase; watched_sections[other] == 0) watched_phase = other;
+  }
   host::note_acquire(&fallback_sections);
 }
 
@@ -137,38 +177,37 @@ bool defer(const Link& link, std::function<void()>&& deleter, std::size_t bytes,
 }  // namespace
 
 Processor* take_place(const char* name) {
-  for (const Link* newest = nullptr;;) {
-    newest = &link_after(newest);
-    for (const Link* link = newest; link != nullptr; link = link->older) {
-      try {
-        return new Processor(link->domain, name);
-      } catch (const Error&) {
-        continue;
+  return null_if_memory_fails([name] {
+    for (const Link* newest = nullptr;;) {
+      newest = &link_after(newest);
+      for (const Link* link = newest; link != nullptr; link = link->older) {
+        try {
+          return new Processor(link->domain, name);
+        } catch (const Error&) {
+          continue;
+        }
       }
     }
-  }
+  });
 }
 
-void open_fallback_section() noexcept {
-  ++fallback_sections;
-  host::full_fence();  // pairs with the one in newest_with_readers()
-}
+void open_fallback_section() noexcept { count_section(short_sections); }
 
-void close_fallback_section() noexcept {
-  host::note_release(&fallback_sections);
-  --fallback_sections;
-}
+void close_fallback_section() noexcept { uncount_section(short_sections); }
 
 void open_watched_section(const char* evidence) noexcept {
-  open_fallback_section();
   const host::SignalsBlocked blocked;
-  if (own_watched_sections++ == 0) own_notice = post_notice(evidence);
+  if (own_watched_sections++ != 0) return;
+  own_phase = watched_phase;
+  count_section(watched_sections[own_phase]);
+  own_notice = post_notice(evidence);
 }
 
 void close_watched_section() noexcept {
-  close_fallback_section();
   const host::SignalsBlocked blocked;
-  if (--own_watched_sections == 0 && own_notice != nullptr) withdraw(*std::exchange(own_notice, nullptr));
+  if (--own_watched_sections != 0) return;
+  uncount_section(watched_sections[own_phase]);
+  if (own_notice != nullptr) withdraw(*std::exchange(own_notice, nullptr));
 }
 
 bool schedule(std::function<void()>&& deleter, std::size_t bytes, const void* object) {
@@ -179,8 +218,10 @@ bool schedule(std::function<void()>&& deleter, std::size_t bytes, const void* ob
 }
 
 Status synchronize() {
+  host::full_fence();  // as in newest_with_readers()
+  if (newest_to_await() != nullptr) start_threads();
   Status status = Status::ok;
-  for (const Link* link = &newest_with_readers(); link != nullptr && status == Status::ok; link = link->older)
+  for (const Link* link = newest_to_await(); link != nullptr && status == Status::ok; link = link->older)
     status = link->domain.synchronize();
   if (status == Status::ok) await_fallback_sections();
   return status;
@@ -189,7 +230,7 @@ Status synchronize() {
 // In the order in which deleters travel.
 Status barrier() {
   Status status = Status::ok;
-  for (const Link* link = &link_after(nullptr); link != nullptr && status == Status::ok; link = link->older)
+  for (const Link* link = newest_to_await(); link != nullptr && status == Status::ok; link = link->older)
     status = link->domain.barrier();
   return status;
 }
@@ -240,7 +281,7 @@ bool exist() noexcept { return newest_link.load() != nullptr; }
 
 void forget() noexcept {
   newest_link.store(nullptr, std::memory_order_relaxed);
-  fallback_sections = 0;
+  fallback_sections = short_sections = watched_sections[0] = watched_sections[1] = 0;
   for (Notice& notice : std::span(notices).first(notices_used)) withdraw(notice);
   own_notice = nullptr;
   own_watched_sections = 0;

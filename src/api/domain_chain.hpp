@@ -12,7 +12,7 @@
 
 namespace gracetree::compat::domain_chain {
 
-// A processor for the calling thread, in any domain that has room.
+// A processor for the calling thread, in any domain that has room. Null if malloc() fails.
 Processor* take_place(const char* name);
 
 // A section that needs no processor and no memory, for a thread that is making or destroying its own, or has
@@ -20,6 +20,7 @@ Processor* take_place(const char* name);
 void open_fallback_section() noexcept;
 void close_fallback_section() noexcept;
 // The same for a section that may last, and is then named as a stall, with this literal as the evidence.
+// synchronize() ends even if such sections always overlap.
 void open_watched_section(const char* evidence) noexcept;
 void close_watched_section() noexcept;
 

@@ -3,15 +3,18 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <system_error>
 
-#include "gracetree/types.hpp"
+#include "host/os/shortage.hpp"
 
 namespace gracetree::host {
 
 void throw_errno(const std::string& what, int error) {
-  throw Error(what + ": " + std::generic_category().message(error));
+  const std::string message = what + ": " + std::generic_category().message(error);
+  if (error == ENOMEM || error == EAGAIN) throw Shortage(message);
+  throw Error(message);
 }
 
 void write_last_words(const char* message) noexcept {
