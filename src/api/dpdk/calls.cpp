@@ -44,12 +44,12 @@ std::atomic_ref<std::uint16_t> awaits_in(dpdk::Reader& reader) { return std::ato
 std::uint16_t short_view(const rte_rcu_qsbr* v) { return static_cast<std::uint16_t>(gracetree_dpdk_view(v)); }
 
 // As in DPDK, an id that is online is waited for from its registration on. Its own thread leaves the
-// processor alone until then.
+// processor alone until then. An id of another view stands in this one until its next call.
 void register_id(rte_rcu_qsbr* v, unsigned id) {
   const dpdk::Pin variable(*v);
   dpdk::Reader& reader = reader_of(v, id);
   std::atomic_ref(reader.registering).store(true);  // pairs with settled_registration()
-  if (!reader.registered && awaits_in(reader) == short_view(v)) variable->take_over(*v, id);
+  if (!reader.registered && awaits_in(reader) != 0) variable->take_over(*v, id);
   awaits_in(reader) = 0;
   std::atomic_ref(reader.registered).store(true);
   variable->note_registered();
@@ -123,11 +123,10 @@ int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
   if (!std::atomic_ref(reader_of(v, thread_id).registered).exchange(false) || dpdk::lacks_domain(*v))
     return 0;
-  dpdk::Reader& reader = reader_of(v, thread_id);
-  awaits_in(reader) = static_cast<std::uint16_t>(std::atomic_ref(reader.online_in).load());
   return or_fail("rte_rcu_qsbr_thread_unregister", [&] {
     const dpdk::Pin variable(*v);
-    variable->evict(*v, thread_id);
+    if (const std::uint64_t view = variable->evict(*v, thread_id); view != 0)
+      awaits_in(reader_of(v, thread_id)) = static_cast<std::uint16_t>(view);
     variable.release_for_thread(thread_id);
     variable->note_unregistered(*v, thread_id);
   });
@@ -145,6 +144,9 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
       .store(processor_of(reader).watch().started->load(host::kAcquire), host::kRelease);
   std::atomic_ref(reader.online_in).store(view, host::kRelease);
   processor_of(reader).busy();
+  // Another thread has unregistered the id meanwhile. See Variable::evict().
+  if (std::atomic_ref(reader.last_thread).load() != gracetree_dpdk_thread) [[unlikely]]
+    return take_over(v, thread_id);
   if (was_online) processor_of(reader).quiescent();
   dpdk::note_passed(reader);
 }

@@ -90,11 +90,15 @@ void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
   throw Error("stopped processes hold every place of " + domain_.name() + "; continue or end them");
 }
 
-void Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
+std::uint64_t Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
   const SharedLock lock(shared);
   Reader& reader = readers_of(shared)[id];
-  reader.placed_in = reader.online_in = reader.last_thread = 0;
+  reader.placed_in = 0;
+  // Pairs with rte_rcu_qsbr_thread_online(): either this sees the id online, or that sees it evicted.
+  std::atomic_ref(reader.last_thread).store(0);
+  const std::uint64_t view = std::atomic_ref(reader.online_in).exchange(0);
   evict_place(reader.place, Mode::idle);
+  return tracker_.roster.goes_on(reader.place) || is_watched(view) ? view : 0;
 }
 
 void Variable::note_registered() const noexcept { tracker_.header.unused_since = host::Instant{}; }

@@ -41,8 +41,8 @@ class Variable {
 
   // Brings a registered id online for the calling thread, wherever it was. Throws Error.
   void take_over(rte_rcu_qsbr& shared, unsigned id);
-  // Takes an id offline, wherever it is.
-  void evict(rte_rcu_qsbr& shared, unsigned id) noexcept;
+  // Takes an id offline, wherever it is. Returns the view in which it was online, or 0.
+  std::uint64_t evict(rte_rcu_qsbr& shared, unsigned id) noexcept;
 
   // Each follows the change of an id's `registered`.
   void note_registered() const noexcept;
