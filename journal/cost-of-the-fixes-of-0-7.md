@@ -98,3 +98,7 @@ The cause is not known. `rcu_retire` was slower by about a third, and remote loo
 - A 0.6.0 client's load, rollback or deletion is refused beside other writers of that table.
 - A full heap is reported 0.7 s later. At a cap of 8 MiB, 5,000 rules of 4 KiB took 8.4 s to expire, where they took 0.2 and passed the cap.
 - Members of 0.6.0 and 0.7.0 do not talk to each other.
+- A named domain's last close reads its chunks, which took up to 1.1 s with 3 GiB that were reserved and unused.
+- A destructor that spins for closures while it counts gets them after up to 90 s.
+- A client that has just flooded is refused while its host's replica is over 0.5 s late.
+- DPDK's reader calls compare a thread's number. In one run on a busy machine, a quiescent state went from 1.07 to 1.21 ns. This was not timed in turn with 0.6.0.

@@ -7,18 +7,18 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged may hold them all. A load that plainly does not fit is refused |
 | Table | The model of the turn leaves out spare desks and switches |
 | Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
-| Protocol | A slow uplink still resends large records |
+| Protocol | A relay's slow uplink may still have large records resent from below it. A root that drops large packets kept its seat for 10 s |
 | Table | A kill during packing may pin a span |
+| Table | `Editor::outrun` may free a passed writer's old block without its gate. A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
+| Host | A first use still aborts if `malloc` fails inside `learn_clock_offset` |
+| Remote | A load through two servers ended as unknown while the first one's disk hung |
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | During a revocation, some refusals said that no root can be reached. Two later tries did not show it |
 | Stores | A disk whose reads hang was not run. The event loop still lists its folder, and flushes `identity` at the cluster's first join |
-| Stores | Checkpoints of another history that are copied in without their `etcd/` folder may be offered to hosts. `verify_wal` may take a torn tail for damage. Under overload, `abandoned-checkpoint-stops-the-cluster` failed once, and a new cluster once took over 20 s to start |
-| Table | With a `/dev/shm` that is smaller than the heaps, scattered rules failed both replicas, since `memory_full` starts no packing |
+| Stores | A coordinator with no replica may offer a checkpoint of another history, until the root refuses that replica. `verify_wal` may take a torn tail for damage. Under overload, `abandoned-checkpoint-stops-the-cluster` failed once, and a new cluster once took over 20 s to start |
 | Commands | The check of root's first start may refuse a container with a user's bind mount. Python refuses a whole gzip pipe that lacks its last newline |
-| Host | Opening thousands of handles in one process, as `Deaths.ADomainWhoseEveryPlaceIsDeadOpensAndRunsItsFrees` does, takes several times as long as in 0.6.0, and over 600 s at a load of several hundred |
-| Protocol | Beside that test, `Overload.AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter` once took 29 s, and its stuck host took 402 more records. By reading, `QueueDeadline::note_first` forgets a flood after a pause of 1 s, even while its answers are overdue |
+| Host | Opening thousands of handles in one process, as `Deaths.ADomainWhoseEveryPlaceIsDeadOpensAndRunsItsFrees` does, takes several times as long as in 0.6.0, in the kernel's locks and hole punching |
 | Stores | A running coordinator's deleted checkpoint was not copied again until its next start. Unpacking a backup over three stopped coordinators' folders once left them unable to start |
-| Input | An empty cell in a rule in words is no term, so the rule matches more. Deleting and inserting a rule in one change keeps its count |
 | Reports | A coordinator's failing replica raises no report at the root. A library client beside an agent of 0.4.0 is told no cause |
 | Commands | A left host that is short of memory may stay `leaving` after a reboot |
 | Commands | A kept `revoked/` may refuse a new cluster's earlier certificates |
