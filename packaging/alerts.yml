@@ -20,11 +20,9 @@ groups:
         annotations:
           summary: "A handler in {{ $labels.domain }} miscounted its interrupt entries and exits"
 
+      # A cluster refuses writers by the log's count, which can be well above a host's own.
       - alert: GracetreeNearRetiredCap
-        # A cluster refuses writers by the log's count, which can be well above a host's own.
-        expr: >-
-          gracetree_retired_bytes / gracetree_retired_limit_bytes > 0.8
-          or gracetree_cluster_retired_bytes / gracetree_cluster_retired_limit_bytes > 0.8
+        expr: gracetree_retired_bytes / gracetree_retired_limit_bytes > 0.8 or gracetree_cluster_retired_bytes / gracetree_cluster_retired_limit_bytes > 0.8
         labels: {severity: warning}
         annotations:
           summary: 'Retired bytes in {{ or $labels.domain "the cluster" }} are over 80% of the cap'

@@ -31,7 +31,7 @@ int main(void) {
   for (const time_t end = time(NULL) + 5; time(NULL) < end; ++round, step = kBegin) {
     while (step != kOnline) continue;
     step = kLeave;
-    for (volatile int spins = round % 200; spins > 0; --spins) continue;
+    for (volatile long spins = round % 200; spins > 0; --spins) continue;
     while (control && step != kOffline) continue;
     rte_rcu_qsbr_thread_unregister(v, 0);
     while (step != kOffline) continue;
