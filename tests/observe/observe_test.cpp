@@ -27,6 +27,7 @@ Sample troubled(const std::string& name) {
                 {.name = "host3", .incarnation = cluster::Incarnation{0xab}, .silent = true, .slow = true}},
       .holders = {{"host0", false, {name}}, {"host3", true}}};
   sample.cluster->silent_coordinators = {"coordinator2"};
+  sample.cluster_retired_limit = 1 << 20;
   sample.table = classifier::TableStatus{.revision = 4, .rules = 9, .used_bytes = 1, .room_bytes = 2};
   return sample;
 }
