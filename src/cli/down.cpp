@@ -8,6 +8,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/domain_removal.hpp"
 #include "cluster/agent/checkpoints/given_up_changes.hpp"
 #include "cluster/agent/fencing/evidence.hpp"
 #include "cluster/agent/identity/membership.hpp"
@@ -123,22 +124,27 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
                     const Arguments& arguments, const std::set<MemberIndex>& confirmed) {
   const auto segments = Domain::list();
   std::vector<std::string> last_copies;
-  for (const auto member : members) {
+  const auto settle = [&](MemberIndex member) {
     const auto& name = config.members[member].domain;
-    const auto segment = std::ranges::find(segments, name, &SegmentInfo::name);
-    if (segment == segments.end()) continue;
+    if (std::ranges::count(segments, name, &SegmentInfo::name) == 0) return true;
     if (const auto [other, is_empty, id] = examine(config, member); other) {
       fmt::print("domain {} {}, and is left alone\n", name, *other);
-    } else if (arguments.erase) {
-      if (Domain::remove_if_abandoned(name)) continue;
-      fmt::print("domain {} is still open; restart its programs, which it no longer admits\n", name);
-      Domain::remove(name);
-    } else if (!arguments.drop_replicas && !is_empty && !confirmed.contains(member)) {
+    } else if (!arguments.erase && !arguments.drop_replicas && !is_empty && !confirmed.contains(member)) {
       last_copies.push_back(config.members[member].name);
     } else if (!Domain::remove_if_abandoned(name)) {
-      fmt::print("domain {} is still in use, and is kept\n", name);
-    } else if (id) {
+      return false;
+    } else if (id && !arguments.erase) {
       note_removal(config, member, *id);
+    }
+    return true;
+  };
+  for (const auto member : remove_once_closed(std::vector(members.begin(), members.end()), settle)) {
+    const auto& name = config.members[member].domain;
+    if (arguments.erase) {
+      fmt::print("domain {} is still open; restart its programs, which it no longer admits\n", name);
+      Domain::remove(name);
+    } else {
+      fmt::print("domain {} is still in use, and is kept\n", name);
     }
   }
   if (last_copies.empty()) return;

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "cli/domain_removal.hpp"
 #include "cli/rules_session.hpp"
 #include "cluster/client/roster_client.hpp"
 #include "cluster/config/host_list.hpp"
@@ -86,7 +87,8 @@ void add(const Arguments& arguments) {
 void stop_removed_agent(const cluster::Config& config, cluster::MemberIndex host) {
   cluster::stop_members(config, {host});
   fmt::print("stopped its agent; its folder {} may be deleted\n", config.directory_of(host).string());
-  Domain::remove_if_abandoned(config.members[host].domain);
+  remove_once_closed(std::vector{config.members[host].domain},
+                     [](const std::string& name) { return Domain::remove_if_abandoned(name); });
 }
 
 /// The file is read again, since a later host may have got the name, with a higher id.

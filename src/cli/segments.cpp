@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "cli/command.hpp"
+#include "cli/domain_removal.hpp"
 #include "cluster/agent/fencing/evidence.hpp"
 #include "cluster/agent/identity/ownership.hpp"
 #include "gracetree/domain.hpp"
@@ -57,6 +58,14 @@ bool remove_if_abandoned(const SegmentInfo& segment, const std::filesystem::path
   return true;
 }
 
+// False if it is in use.
+bool remove_named(const std::string& name, const std::filesystem::path& directory) {
+  const auto all = Domain::list(directory);
+  const auto segment = std::ranges::find(all, name, &SegmentInfo::name);
+  if (segment == all.end()) throw Error("there is no domain " + name + " in " + directory.string());
+  return !segment->in_use && remove_if_abandoned(*segment, directory);
+}
+
 void segments(const SegmentsArguments& arguments) {
   if (!arguments.origin.empty()) {
     const bool original = arguments.origin == "original";
@@ -69,14 +78,10 @@ void segments(const SegmentsArguments& arguments) {
   if (arguments.remove_abandoned) {
     for (const auto& segment : all) remove_if_abandoned(segment, arguments.directory);
   } else if (!arguments.remove.empty()) {
+    const auto try_remove = [&](const std::string& name) { return remove_named(name, arguments.directory); };
     for (const auto& name : arguments.remove) {
-      const auto segment = std::ranges::find(all, name, &SegmentInfo::name);
-      if (segment == all.end()) {
-        throw Error("there is no domain " + name + " in " + arguments.directory.string());
-      }
-      if (!remove_if_abandoned(*segment, arguments.directory)) {
+      if (!remove_once_closed(std::vector{name}, try_remove).empty())
         throw Error("domain " + name + " is in use; stop its processes first");
-      }
     }
   } else {
     std::cout << (arguments.json ? observe::json_text(all) + '\n' : observe::readable_text(all));
