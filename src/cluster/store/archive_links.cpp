@@ -87,15 +87,24 @@ std::unique_ptr<Stream> ArchiveLinks::ask(MemberIndex peer, Ask what, std::strin
   return stream;
 }
 
-bool ArchiveLinks::fetch(std::uint64_t after, std::uint64_t through, const Take& take) {
+bool ArchiveLinks::fetch(std::uint64_t after, std::uint64_t through, const Take& take,
+                         const std::optional<protocol::LogPoint>& proof) {
   const MemberIndex first = source_;
   for (MemberIndex tried = 0; tried < kCoordinators; ++tried) {
     const MemberIndex peer = (first + tried) % kCoordinators;
-    if (peer == context_.self || fetch_from(peer, after, through, take) == after) continue;
+    if (peer == context_.self || (proof && !holds(peer, *proof))) continue;
+    if (fetch_from(peer, after, through, take) == after) continue;
     source_ = peer;
     return true;
   }
   return false;
+}
+
+bool ArchiveLinks::holds(MemberIndex peer, const protocol::LogPoint& point) {
+  bool found = false;
+  fetch_from(peer, point.batches - 1, point.batches,
+             [&](const auto& batch) { found = batch->point == point; });
+  return found;
 }
 
 // Returns the number of the last batch taken. Only `take` throws.

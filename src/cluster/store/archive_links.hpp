@@ -27,8 +27,10 @@ class ArchiveLinks {
   ~ArchiveLinks();
 
   /// Gives `take` the batches after `after` in order, through `through` or as far as one peer has them.
-  /// False if no peer gives the first. Thread-safe.
-  bool fetch(std::uint64_t after, std::uint64_t through, const Take& take);
+  /// With a `proof`, only a peer whose archive has that point will do. False if no peer gives the first.
+  /// Thread-safe.
+  bool fetch(std::uint64_t after, std::uint64_t through, const Take& take,
+             const std::optional<protocol::LogPoint>& proof = std::nullopt);
   /// The file of the batch that ends at `point`. Null if no peer gives it. Thread-safe.
   protocol::Frame fetch_file(const protocol::LogPoint& point);
   /// Starts to send the batch to both peers. The result is its frame once either has flushed it, and null
@@ -43,6 +45,7 @@ class ArchiveLinks {
   std::future<protocol::Frame> try_both_peers(const std::function<protocol::Frame(MemberIndex)>& attempt);
   void deposit_with(MemberIndex peer, const protocol::Batch& batch);
   std::uint64_t fetch_from(MemberIndex peer, std::uint64_t after, std::uint64_t through, const Take& take);
+  bool holds(MemberIndex peer, const protocol::LogPoint& point);
   void serve(Stream& stream);
   void serve_range(Stream& stream, std::string_view request);
   [[nodiscard]] bool is_cut_off(MemberIndex peer) const;

@@ -252,7 +252,8 @@ void Archiver::set_aside(std::string_view why) {
   health_.filled = false;
   fills_at_.reset();
   checked_ = 0;
-  searched_set_aside_ = false;
+  searched_at_.reset();
+  doubts_peers_ = true;
   if (worth_keeping_ && fs::exists(folder_))
     rename_durably(folder_, unused_name(folder_.parent_path() / kSetAsideName));
   fs::remove_all(folder_);
@@ -350,32 +351,44 @@ void Archiver::copy_from_peers(const Head& head) {
   Batches page;
   std::uint64_t bytes = 0;
   const auto after = archive_->span().through;
-  const bool found = links_.fetch(after, head.point.batches, [&](auto batch) {
+  const ArchiveLinks::Take take = [&](auto batch) {
     explain("copying the log from another coordinator");
     bytes += batch->frame->size();
     page.push_back(std::move(batch));
     if (bytes < kPageBytes) return;
     append(head.erased, std::exchange(page, {}));
     bytes = 0;
-  });
-  if (!found && !copy_from_set_aside(head)) throw_missing(batch_key(after + 1));
+  };
+  // A peer may hold the very history for which this archive was set aside, and the two could hand it back and
+  // forth for ever. One that only lags has no proof either, so it is still asked, but last.
+  const bool found = (doubts_peers_ && copy_from_proven(head, take)) ||
+                     links_.fetch(after, head.point.batches, take) || copy_from_set_aside(head);
+  if (!found) throw_missing(batch_key(after + 1));
   append(head.erased, page);
   // An archive that is nearly level is waited for. Otherwise each batch could leave etcd just ahead of it.
   const std::lock_guard lock(mutex_);
   if (Clock::now() - began < kKeepingUp) kept_up_at_ = Clock::now();
 }
 
+// Copies from an archive whose hashes lead to the batches in etcd.
+bool Archiver::copy_from_proven(const Head& head, const ArchiveLinks::Take& take) {
+  const auto after = archive_->span().through;
+  const protocol::LogPoint end = last_evicted(client_, head.point);
+  return end.batches > after &&
+         (links_.fetch(after, head.point.batches, take, end) || copy_from_set_aside(head));
+}
+
 // An archive that was set aside for another log is of use again once the operator has put its own log back.
 bool Archiver::copy_from_set_aside(const Head& head) {
-  if (searched_set_aside_) return false;
+  if (searched_at_ == archive_->span().through) return false;
   const protocol::LogPoint end = last_evicted(client_, head.point);
-  searched_set_aside_ = true;
+  searched_at_ = archive_->span().through;
   for (const std::string& name : list_directory(folder_.parent_path())) {
     if (!name.starts_with(kSetAsideName)) continue;
     const auto earlier = open_if_it_leads_to(folder_.parent_path() / name, end, archive_->span().through);
     if (!earlier || earlier->span().through > head.point.batches) continue;
     explain("copying the log from " + name);
-    searched_set_aside_ = false;  // A write may fail.
+    searched_at_.reset();  // A write may fail.
     while (archive_->span().through < end.batches) {
       Batches page;
       std::uint64_t number = archive_->span().through;
@@ -444,6 +457,7 @@ void Archiver::set_filled(bool filled) {
   const std::lock_guard lock(mutex_);
   health_.filled = filled;
   worth_keeping_ |= filled;
+  doubts_peers_ &= !filled;
   if (!filled) fills_at_.reset();
 }
 

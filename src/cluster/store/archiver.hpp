@@ -55,6 +55,7 @@ class Archiver {
   Batches await_recent(const protocol::Head& head);
   Batches read_etcd(const protocol::Head& head);
   void copy_from_peers(const protocol::Head& head);
+  bool copy_from_proven(const protocol::Head& head, const ArchiveLinks::Take& take);
   bool copy_from_set_aside(const protocol::Head& head);
   bool copy_missing_files();
   bool check_stored_batches();
@@ -87,10 +88,11 @@ class Archiver {
   // These belong to thread_.
   etcd::Client client_;
   std::uint64_t page_batches_;
-  std::optional<std::uint64_t> fills_at_;  // The head when etcd was first found to have the next batch.
-  std::uint64_t found_through_ = 0;        // Where the archive ended when it was opened.
-  std::uint64_t checked_ = 0;              // How far those batches have been read since.
-  bool searched_set_aside_ = false;
+  std::optional<std::uint64_t> fills_at_;     // The head when etcd was first found to have the next batch.
+  std::uint64_t found_through_ = 0;           // Where the archive ended when it was opened.
+  std::uint64_t checked_ = 0;                 // How far those batches have been read since.
+  std::optional<std::uint64_t> searched_at_;  // Where it ended when those set aside were of no use.
+  bool doubts_peers_ = false;                 // From when it is set aside until it is filled.
   std::uint64_t evicted_ = 0;
   Clock::time_point evicted_at_;
   std::uint64_t copied_bytes_ = 0;  // Since then.

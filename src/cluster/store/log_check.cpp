@@ -1,5 +1,7 @@
 #include "cluster/store/log_check.hpp"
 
+#include <numeric>
+
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/batch_files.hpp"
 
@@ -52,9 +54,20 @@ std::string find_damage(std::uint64_t cluster_id, etcd::Client& client, bool is_
   }
 }
 
+// It bisects, since etcd may hold a large backlog.
 protocol::LogPoint last_evicted(etcd::Client& client, const protocol::LogPoint& head) {
-  const auto held = client.transact({.read = batches_between(0, head.batches)}).values;
-  return held.empty() ? head : BatchReference::to(held.front()).previous;
+  protocol::LogPoint end = head;
+  for (std::uint64_t gone = 0; gone < end.batches;) {
+    const std::uint64_t middle = std::midpoint(gone, end.batches);
+    const auto held = client.transact({.read = batches_between(middle, middle + 1)}).values;
+    if (held.empty()) {
+      gone = middle + 1;
+    } else {
+      end = BatchReference::to(held.front()).previous;
+      if (end.batches != middle) throw Error("etcd holds a batch under another's key");
+    }
+  }
+  return end;
 }
 
 bool is_log_lost(etcd::Client& client) {
