@@ -310,6 +310,7 @@ class Faults:
         self.wait(2, 5)
         for filler in fillers:
             filler.unlink()
+            subprocess.run(["sync", filler.parent], check=True)  # Otherwise a power loss may bring it back.
 
     def slow_flushes(self):
         names = self.dice.choice([[self.root], self.c.coordinators])

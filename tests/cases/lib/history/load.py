@@ -4,6 +4,7 @@ Every member is `gracetree agent` but the witness, which is the same agent and r
 import itertools
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -22,6 +23,7 @@ from rig.volumes import Volume
 ON_EACH_HOST = "server", "reader", "reader", "writer", "side-writer", "admin", "commands"
 ON_FIRST_HOST = "operator", "unlucky", "watch"
 REMOTE = "commands", "operator", "unlucky", "watch", "python", "unlucky-python"
+LAST_TABLE = "the-last"
 
 
 class Run:
@@ -127,6 +129,14 @@ class Run:
             self.clients[host, "server", 0] = self.start_client("server", host)
         need(self.start_client("tour").wait() == 0, Path("clients.log").read_text()[-2000:])
 
+    def await_witness(self):
+        """No verdict waits for the witness. Once it has noted a last record, it has all that any client saw."""
+        on_host = lambda: Command(self.hosts[0], LAST_TABLE, timeout=10)
+        is_made = lambda: LAST_TABLE in self.cluster.cli("tables", "list", "--host", self.hosts[0]).stdout
+        is_noted = lambda: re.search(f'"{LAST_TABLE}".*\n', (FOLDER / "witness").read_text())
+        if not (until(lambda: on_host().ask("create") or is_made(), 45) and until(is_noted, 90, step=0.3)):
+            self.event("stuck", what="the witness", status={name: self.cluster.status(name) for name in self.cluster.members})
+
     def go(self, faults):
         """`faults` yields functions, each of which makes a fault and repairs it."""
         with self.cluster as c:
@@ -149,5 +159,6 @@ class Run:
             for host, table in itertools.product(c.hosts, LASTING + PASSING):
                 (last := Command(host, table, timeout=10)).note("final")
                 last.ask("list")
+            self.await_witness()
         for volume in self.volumes.values():
             volume.remove()

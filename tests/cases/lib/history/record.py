@@ -4,6 +4,8 @@ import json
 import time
 from pathlib import Path
 
+from rig.core import finish
+
 FOLDER = Path("record")
 SECOND = 10**9
 NEVER = 1 << 62
@@ -36,10 +38,13 @@ def beginning(record, steps):
 
 
 def read():
-    """A witness that catches up from a checkpoint misses records. Then only what ended before those is kept."""
+    """A witness that catches up from a checkpoint misses records. Then only what ended before those is kept.
+    That is right only where hosts reclaim by themselves, since otherwise the log is kept for every member."""
     record = {file.name: entries_of(file.read_text()) for file in sorted(FOLDER.iterdir())}
     kinds = [entry["k"] for entry in record["witness"] if entry["k"] != "edit"]
     if "gap" not in kinds:
         return record
+    if record["events"][0]["reclaim"] != "host":
+        finish(1, "BUG: the witness was moved to a checkpoint, past records that the log must keep for it")
     print(f"the witness fell behind, so only {kinds.index('gap') / len(kinds):.0%} of the run is judged")
     return beginning(record, kinds.index("gap"))
