@@ -1,15 +1,14 @@
 // Puts a wide match in its one canonical form, names it, and packs it.
 #include <fmt/format.h>
 #include <netinet/in.h>
-#include <openssl/evp.h>
+#define OPENSSL_API_COMPAT 10101  // for SHA256_Init()
+#include <openssl/sha.h>
 
 #include <functional>
-#include <memory>
 
 #include "classifier/details/details.hpp"
 #include "classifier/index/wide_shape.hpp"
 #include "classifier/packets/frame.hpp"
-#include "host/os/cancellation.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -181,18 +180,12 @@ std::array<std::uint32_t, 4> digest_of(const WideMatch& match) {
     put(static_cast<std::size_t>(field) << 12 | match[field].size(), 2);
     for (const Range range : match[field]) put(std::uint32_t{range.low} << 16 | range.high, 4);
   }
-  // A context for each thread: making one counts a use of the algorithm, in a line that all threads write.
-  static const EVP_MD* const kSha256 = [] {
-    const host::CancellationHeld held;  // OpenSSL reads its configuration.
-    return EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  }();
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
-                                                                                     &EVP_MD_CTX_free);
+  // These calls need no state of OpenSSL's or of the thread's, so they also work while either is ending.
+  SHA256_CTX context;
   std::array<std::uint32_t, 8> digest{};
-  if (!context || EVP_DigestInit_ex(context.get(), kSha256, nullptr) != 1 ||
-      EVP_DigestUpdate(context.get(), bytes.data(), static_cast<std::size_t>(end - bytes.data())) != 1 ||
-      EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1)
-    throw std::runtime_error("OpenSSL cannot compute SHA-256");
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), static_cast<std::size_t>(end - bytes.data()));
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);
   return {digest[0], digest[1], digest[2], digest[3]};
 }
 
