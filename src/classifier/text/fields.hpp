@@ -152,7 +152,13 @@ class Fields {
     refuse_number(text, what, limit, least);
   }
 
-  std::uint32_t rule_number() { return number("rule number", kMaxRuleNumber, 1); }
+  std::uint32_t rule_number() {
+    const std::string_view whole = rest();
+    const std::uint32_t value = number("rule number", kMaxRuleNumber, 1);
+    if (!rest_.empty() && !is_blank(rest_.front()))
+      throw InputError(fmt::format("expected a rule number, found {}", quoted(whole)));
+    return value;
+  }
 
   std::uint16_t port(std::string_view what) { return static_cast<std::uint16_t>(number(what, 0xFFFF)); }
   std::uint8_t byte(std::string_view what, std::uint8_t limit = 0xFF) {
