@@ -196,8 +196,12 @@ std::string format_edit(const RuleEdit& edit) {
              : edit.operation == Operation::kErase ? "delete"
                                                    : "replace",
              edit.number);
+  const std::size_t bare = writer.text().size();
   if (edit.match) writer.add_match(*edit.match, edit.details.get());
-  writer.add_after_match(edit.action, edit.version.value_or(0), edit.details.get());
+  if (edit.operation != Operation::kErase)
+    writer.add_after_match(edit.action, edit.version.value_or(0), edit.details.get());
+  if (edit.operation == Operation::kReplace && writer.text().size() == bare)
+    writer.add(FMT_COMPILE("version next "));
   return std::string(writer.text());
 }
 

@@ -14,7 +14,13 @@ bool says_more_than_match(const RuleText& text) {
   return text.action || text.version || text.details.has_notes();
 }
 
+// How format_edit() writes a replacement that names nothing new.
+bool is_next_version(Fields fields) {
+  return fields.skip_word("version") && fields.skip_word("next") && fields.done();
+}
+
 RuleEdit read_edit(Fields& fields, RuleEdit edit, std::string_view action_word) {
+  if (edit.operation == Operation::kReplace && is_next_version(fields)) return edit;
   RuleText text = read_rule_text(fields);
   if (edit.operation == Operation::kInsert) required_match(text);
   if (edit.action && text.action) throw InputError("the action is given twice");
@@ -25,7 +31,7 @@ RuleEdit read_edit(Fields& fields, RuleEdit edit, std::string_view action_word) 
   } else if (text.id && !edit.action) {
     throw InputError(fmt::format("the last column, {0}, would be ignored; write `{1} {0}`, or leave it out",
                                  *text.id, action_word));
-  } else if (!text.match && !edit.action && !text.details) {
+  } else if (!text.match && !edit.action && !text.details && !text.version) {
     throw InputError(fmt::format("a replacement needs a new match, a new {} or a new note", action_word));
   }
   edit.match = text.match;
