@@ -84,7 +84,8 @@ gracetree_receipt gracetree_rules_change_text(gracetree_rules* rules, const char
 void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edits, size_t count,
                                  const uint64_t* if_revision,
                                  void (*done)(const gracetree_receipt*, void* context), void* context);
-/* Makes the table hold exactly the rules of a rule file, in blocks of `bytes` (0 for 64). */
+/* Makes the table hold exactly the rules of a rule file, in blocks of `bytes` (0 for 64). It
+ * refuses a file that would leave no rule. */
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
                                        const uint64_t* if_revision);
 /* Returns to the table from before the last load. */

@@ -172,9 +172,9 @@ gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file,
                                        const uint64_t* if_revision) {
   return receipt_of([&] {
     const std::vector<RuleLine> lines = read_rule_file(or_empty(file));
-    if (lines.empty())
-      throw InputError(std::string(file) + ": the file has no rules, and loading it would delete them all");
-    return rules->client.load(lines, {if_given(if_revision), bytes != 0 ? bytes : kMinRuleBytes});
+    return rules->client.load(lines, {.if_revision = if_given(if_revision),
+                                      .rule_bytes = bytes != 0 ? bytes : kMinRuleBytes,
+                                      .allow_empty = false});
   });
 }
 
