@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import grpc
 
-from .link import Link, message, value_of
+from .link import Link, ends_watch, message, value_of
 from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Waited
 
 T = TypeVar("T")
@@ -136,7 +136,7 @@ class Client:
     def watch(self, after_revision: int | None = None) -> Iterator[Event]:
         """Each change after the revision, or after this call, with no gap or repeat through a change of server.
 
-        Raises Error once the next change is forgotten or the table is deleted, and Unavailable if no server's host
+        Raises Error once no server has the next change or the table is deleted, and Unavailable if no server's host
         gets changes.
         """
         request = message("WatchRequest", scope=self._link.scope, after_revision=after_revision)
@@ -160,7 +160,7 @@ class Client:
                         request.after_revision, request.after_time_ms = watched.revision, watched.time_ms
                         yield from (value_of(Event, event) for event in watched.events)
                 except grpc.RpcError as failure:
-                    if failure.code() == grpc.StatusCode.OUT_OF_RANGE:
+                    if ends_watch(failure):
                         raise Error(failure.details()) from None
                     if failure.code() == grpc.StatusCode.UNAVAILABLE:
                         self._link.move()

@@ -57,6 +57,11 @@ def rejection_of(failure: Any) -> str | None:
     return "malformed" if failure.code() in MISTAKES else None
 
 
+def ends_watch(failure: Any) -> bool:
+    """Whether a watch has ended for a reason that holds on every host."""
+    return failure.code() == grpc.StatusCode.OUT_OF_RANGE and "gracetree-forgotten" not in dict(failure.trailing_metadata() or ())
+
+
 def drain(stream: Any) -> None:
     with contextlib.suppress(grpc.RpcError, ValueError):  # The call is cancelled, or its channel closed.
         for _ in stream:
@@ -154,6 +159,7 @@ class Link:
         """Makes a call that may be repeated, on one server after another, and on each at least `rounds` times."""
         deadline = time.monotonic() + self._timeout
         tries = itertools.count(1)
+        too_old: dict[str, str] = {}  # What the servers that have forgotten a watch's next change say.
         while True:
             self._follow_credentials()
             try:
@@ -161,16 +167,21 @@ class Link:
             except grpc.RpcError as failure:
                 if failure.code() == grpc.StatusCode.UNAUTHENTICATED and self._follow_credentials(fresh=0):
                     continue
-                if failure.code() in (*MISTAKES, grpc.StatusCode.OUT_OF_RANGE):
+                if failure.code() in MISTAKES or ends_watch(failure):
                     raise Error(failure.details()) from None
-                # The old channel would connect again in the background, which stalls while no call waits for it.
-                self._channels[0].close()
-                self._channels[0] = self._dial(self.targets[0])
+                if failure.code() == grpc.StatusCode.OUT_OF_RANGE:
+                    too_old[self.targets[0]] = failure.details()
+                    if too_old.keys() == set(self.targets):
+                        raise Error(failure.details()) from None
+                else:
+                    # The old channel would connect again in the background, which stalls while no call waits for it.
+                    self._channels[0].close()
+                    self._channels[0] = self._dial(self.targets[0])
                 self.move()
                 rounds_made, rest = divmod(next(tries), len(self._channels))
                 if rest == 0:
                     if rounds_made >= rounds and time.monotonic() >= deadline:
-                        raise Unavailable(failure.details()) from None
+                        raise (Error(too_old.popitem()[1]) if too_old else Unavailable(failure.details())) from None
                     time.sleep(0.1)
 
     def _begin(self, own_table: bool) -> bool:

@@ -137,7 +137,7 @@ class GrpcClient final : public Client {
         if (!wanted) context.TryCancel();
         grpc::Status status = reader->Finish();
         if (!wanted) return grpc::Status::OK;
-        if (messages < 2 || status.error_code() == grpc::StatusCode::OUT_OF_RANGE) return status;
+        if (messages < 2 || ends_watch(status, context)) return status;
         // A stream that has worked earns a whole new timeout. If the cause lasts, the next call meets it too.
         link_.move();
         return grpc::Status::OK;

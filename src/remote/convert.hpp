@@ -11,6 +11,7 @@ inline constexpr int kMaxMessageBytes = 64 << 20;
 inline constexpr std::size_t kPieceBytes = 1 << 20;
 inline constexpr int kMaxPackets = 4096;
 inline constexpr const char* kRejectionTrailer = "gracetree-rejection";
+inline constexpr const char* kForgottenTrailer = "gracetree-forgotten";
 
 void fill(v1::Receipt& out, const classifier::ChangeReceipt& receipt);
 classifier::ChangeReceipt value_of(const v1::Receipt& receipt);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <grpcpp/channel.h>
 
+#include <set>
+
 #include "classifier/cluster/client/host_tables.hpp"
 #include "host/os/clock.hpp"
 #include "remote/convert.hpp"
@@ -29,6 +31,11 @@ bool is_mistake(const grpc::Status& status) {
 void fail(const grpc::Status& status) {
   if (is_mistake(status)) throw InputError(status.error_message());
   throw cluster::Error(status.error_message());
+}
+
+bool ends_watch(const grpc::Status& status, const grpc::ClientContext& context) {
+  return status.error_code() == StatusCode::OUT_OF_RANGE &&
+         context.GetServerTrailingMetadata().count(kForgottenTrailer) == 0;
 }
 
 ChangeReceipt refusal_for_no_route() try { throw; } catch (const NoTable& error) {
@@ -101,6 +108,8 @@ void Link::bind(TableId table) {
 
 void Link::ask(const Attempt& attempt, std::size_t rounds) {
   const auto deadline = Clock::now() + std::chrono::milliseconds(scope().timeout_ms());
+  std::set<std::size_t> have_forgotten;
+  grpc::Status too_old;
   for (std::size_t tries = 1;; ++tries) {
     std::size_t place = current_;
     const std::shared_ptr<Connection> connection = connection_at(place);
@@ -112,11 +121,18 @@ void Link::ask(const Attempt& attempt, std::size_t rounds) {
       follow_credentials({});
       if (connections_[place] != connection) continue;
     }
-    if (is_mistake(status) || status.error_code() == StatusCode::OUT_OF_RANGE) fail(status);
+    if (is_mistake(status) || ends_watch(status, context)) fail(status);
+    if (status.error_code() == StatusCode::OUT_OF_RANGE) {
+      too_old = status;
+      have_forgotten.insert(place);
+      if (have_forgotten.size() == servers()) fail(too_old);
+    }
     const std::string& address = target_.addresses[place];
     current_.compare_exchange_strong(place, (place + 1) % servers());
-    if (tries >= rounds * servers() && Clock::now() >= deadline)
+    if (tries >= rounds * servers() && Clock::now() >= deadline) {
+      if (!too_old.ok()) fail(too_old);
       throw cluster::Error(fmt::format("no server can answer; {}: {}", address, status.error_message()));
+    }
     // A channel makes its connection again only while some thread waits in gRPC.
     if (tries >= servers()) {
       const auto until = std::chrono::system_clock::now() + kRetryPause;

@@ -26,7 +26,8 @@ class Link {
   }
 
   // Makes a call that may be repeated, on one server after another, until it works, or the timeout has passed
-  // and each has been tried `rounds` times. Throws InputError or cluster::Error.
+  // and each has been tried `rounds` times, or each has forgotten a watch's next change. Throws InputError or
+  // cluster::Error.
   void ask(const Attempt& attempt, std::size_t rounds = 1);
   // Makes the next call go to the next server.
   void move() { current_ = (current_ + 1) % servers(); }
@@ -75,6 +76,8 @@ class Link {
 
 // Throws InputError for the caller's mistakes, and cluster::Error otherwise.
 [[noreturn]] void fail(const grpc::Status& status);
+// Whether a watch has ended for a reason that holds on every host.
+bool ends_watch(const grpc::Status& status, const grpc::ClientContext& context);
 // The receipt of a change that had no route, for the exception of Link::route() that is being handled.
 classifier::ChangeReceipt refusal_for_no_route();
 // Why a call failed, if it is known to have changed nothing but what its receipts say.

@@ -168,6 +168,9 @@ class Server final : public v1::Rules::Service {
       if (in->has_table_id()) scope.set_table_id(in->table_id());
       try {
         watch(call, scope, *in, *writer);
+      } catch (const ChangeForgotten&) {
+        context->AddTrailingMetadata(kForgottenTrailer, "1");
+        throw;
       } catch (const NoTable&) {
         if (scope.has_table_id()) throw WatchEnded("the table has been deleted");
         throw;

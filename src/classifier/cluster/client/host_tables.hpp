@@ -2,12 +2,19 @@
 #pragma once
 
 #include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/watch.hpp"
 
 namespace gracetree::classifier {
 
 class NoTable : public InputError {
  public:
   using InputError::InputError;
+};
+
+// Ends a watch on a host that no longer has the next change. Another host may have it.
+class ChangeForgotten : public WatchEnded {
+ public:
+  using WatchEnded::WatchEnded;
 };
 
 // Throws NoTable.

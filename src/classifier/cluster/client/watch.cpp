@@ -90,8 +90,9 @@ class RuleWatch::Impl {
   }
 
   [[noreturn]] void refuse_gap(std::uint64_t oldest) const {
-    throw WatchEnded(fmt::format("revision {} is too old: {} remembers only the changes after revision {}",
-                                 revision_, member_.name, oldest));
+    throw ChangeForgotten(
+        fmt::format("revision {} is too old: {} remembers only the changes after revision {}", revision_,
+                    member_.name, oldest));
   }
 
   WatchedChange change_of(const History::Head& head) {
