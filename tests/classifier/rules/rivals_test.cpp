@@ -162,6 +162,51 @@ TEST_F(Rivals, AChangeCountsTheBlocksThatItsEarlierEditsEnlarge) {
   EXPECT_TRUE(receipt) << receipt.reason;
 }
 
+// The parameter says whether the rule gets its comment first. No table is loaded, since the judge is lenient
+// after a load.
+class OwnJoin : public Rivals, public testing::WithParamInterface<bool> {
+ protected:
+  // Gives an edit that joins a match and a comment into a larger block than the table has or the edit gives.
+  std::vector<RuleEdit> prepare_join() {
+    std::vector<RuleEdit> insertions;
+    for (std::uint32_t number = 1; number <= 100; ++number) {
+      insertions.push_back({Operation::kInsert, number, host_match(number)});
+      replacements_.push_back({.number = number, .action = 2});
+    }
+    EXPECT_TRUE(clients_[0].submit(insertions));
+    std::string ports = "dport 2";
+    for (int port = 4; port <= 100; port += 2) ports += fmt::format(",{}", port);
+    const std::string comment = fmt::format("comment {:x<{}}", "", kMaxCommentBytes);
+    EXPECT_TRUE(clients_[0].submit(parse_edit("replace 1 " + (GetParam() ? comment : ports))));
+    return {parse_edit("replace 1 " + (GetParam() ? ports : comment))};
+  }
+
+  void expect_replacements_behind(std::span<const RuleEdit> join) {
+    clients_[0].submit(join, [](const ChangeReceipt& receipt) { EXPECT_TRUE(receipt); });
+    const ChangeReceipt receipt = clients_[0].submit(replacements_);
+    EXPECT_TRUE(receipt) << receipt.reason;
+  }
+
+  std::vector<RuleEdit> replacements_;
+};
+
+TEST_P(OwnJoin, CountsWhileItIsOnItsWay) { expect_replacements_behind(prepare_join()); }
+
+TEST_P(OwnJoin, CountsInAChangeThatIsCountedRuleByRule) {
+  const std::vector<RuleEdit> join = prepare_join();
+  ASSERT_TRUE(clients_[0].submit({.number = 50, .bytes = kMaxRuleBytes}));
+  expect_replacements_behind(join);
+}
+
+TEST_P(OwnJoin, CountsOnceItIsEncoded) {
+  RuleClient& client = clients_[0];
+  const RuleClient::Encoded first = client.encode(prepare_join());
+  for (const RuleClient::Encoded& change : {first, client.encode(replacements_)})
+    EXPECT_TRUE(RuleClient::interpret(client.cluster().submit({change.update, change.retired_bytes})));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rivals, OwnJoin, testing::Bool());
+
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next
 // count. The other probes have the policy's id as their action, under numbers that differ between policies.
 constexpr std::uint32_t kProbes = 64;

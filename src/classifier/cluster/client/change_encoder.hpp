@@ -43,6 +43,8 @@ class ChangeEncoder {
 
   // Notes a block that the table may have. The next load does away with it.
   void remember_block(std::uint32_t bytes);
+  // The same for a join (see may_join()) whose verdict the client does not hear.
+  void remember_join();
 
   BlocksOnTheirWay on_their_way;
 
@@ -67,6 +69,7 @@ class ChangeEncoder {
   std::atomic<cluster::Incarnation> incarnation_{};  // for which `current_` was last looked up
 
   std::atomic<std::uint64_t> largest_known_ = 0;
+  std::atomic<bool> has_unheard_join_ = false;
   std::atomic<std::uint64_t> known_since_ = 0;
 };
 

@@ -20,16 +20,12 @@ std::uint32_t new_block(const RuleEdit& edit, std::uint32_t old_block = kMinRule
   return std::min(std::max(edit.bytes.value_or(kept), with_details), kMaxRuleBytes);
 }
 
-// A replacement can join a new match to a kept comment, or the reverse. A later edit of the same change then
-// finds a block that is up to a comment larger than any that the table has or an edit gives.
-std::uint32_t grown(std::uint32_t block) { return rounded(block + kMaxCommentBytes + 1); }
-
 bool edits_a_grown_rule(std::span<const RuleEdit> edits) {
   std::set<std::uint32_t> numbers;
   for (const RuleEdit& edit : edits) {
     if (edit.operation != Operation::kReplace) continue;
     if (numbers.contains(edit.number)) return true;
-    if (edit.details && &edit != &edits.back()) numbers.insert(edit.number);
+    if (may_join(edit) && &edit != &edits.back()) numbers.insert(edit.number);
   }
   return false;
 }
@@ -42,6 +38,13 @@ void add_edit(ChangePrice& price, const RuleEdit& edit, std::uint32_t old_block)
 }
 
 }  // namespace
+
+bool may_join(const RuleEdit& edit) {
+  return edit.operation == Operation::kReplace && edit.details &&
+         (edit.details->has_match() || edit.details->comment_bytes != 0);
+}
+
+std::uint32_t grown(std::uint32_t block) { return rounded(block + kMaxCommentBytes + 1); }
 
 std::uint32_t largest_given(std::span<const RuleEdit> edits) {
   std::uint32_t largest = kMinRuleBytes;
@@ -74,7 +77,7 @@ ChangePrice price_each(std::span<const RuleEdit> edits,
     named.block = std::max(named.block, rounded(new_block(edit)));
     if (edit.operation != Operation::kReplace) continue;
     if (!edit.bytes) counted_beyond += share_of_span(old_block) - share_of_span(price.assumed_block);
-    named.may_have_grown = named.may_have_grown || edit.details;
+    named.may_have_grown = named.may_have_grown || may_join(edit);
   }
   price.counted_beyond = static_cast<std::uint32_t>(std::min<std::uint64_t>(counted_beyond, UINT32_MAX));
   return price;
@@ -83,12 +86,17 @@ ChangePrice price_each(std::span<const RuleEdit> edits,
 BlocksOnTheirWay::Blocks BlocksOnTheirWay::add(std::span<const RuleEdit> edits) {
   Blocks added;
   for (const RuleEdit& edit : edits) {
-    if (new_block(edit) > kMinRuleBytes && is_valid(edit)) added.emplace_back(edit.number, new_block(edit));
+    if (new_block(edit) > kMinRuleBytes && is_valid(edit))
+      added.push_back({edit.number, new_block(edit), classifier::may_join(edit)});
   }
   if (added.empty()) return added;
   const std::lock_guard lock(mutex_);
-  blocks_.insert(added.begin(), added.end());
-  for (const auto& block : added) sizes_.insert(block.second);
+  for (const Block& block : added) {
+    blocks_.emplace(block.number, block.bytes);
+    sizes_.insert(block.bytes);
+    if (block.may_join) joining_.insert(block.number);
+  }
+  joins_ = joining_.size();
   largest_ = *sizes_.rbegin();
   return added;
 }
@@ -96,10 +104,12 @@ BlocksOnTheirWay::Blocks BlocksOnTheirWay::add(std::span<const RuleEdit> edits) 
 void BlocksOnTheirWay::remove(const Blocks& added) {
   if (added.empty()) return;
   const std::lock_guard lock(mutex_);
-  for (const auto& block : added) {
-    blocks_.erase(blocks_.find(block));
-    sizes_.erase(sizes_.find(block.second));
+  for (const Block& block : added) {
+    blocks_.erase(blocks_.find({block.number, block.bytes}));
+    sizes_.erase(sizes_.find(block.bytes));
+    if (block.may_join) joining_.erase(joining_.find(block.number));
   }
+  joins_ = joining_.size();
   largest_ = sizes_.empty() ? 0 : *sizes_.rbegin();
 }
 
@@ -107,6 +117,11 @@ std::uint32_t BlocksOnTheirWay::largest(std::uint32_t number) const {
   const std::lock_guard lock(mutex_);
   const auto after = blocks_.upper_bound({number, UINT32_MAX});
   return after != blocks_.begin() && std::prev(after)->first == number ? std::prev(after)->second : 0;
+}
+
+bool BlocksOnTheirWay::may_join(std::uint32_t number) const {
+  const std::lock_guard lock(mutex_);
+  return joining_.contains(number);
 }
 
 }  // namespace gracetree::classifier

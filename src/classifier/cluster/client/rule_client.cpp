@@ -271,8 +271,9 @@ class RuleClient::Impl {
                         std::uint32_t invalid_edit) {
     ChangeReceipt change = interpret(receipt);
     if (change.rejection == Rejection::kMalformed) change.edit = invalid_edit;
-    if (change.effect != Effect::kRefused) {
-      for (const auto& block : blocks) encoder.remember_block(block.second);
+    for (const BlocksOnTheirWay::Block& block : blocks) {
+      if (change.effect != Effect::kRefused) encoder.remember_block(block.bytes);
+      if (change.effect == Effect::kUnknown && block.may_join) encoder.remember_join();
     }
     encoder.on_their_way.remove(blocks);
     explain_missing_table(change);
@@ -337,7 +338,9 @@ cluster::Client& RuleClient::cluster() { return impl_->client; }
 RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
   impl_->encoder.remember_block(largest_given(edits));
-  return impl_->encoder.encode(edits, {.if_revision = if_revision});
+  Encoded change = impl_->encoder.encode(edits, {.if_revision = if_revision});
+  if (std::ranges::any_of(edits, may_join)) impl_->encoder.remember_join();
+  return change;
 }
 
 ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
