@@ -1,13 +1,13 @@
-# In a table of your own, a change that is refused at the cap gives revision 0 (open)
+# In a table of your own, a change that was refused at the cap gave revision 0
 
 **Found by** a tester of the core and its connectors.
 
-**Symptom.** In a table of your own, a change that is refused at the cap gives revision 0.
+**Symptom.** `Result::revision` was 0, in C too, though it is promised at every refusal.
 
-**Cause.** `Writer::in_turn` sets no revision when `settle` fails or the lock times out.
+**Cause.** Only the `Editor` set it. `Writer` refuses without one when `settle` fails, when the lock times out, for notes that need a cluster, for a builder that was used, and after `fork()`.
 
-**Fix.** None has been made.
+**Fix.** Each of those refusals reads the table's revision.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** `TightChanges.EveryRefusalGivesTheRevision`, and the case of this name.
 
-**Cost.** None.
+**Cost.** None for a change that is made.

@@ -32,6 +32,13 @@ bool can_honour(Grip grip, std::span<const Edit> edits) {
          std::ranges::none_of(edits, [](const Edit& edit) { return needs_cluster(edit.details.get()); });
 }
 
+// For a change that no Editor has judged.
+Result refusal(const Table& table, Status status) {
+  Result result = result_of(status);
+  result.revision = table.revision();
+  return result;
+}
+
 bool suits_a_rule(const Change& how) {
   return how.also_publish.empty() && how.also_retire.empty() && !how.moved;
 }
@@ -89,19 +96,21 @@ Writer::~Writer() {
 
 template <typename Work>
 Result Writer::in_turn(bool in_section, bool firm, bool lanes_will_do, Work work) {
-  if (table_.domain().inherited()) return result_of(Status::invalid);
+  if (table_.domain().inherited()) return refusal(table_, Status::invalid);
   const auto patience = !in_section ? kPatience : timed_out_ ? kPatienceAgain : kPatienceInSection;
   if (!firm && grip_ == Grip::kLoose) processor_.prepare_to_retire(kUsualRuleBytes);
   const WriterLock lock(table_, processor_, firm ? Grip::kFirm : grip_, patience, turns_lost_,
                         lanes_will_do ? Need::kLockOrOpenLanes : Need::kLock);
-  Result result = result_of(lock.found_lanes_open() ? Status::conflict : Status::timed_out);
+  Result result = result_of(Status::conflict);
   if (lock) {
     const Guard guard(processor_);
     Editor editor(table_, lock, processor_);
     const Status status = editor.settle(std::min(patience, kPatienceInSection));
-    result = status == Status::ok ? work(editor) : result_of(status);
+    result = status == Status::ok ? work(editor) : refusal(table_, status);
     turns_lost_ = lock.kept() ? 0 : turns_lost_ + 1;
     unsettled_ = lock.workspace().journal.kind.load(std::memory_order_relaxed) != Journal::Kind::kNone;
+  } else if (!lock.found_lanes_open()) {
+    result = refusal(table_, Status::timed_out);
   }
   timed_out_ = result.status == Status::timed_out;
   return result;
@@ -131,7 +140,7 @@ Status Writer::settle() {
 }
 
 Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
-  if (!can_honour(grip_, edits)) return result_of(Status::invalid);
+  if (!can_honour(grip_, edits)) return refusal(table_, Status::invalid);
   const Result result =
       until_decided(processor_.in_section(), [&](Editor& editor) { return editor.change(edits, terms); });
   if (result) keep_compiled();
@@ -161,15 +170,15 @@ Result Writer::apply(const Edit& edit, const Change& how) {
 }
 
 Result Writer::switch_to(TableBuilder& builder, const Terms& terms) {
-  if (table_.domain().inherited()) return result_of(Status::invalid);
+  if (table_.domain().inherited()) return refusal(table_, Status::invalid);
   const Totals contents = builder.finish();
-  if (grip_ != Grip::kFirm && builder.needs_cluster()) return result_of(Status::invalid);
+  if (grip_ != Grip::kFirm && builder.needs_cluster()) return refusal(table_, Status::invalid);
   const bool in_section = processor_.in_section();
   Result result;
   // One thread holds the lock and makes the swap, so that no swap follows a dead holder's release.
   TableAccess::with_root(builder, table_, [&](Processor& processor, Draft& root) {
     Writer writer(table_, processor, grip_);
-    result = !root ? result_of(Status::invalid) : writer.until_decided(in_section, [&](Editor& editor) {
+    result = !root ? refusal(table_, Status::invalid) : writer.until_decided(in_section, [&](Editor& editor) {
       return editor.switch_to(root, contents, terms);
     });
   });

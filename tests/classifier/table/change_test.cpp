@@ -249,6 +249,30 @@ TEST_F(TightChanges, AtTheCapAChangeTakesEffectAndTheNextIsRefused) {
   expect_no_leak();
 }
 
+TEST_F(TightChanges, EveryRefusalGivesTheRevision) {
+  const auto expect_refusal = [&](const Result& result, Status status) {
+    EXPECT_EQ(result.status, status);
+    EXPECT_EQ(result.revision, table_.revision()) << describe(result);
+  };
+  const Details counted(Notes{.counter = true});
+  TableBuilder used(table_, 0), for_cluster(table_, 1), unused(table_, 0);
+  for_cluster.add(std::array{NewRule{{{1}, 0, 1}, kMinRuleBytes, counted}});
+  ASSERT_TRUE(writer_.switch_to(used));
+  expect_refusal(writer_.switch_to(used), Status::invalid);
+  expect_refusal(writer_.switch_to(for_cluster), Status::invalid);
+  expect_refusal(writer_.apply(std::array{Edit{.key = {1}, .details = counted}}), Status::invalid);
+
+  std::vector<Edit> edits;
+  for (std::uint32_t number = 1; number <= 8; ++number)
+    edits.push_back({Operation::kInsert, {number}, 0, kMaxRuleBytes});
+  ASSERT_TRUE(writer_.apply(edits));
+  for (Edit& edit : edits) edit.operation = Operation::kErase;
+  const Guard holds_every_free(processor_);
+  ASSERT_TRUE(writer_.apply(edits));
+  expect_refusal(writer_.apply(std::array{Edit{.key = {9}}}), Status::over_limit);
+  expect_refusal(writer_.switch_to(unused), Status::over_limit);
+}
+
 TEST(SmallCap, ARuleThatCouldNeverBeRetiredIsKeptAndHoldsUpNoOtherChange) {
   const Domain domain = Domain::anonymous({.retired_limit = 100'000, .log_reports = false});
   const Table table = Table::create(domain);
