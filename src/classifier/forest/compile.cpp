@@ -261,6 +261,11 @@ void drop_compiled_form(const Table& table, Processor& processor, std::uint64_t 
     (void)drop(table, processor, *root, behind);
 }
 
+bool free_compiled_form(const Table& table, Processor& processor, std::chrono::nanoseconds limit) {
+  drop_compiled_form(table, processor);
+  return compiled_form_bytes(table) == 0 && !processor.in_section() && processor.barrier(limit) == Status::ok;
+}
+
 Compiled compile(const Table& table, Processor& processor, const std::stop_token& stop) {
   if (table.domain().inherited()) return {Status::invalid};
   Compilation compilation(table, processor, stop);

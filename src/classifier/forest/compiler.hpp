@@ -24,5 +24,7 @@ Compiled compile(const Table& table, Processor& processor, const std::stop_token
 
 // Retires the table's compiled form, if it has one. For `behind`, see retire_forest().
 void drop_compiled_form(const Table& table, Processor& processor, std::uint64_t behind = 0);
+// Drops the compiled form, and waits for its free unless the caller is in a section. True if it is freed.
+bool free_compiled_form(const Table& table, Processor& processor, std::chrono::nanoseconds limit);
 
 }  // namespace gracetree::classifier

@@ -29,6 +29,8 @@ constexpr std::uint64_t kBytesWorthAThread = 32 << 20;
 // Each is a processor, and a member has only kProcessorsForCommands beyond its readers.
 constexpr unsigned kMostWorkersByDefault = 32;
 constexpr unsigned kMostPlanners = 8;  // A plan's steps last for milliseconds, and each starts its threads.
+// A bound, since the builder's caller may be in a section.
+constexpr std::chrono::seconds kLongestWaitForRoom{1};
 
 void require(Status status) {
   if (status == Status::ok) return;
@@ -47,6 +49,7 @@ class TableBuilder::Impl {
   ~Impl() {
     signal([this] { ending_ = true; });
     workers_.clear();
+    if (dropped_form_ && !published_) compile_again();
   }
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
@@ -139,20 +142,21 @@ class TableBuilder::Impl {
 
   void hold() {
     Processor processor(table_.domain(), "table-builder0", Admission::exempt);
-    Draft root = processor.make<TableRoot>();
+    Draft root = with_room(processor, [&] { return processor.make<TableRoot>(); });
     require(root.status());
     require(processor.begin_structure(root, root.as<TableRoot>()->structure));
     structure_ = root.as<TableRoot>()->structure;
     {
       Builder builder(processor, structure_);
-      make_index(builder, *root.as<TableRoot>());
-      take_runs(builder);
+      make_index(processor, builder, *root.as<TableRoot>());
+      take_runs(processor, builder);
     }
     std::unique_lock lock(mutex_);
     for (; work_.wait(lock, [this] { return ending_ || task_ != nullptr; }), !ending_; done_.notify_all()) {
       (*task_)(processor, root);
       task_ = nullptr;
     }
+    published_ = !root;
   }
 
   void help(unsigned worker) {
@@ -163,13 +167,41 @@ class TableBuilder::Impl {
       return;  // the domain is full, and fewer threads only take longer
     }
     Builder builder(*processor, structure_);
-    take_runs(builder);
+    take_runs(*processor, builder);
   }
 
-  void make_index(Builder& builder, TableRoot& root) {
+  static Status status_of(const Block& block) { return block.status; }
+  static Status status_of(const Draft& draft) { return draft.status(); }
+
+  // The live table's compiled form gives way to the new rules. A replica sees to that itself.
+  template <typename Allocate>
+  std::invoke_result_t<Allocate> with_room(Processor& processor, Allocate allocate) {
+    if (auto made = allocate(); status_of(made) != Status::heap_full) return made;
+    const std::lock_guard lock(room_mutex_);
+    if (compiled_form_bytes(table_) != 0 && !TableAccess::is_replica(table_)) {
+      dropped_form_ = true;
+      free_compiled_form(table_, processor, kLongestWaitForRoom);
+    }
+    return allocate();
+  }
+
+  // A table that no longer changes would stay uncompiled for good.
+  void compile_again() noexcept try {
+    const Worker worker(housekeeping_cores(table_.domain()), [this] {
+      reporting([this] {
+        Processor processor(table_.domain(), "table-builder0", Admission::exempt);
+        (void)processor.barrier(kLongestWaitForRoom);
+        if (compiled_form_bytes(table_) == 0) compile(table_, processor, {});
+      });
+    });
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): lookups are only slower
+  }
+
+  void make_index(Processor& processor, Builder& builder, TableRoot& root) {
     const IndexShape shape = IndexShape::for_rules(most_);
     const bool large = TableAccess::takes_extent(table_, shape.bytes());
-    const Block block = large ? builder.add_extent(shape.bytes()) : builder.add(shape.bytes());
+    const Block block = with_room(
+        processor, [&] { return large ? builder.add_extent(shape.bytes()) : builder.add(shape.bytes()); });
     require(block.status);
     if (!large) std::memset(block.data, 0, shape.bytes());
     shape.format(block.data, std::random_device{}());
@@ -183,7 +215,7 @@ class TableBuilder::Impl {
     signal([&] { index_ = Index::at(table_.domain().base(), block.ref.offset()); });
   }
 
-  void take_runs(Builder& builder) {
+  void take_runs(Processor& processor, Builder& builder) {
     std::unique_lock lock(mutex_);
     for (;;) {
       work_.wait(lock, [this] { return ending_ || finished_ || failure_ || !queue_.empty(); });
@@ -195,8 +227,9 @@ class TableBuilder::Impl {
       std::vector<RuleKey> repeated;
       std::uint64_t bytes = 0;
       for (std::size_t first = 0; first < run.size(); first += kMostPrefetched)
-        bytes += build(builder, std::span(run).subspan(first, std::min(kMostPrefetched, run.size() - first)),
-                       repeated);
+        bytes +=
+            build(processor, builder,
+                  std::span(run).subspan(first, std::min(kMostPrefetched, run.size() - first)), repeated);
       lock.lock();
       repeated_.insert(repeated_.end(), repeated.begin(), repeated.end());
       totals_.rules += run.size();
@@ -206,8 +239,8 @@ class TableBuilder::Impl {
   }
 
   // Returns the bytes of the new blocks.
-  std::uint64_t build(Builder& builder, std::span<const NewRule> rules,
-                      std::vector<RuleKey>& repeated) const {
+  std::uint64_t build(Processor& processor, Builder& builder, std::span<const NewRule> rules,
+                      std::vector<RuleKey>& repeated) {
     std::array<Ref, kMostPrefetched> all;
     const auto blocks = std::span(all).first(rules.size());
     std::uint64_t total = 0;
@@ -218,7 +251,7 @@ class TableBuilder::Impl {
       const Details details = merged(nullptr, rule.key.match, given.get());
       if (classifier::needs_cluster(details.get()) && !needs_cluster_) needs_cluster_ = true;
       const std::uint32_t bytes = block_bytes(asked_bytes, details.get());
-      const Block block = builder.add(bytes);
+      const Block block = with_room(processor, [&] { return builder.add(bytes); });
       require(block.status);
       StoredRule::write(block.data, bytes, {rule.key.canonical(), rule.action, rule.version}, {},
                         details.get());
@@ -261,7 +294,11 @@ class TableBuilder::Impl {
   // The first worker sets these two before the others start.
   Structure structure_{};
   Index index_;
-  mutable std::atomic<bool> needs_cluster_ = false;
+  std::atomic<bool> needs_cluster_ = false;
+
+  // A worker that finds the heap full waits here for the room that another is making.
+  std::mutex room_mutex_;
+  bool dropped_form_ = false;  // under room_mutex_
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable work_, done_;
@@ -275,6 +312,7 @@ class TableBuilder::Impl {
   bool finished_ = false;
   std::unique_ptr<ForestClaim> forest_claim_;
   bool ending_ = false;
+  bool published_ = false;
 
   std::vector<Worker> workers_;
 };

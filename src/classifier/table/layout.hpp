@@ -336,6 +336,8 @@ struct TableAccess {
   // How many heap blocks the table holds beside its rules'.
   static std::uint64_t other_blocks(const Table& table);
   // The index that the builder fills.
+  // Whether an agent keeps the table.
+  static bool is_replica(const Table& table);
   static Index index(TableBuilder& builder);
   // Runs `work` on the thread that holds the builder's root, and waits. Throws Error if it is for another
   // table.

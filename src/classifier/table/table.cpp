@@ -372,6 +372,13 @@ Totals Table::totals() const noexcept {
   }
 }
 
+bool TableAccess::is_replica(const Table& table) {
+  const Domain& domain = table.domain();
+  if (domain.membership().state == Membership::State::standalone) return false;
+  const auto owner = domain.owner();
+  return owner && owner->application == "classifier";
+}
+
 std::uint64_t TableAccess::other_blocks(const Table& table) {
   const TableRoot* const root = header(table).root_in(table.domain().base());
   if (root == nullptr) return 0;

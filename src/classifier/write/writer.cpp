@@ -46,11 +46,8 @@ bool suits_a_rule(const Change& how) {
 // A compiled form gives way to rules. True if it has been freed, so that the change may fit now. A sole
 // writer's owner sees to that itself.
 bool made_room(const Result& result, const Table& table, Processor& processor, Grip grip) {
-  if (result.status != Status::heap_full || grip == Grip::kFirm || compiled_form_bytes(table) == 0)
-    return false;
-  drop_compiled_form(table, processor);
-  return compiled_form_bytes(table) == 0 && !processor.in_section() &&
-         processor.barrier(kPatienceInSection) == Status::ok;
+  return result.status == Status::heap_full && grip != Grip::kFirm && compiled_form_bytes(table) != 0 &&
+         free_compiled_form(table, processor, kPatienceInSection);
 }
 
 }  // namespace
@@ -79,10 +76,8 @@ std::string_view describe(const Result& result) {
 // What is left after this is retired by the next change of any writer.
 Writer::Writer(const Table& table, Processor& processor, Company /*company*/)
     : table_(table), processor_(processor) {
-  const Domain& domain = table.domain();
-  if (domain.membership().state == Membership::State::standalone) return;
-  if (const auto owner = domain.owner(); owner && owner->application == "classifier")
-    throw Error("the table of domain " + std::string(domain.name()) +
+  if (TableAccess::is_replica(table))
+    throw Error("the table of domain " + std::string(table.domain().name()) +
                 " is a cluster's; change it with a RuleClient");
 }
 

@@ -300,6 +300,39 @@ TEST(ForestsRoom, GoesToRulesThatNeedIt) {
   EXPECT_EQ(rules_that_fit(true), rules_that_fit(false));
 }
 
+class ForestBesideALoad : public TableFixture {
+ protected:
+  ForestBesideALoad() : TableFixture({.heap_bytes = 64 << 20, .max_processors = 64}) {
+    fill(domain_, Generator({1, 30'000, kSmallRules, Style::kPolicy}));
+  }
+
+  bool fits(std::uint32_t count) try {
+    EXPECT_EQ(processor_.barrier(), Status::ok);
+    TableBuilder builder(table_, count, {.threads = 2});
+    for (std::uint32_t number = 1; number <= count; ++number)
+      builder.add(std::array{NewRule{{{number}, 0, 1}, kMaxRuleBytes}});
+    return builder.finish().rules == count;
+  } catch (const OutOfRoom&) {
+    return false;
+  }
+};
+
+TEST_F(ForestBesideALoad, GivesWay) {
+  drop_compiled_form(table_, processor_);
+  std::uint32_t count = 0;
+  while (fits(count + 2)) count += 2;
+  ASSERT_EQ(processor_.barrier(), Status::ok);
+  ASSERT_EQ(compile(table_, processor_), Status::ok);
+  ASSERT_NE(compiled_form_bytes(table_), 0);
+  EXPECT_TRUE(fits(count));
+}
+
+TEST_F(ForestBesideALoad, OutlastsALoadThatFails) {
+  EXPECT_FALSE(fits(64));
+  EXPECT_NE(compiled_form_bytes(table_), 0);
+  expect_no_leak();
+}
+
 TEST_F(OneForest, LookupsUseTheIndexWhileTheForestsLockIsKept) {
   grow_to(500);
   ASSERT_NO_FATAL_FAILURE(plan_anew());
