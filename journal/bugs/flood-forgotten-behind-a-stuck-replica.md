@@ -12,8 +12,9 @@ before its oldest unanswered record, or since.
 
 **Test** `PlayedFlood.*`, one for each cause.
 
-**On the way** The first test was also wrong. It took 3 s to be enough for the replica to stop, and for all earlier records to be committed. It now waits for
-the stop, and requires `kBusy` for each record that is offered from 1 s later. It then passed 96 runs of 96 under those pauses.
+**On the way** The first test was also wrong. It took 3 s to be enough for the replica to stop, and for all earlier records to be committed. Its replica now
+stops at a record that a refusal has overtaken. Each record that is offered from 1 s later must get `kBusy`, and none may reach the replica.
+It failed in none of over 100 runs under those pauses.
 
 Late answers alone do not hold back a client whose backlog was taken. A distant client's answers are always late, so one refusal would bring the next for ever.
 

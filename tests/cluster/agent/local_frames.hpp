@@ -17,14 +17,20 @@ inline void send(Socket& socket, Local type, std::string_view body) {
   asio::write(socket, asio::buffer(frame));
 }
 
+/// Reads one frame, and returns its body if it is of that type.
+inline std::optional<std::string> read_if(Socket& socket, Local type) {
+  std::uint32_t length = 0;
+  asio::read(socket, asio::buffer(&length, sizeof length));
+  std::string frame(length, '\0');
+  asio::read(socket, asio::buffer(frame));
+  if (static_cast<std::uint8_t>(frame.front()) != code(type)) return std::nullopt;
+  return frame.substr(1);
+}
+
 /// Returns the body of the next frame of that type.
 inline std::string await(Socket& socket, Local type) {
   for (;;) {
-    std::uint32_t length = 0;
-    asio::read(socket, asio::buffer(&length, sizeof length));
-    std::string frame(length, '\0');
-    asio::read(socket, asio::buffer(frame));
-    if (static_cast<std::uint8_t>(frame.front()) == code(type)) return frame.substr(1);
+    if (auto body = read_if(socket, type)) return std::move(*body);
   }
 }
 

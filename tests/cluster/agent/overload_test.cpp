@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <future>
+#include <map>
 
 #include "cluster/agent/local_frames.hpp"
 #include "cluster/rig.hpp"
@@ -13,15 +14,26 @@ namespace {
 class SlowReplica : public ListReplica {
  public:
   Verdict decide(const Record& record) override {
-    if (record.update.starts_with('#')) std::this_thread::sleep_for(200us);
-    for (; record.update == "hold" && held; std::this_thread::sleep_for(1ms)) stopped = true;
-    stopped = false;
+    const bool of_flood = record.update.starts_with('#');
+    if (of_flood) std::this_thread::sleep_for(200us);
+    const bool stops = of_flood ? number_of(record.update) < stops_before : record.update == "hold";
+    for (; stops && held; std::this_thread::sleep_for(1ms)) stopped = true;
+    watched += record.update.ends_with('!') ? 1 : 0;
     return ListReplica::decide(record);
   }
 
-  /// While set, a record that says "hold" stops the replica.
+  /// While set, the replica stops at a record that says "hold", or at a flood's that is numbered below
+  /// `stops_before`.
   std::atomic<bool> held{false};
+  std::atomic<std::uint64_t> stops_before{0};
   std::atomic<bool> stopped{false};
+  std::atomic<int> watched{0};  ///< Records that end with '!'.
+
+ private:
+  static std::uint64_t number_of(std::string_view update) {
+    update.remove_prefix(1);
+    return take<std::uint64_t>(update);
+  }
 };
 
 /// Offers 40 MB a second, and stays under the client's own limit of 32 MiB even if the agent gets no core.
@@ -34,44 +46,36 @@ class Overload : public testing::Test {
     rig_.make_replica = [] { return std::make_unique<SlowReplica>(); };
     rig_.start_all();
     flood_.emplace(rig_.config, rig_.host(0), ClientOptions{.timeout = 60s});
+    replica_ = &dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica);
     flooder_ = std::jthread([this](const std::stop_token& stop) {
-      const std::string filler(kRecordBytes, '#');
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-        for (int i = 0; i < 10 && unanswered_ < most_unanswered_; ++i) submit(filler);
+      for (std::uint64_t number = 0; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+        for (int i = 0; i < 10 && unanswered_ < most_unanswered_; ++i) {
+          std::string update = '#' + pack(++number);
+          update.resize(kRecordBytes, watching_ ? '!' : '#');
+          submit(update, number);
+        }
       }
     });
     ASSERT_TRUE(eventually([&] { return refused_ > 0; }));
   }
 
-  void submit(std::string_view update) {
+  void submit(std::string_view update, std::uint64_t number = 0) {
     ++unanswered_;
-    const bool watched = watching_;
+    const bool watched = update.ends_with('!');
     watched_ += watched ? 1 : 0;
-    flood_->submit({.update = update}, [this, watched, caller = std::this_thread::get_id()](Receipt receipt) {
+    const auto caller = std::this_thread::get_id();
+    flood_->submit({.update = update}, [this, watched, number, caller](Receipt receipt) {
+      const bool at_once = std::this_thread::get_id() == caller;
       --unanswered_;
       watched_busy_ += watched && receipt.outcome == Outcome::kBusy ? 1 : 0;
       refused_ += receipt ? 0 : 1;
-      refused_at_once_ += std::this_thread::get_id() == caller ? 1 : 0;
+      refused_at_once_ += at_once ? 1 : 0;
+      if (!receipt && !at_once) replica_->stops_before = number;
     });
-  }
-
-  /// Leaves the replica stopped, unless the agent takes the whole offer, which then was no flood.
-  bool stop_during_flood(SlowReplica& replica, Client& observer) {
-    replica.held = true;
-    const bool stopped = eventually([&] {
-      submit("hold");
-      return replica.stopped.load();
-    });
-    const std::uint64_t before = observer.node_status().refused;
-    const auto is_refused = [&] { return observer.node_status().refused > before; };
-    EXPECT_TRUE(eventually([&] { return is_refused() || unanswered_ >= most_unanswered_; }));
-    if (stopped && is_refused()) return true;
-    replica.held = false;
-    EXPECT_TRUE(eventually([&] { return !replica.stopped && is_refused(); }));
-    return false;
   }
 
   Rig rig_{1, 1};
+  SlowReplica* replica_ = nullptr;
   std::atomic<std::size_t> most_unanswered_{30 * kRecordsPerMebibyte};
   std::atomic<bool> watching_{false};
   std::atomic<std::size_t> watched_{0};       ///< Records that were offered while watching_,
@@ -118,9 +122,10 @@ TEST_F(Overload, ANormalSynchronizeOutlastsTheRefusedRecordsAroundIt) {
 }
 
 TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
-  auto& replica = dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica);
   Client other(rig_.config, rig_.host(0), {.timeout = 60s});
-  ASSERT_TRUE(eventually([&] { return stop_during_flood(replica, other); }));
+  // It stops at a record that a refusal has overtaken, so the client is flooding on a machine of any speed.
+  replica_->held = true;
+  EXPECT_TRUE(eventually([&] { return replica_->stopped.load(); }));
   std::this_thread::sleep_for(1s);
   // The client's own limit would refuse too, but only after 32 MiB had been left without an answer.
   const std::uint64_t before = other.node_status().refused;
@@ -129,8 +134,9 @@ TEST_F(Overload, AFloodIsRefusedWhileItsHostCannotAnswerAndIsServedAgainAfter) {
   EXPECT_TRUE(eventually([&] { return watched_ > 2000 && other.node_status().refused > before + 2000; }));
   watching_ = false;
   EXPECT_TRUE(eventually([&] { return watched_busy_ == watched_; }));
-  replica.held = false;
+  replica_->held = false;
   EXPECT_TRUE(eventually([&] { return bool(flood_->submit({.update = "after"})); }));
+  EXPECT_EQ(replica_->watched, 0);
 }
 
 /// The test plays the client, so that it counts as flooding on a machine of any speed.
@@ -149,18 +155,35 @@ class PlayedFlood : public testing::Test {
   }
 
   SlowReplica& replica() { return dynamic_cast<SlowReplica&>(*rig_[rig_.host(0)].replica); }
-  Outcome next_outcome() { return Receipts::decode(await(socket_, Local::kReceipts)).first.outcome; }
 
-  void submit(std::string_view update) {
+  /// Returns the request's number.
+  std::uint64_t submit(std::string_view update) {
     ++header_.first;
     std::string body = header_.encode();
     Request{.submission = {.update = update}}.append_to(body);
     send(socket_, Local::kRequests, body);
+    return header_.first;
+  }
+
+  /// Empty if no receipt comes.
+  std::optional<Outcome> outcome_of(std::uint64_t request) {
+    const bool is_answered = eventually([&] {
+      while (socket_.available() > 0) {
+        if (const auto body = read_if(socket_, Local::kReceipts)) note(Receipts::decode(*body));
+      }
+      return outcomes_.contains(request);
+    });
+    return is_answered ? std::optional(outcomes_.at(request)) : std::nullopt;
+  }
+
+  void note(const Receipts& receipts) {
+    for (std::uint32_t i = 0; i < receipts.count; ++i)
+      EXPECT_TRUE(outcomes_.emplace(receipts.request + i, receipts.first.outcome).second);
   }
 
   void stop_the_replica_and_flood() {
     replica().held = true;
-    submit("hold");
+    held_ = submit("hold");
     EXPECT_TRUE(eventually([&] { return replica().stopped.load(); }));
     send(socket_, Local::kShed, pack(std::uint64_t{1}));
     EXPECT_TRUE(eventually([&] { return observer_->node_status().refused > 0; }));
@@ -168,14 +191,14 @@ class PlayedFlood : public testing::Test {
 
   void expect_refusal_until_the_replica_goes_on() {
     std::this_thread::sleep_for(1100ms);
-    submit("too late");
-    EXPECT_TRUE(eventually([&] { return observer_->node_status().refused > 1; }));
+    EXPECT_EQ(outcome_of(submit("too late")), Outcome::kBusy);
+    EXPECT_GT(observer_->node_status().refused, 1U);
+    EXPECT_FALSE(outcomes_.contains(held_));
     replica().held = false;
-    EXPECT_NE(next_outcome(), Outcome::kOk);
-    EXPECT_TRUE(eventually([&] {
-      submit("after");
-      return std::ranges::count(replica().updates(), "after") > 0;
-    }));
+    EXPECT_EQ(outcome_of(held_), Outcome::kOk);
+    EXPECT_TRUE(eventually([&] { return outcome_of(submit("after")) == Outcome::kOk; }));
+    EXPECT_THAT(replica().updates(), testing::Contains("after"));
+    EXPECT_THAT(replica().updates(), testing::Not(testing::Contains("too late")));
   }
 
   Rig rig_{1, 1};
@@ -183,6 +206,8 @@ class PlayedFlood : public testing::Test {
   asio::io_context io_;
   Socket socket_{io_};
   RequestsHeader header_;
+  std::uint64_t held_ = 0;
+  std::map<std::uint64_t, Outcome> outcomes_;
 };
 
 TEST_F(PlayedFlood, IsRefusedBehindAStuckReplicaThoughItHasPaused) {
