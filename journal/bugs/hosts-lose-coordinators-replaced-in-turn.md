@@ -1,13 +1,13 @@
-# Running hosts can lose the root once all three coordinators have new addresses (open)
+# Running hosts lost the root once all three coordinators had new addresses
 
 **Found by** a tester of the operator's tools.
 
-**Symptom.** Running hosts can lose the root once all three coordinators have new addresses.
+**Symptom.** After the coordinators had been given new addresses in turn, all looked well. After 5 s without a network, the hosts never found the root again.
 
-**Cause.** By reading, `Directory` takes the coordinators' addresses from the cluster file only at the start. Restarting the hosts' agents avoids it.
+**Cause.** An agent dialled a coordinator only at the address that its cluster file had at its start. Each new root had dialled the hosts, but a root stops inviting a host that it has named silent.
 
-**Fix.** None has been made.
+**Fix.** An agent also dials a coordinator at the address that it last greeted from. A coordinator tells each host that it greets where it has heard from the other two.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `Links.LeadAHostWithAnOldFileToCoordinatorsThatHaveMoved`.
 
-**Cost.** None.
+**Cost.** Two small frames on each new link between a coordinator and a host. They are of a type that the wire already had.

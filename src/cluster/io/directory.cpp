@@ -2,7 +2,8 @@
 
 namespace gracetree::cluster {
 
-Directory::Directory(const Config& config) {
+Directory::Directory(const Config& config)
+    : coordinators_(static_cast<MemberId>(config.coordinator_count())) {
   const auto ids = config.ids();
   for (MemberIndex place = 0; place < ids.size(); ++place)
     file_.emplace(ids[place], config.members[place]).first->second.id = ids[place];
@@ -18,9 +19,10 @@ void Directory::note_hearsay(const Member& member) {
   hearsay_[member.id] = member;
 }
 
+// Nobody could be asked for a coordinator's address again.
 void Directory::forget_hearsay(MemberId id) {
   const std::lock_guard lock(mutex_);
-  hearsay_.erase(id);
+  if (id >= coordinators_) hearsay_.erase(id);
 }
 
 std::optional<Member> Directory::first_of(std::initializer_list<const Members*> sources, MemberId id) const {
@@ -40,12 +42,14 @@ std::optional<Member> Directory::find(MemberId id) const {
 std::vector<Member> Directory::homes(MemberId id) const {
   const auto first = find(id);
   if (!first) return {};
-  const auto joined = first_of({&logged_.others}, id);
-  if (!joined || joined->name != first->name || joined->port == 0 ||
-      (joined->address == first->address && joined->port == first->port))
+  const auto last = first_of({id < coordinators_ ? &hearsay_ : &logged_.others}, id);
+  if (!last || last->name != first->name || last->port == 0 ||
+      (last->address == first->address && last->port == first->port))
     return {*first};
-  return {*first, *joined};
+  return {*first, *last};
 }
+
+std::optional<Member> Directory::find_heard(MemberId id) const { return first_of({&hearsay_}, id); }
 
 std::optional<Member> Directory::find_listed(MemberId id) const {
   return first_of({&logged_.added, &file_}, id);

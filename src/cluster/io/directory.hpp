@@ -37,7 +37,9 @@ class Directory {
 
   [[nodiscard]] std::optional<Member> find(MemberId id) const;
   /// Where to look for the member: where `find` says, and then where it last joined, if that is elsewhere.
+  /// A coordinator never joins, so its second home is where it was last heard of.
   [[nodiscard]] std::vector<Member> homes(MemberId id) const;
+  [[nodiscard]] std::optional<Member> find_heard(MemberId id) const;
   [[nodiscard]] std::string name_of(MemberId id) const;
   [[nodiscard]] bool is_removed(const Member& member) const;
   /// The member, if the operator has listed it: by `host add`, or in this cluster file.
@@ -49,6 +51,7 @@ class Directory {
   [[nodiscard]] std::optional<Member> first_of(std::initializer_list<const Members*> sources,
                                                MemberId id) const;
 
+  const MemberId coordinators_;
   mutable std::mutex mutex_;  // Guards the rest.
   Members file_;
   Logged logged_;

@@ -255,8 +255,8 @@ void Transport::ask_who_is(MemberId id) {
   }
 }
 
-void Transport::introduce(Peer& peer, MemberId id) {
-  if (const auto member = directory_.find(id))
+void Transport::introduce(Peer& peer, const std::optional<Member>& member) {
+  if (member)
     peer.connection->send(static_cast<std::uint8_t>(Channel::kIntroduction),
                           Greeting{config_.id, *member}.encode());
 }
@@ -370,7 +370,7 @@ void Transport::receive(Peer& peer, Frame frame) {
   if (!peer.greeted || !peer.member) return check_greeting(peer, frame);
   if (is_operators(*peer.member) && channel != Channel::kRequest)
     throw Malformed("an operator only makes requests");
-  if (channel == Channel::kWhoIs) return introduce(peer, take<MemberId>(frame.body));
+  if (channel == Channel::kWhoIs) return introduce(peer, directory_.find(take<MemberId>(frame.body)));
   if (channel == Channel::kIntroduction) return directory_.note_hearsay(Greeting::decode(frame.body).from);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
@@ -425,12 +425,20 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
                                                                kDialTimeout + slowness_.allowance(from.id));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
-  if (peer.member) return send_revocations(*peer.connection);
+  if (peer.member) return send_news(peer, from.id);
   peer.member = from.id;
   if (!peer.elsewhere && peer.source) suggest_address(from.address, *peer.source);
   greet(peer, from.id);
-  send_revocations(*peer.connection);
+  send_news(peer, from.id);
   attach(from.id, peer.connection);
+}
+
+// A host may have been started before a coordinator was given another address. Coordinators are introduced
+// only to hosts, so what a coordinator passes on is first-hand.
+void Transport::send_news(Peer& peer, MemberId to) {
+  send_revocations(*peer.connection);
+  if (self_.id >= coordinators_ || to < coordinators_) return;
+  for (MemberId other = 0; other < coordinators_; ++other) introduce(peer, directory_.find_heard(other));
 }
 
 void Transport::greet(Peer& peer, MemberId to) {

@@ -128,7 +128,8 @@ class Transport {
   void dial(MemberId to, std::chrono::milliseconds pause);
   void connect_by_name(MemberId to);
   void ask_who_is(MemberId id);
-  void introduce(Peer& peer, MemberId id);
+  void introduce(Peer& peer, const std::optional<Member>& member);
+  void send_news(Peer& peer, MemberId to);
   void await_lookups();
   bool connect_by_unix_socket(MemberId to);
   void connect(MemberId to);

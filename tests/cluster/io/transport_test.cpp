@@ -109,6 +109,31 @@ TEST_F(Links, CarryMessagesOfEverySizeInOrderBothWays) {
   EXPECT_THAT(first.received, ElementsAre("back"));
 }
 
+TEST_F(Links, LeadAHostWithAnOldFileToCoordinatorsThatHaveMoved) {
+  auto moved = config_;
+  moved.members[0].address = "127.0.0.11";
+  moved.members[1].address = "127.0.0.12";
+  moved.issue_certificates();
+  auto& first = open(0, moved);
+  auto& second = open(1, moved);
+  auto& host = open(3, config_);
+  const auto reaches = [this](End& from, MemberId id, End& to) {
+    return run_until([&] {
+      from.transport.send(id, Channel::kProtocol, "here");
+      return !std::exchange(to.received, {}).empty();
+    });
+  };
+  ASSERT_TRUE(reaches(second, 0, first));
+  ASSERT_TRUE(reaches(first, 3, host));
+  EXPECT_TRUE(reaches(host, 1, second));
+
+  ASSERT_TRUE(run_until([&, before = first.losses] {
+    host.transport.reset(0);
+    return first.losses > before;
+  }));
+  EXPECT_TRUE(reaches(host, 0, first));
+}
+
 TEST_F(Links, ReachAStarvedPeerThoughTheyAreResetBetweenItsTurns) {
   asio::io_context starved_io;
   bool received = false;
