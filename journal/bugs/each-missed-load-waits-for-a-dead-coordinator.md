@@ -1,13 +1,13 @@
-# While a coordinator is silent, a returning host takes a second longer for each load that it missed (open)
+# A returning host waited a second for each missed load, while a coordinator was silent
 
-**Found by** a tester of recorded requests.
+**Found by** a tester of fixes.
 
-**Symptom.** While a coordinator is silent, a returning host takes a second longer for each load that it missed.
+**Symptom.** With one coordinator paused, a host that had missed 12 loads of one rule held up frees for 12.5 s after its return.
 
-**Cause.** `FileFetcher` asks the same coordinator first for every file, and does not remember its silence.
+**Cause.** A host asks the coordinators for a source in a fixed order, and each fetch began afresh. So each waited for the silent one's timeout.
 
-**Fix.** None has been made.
+**Fix.** A coordinator that has kept a host waiting and given no answer is asked last, for 30 s or until it answers. The host now takes 1.3 s.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
-**Cost.** None.
+**Cost.** For up to 30 s after a coordinator is back, the other two may serve its share of the hosts.

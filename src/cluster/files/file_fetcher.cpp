@@ -18,6 +18,10 @@ constexpr milliseconds kFirstPause = 10ms;
 constexpr milliseconds kLongestPause = 500ms;
 constexpr auto kDiskRetryPause = 2s;
 constexpr auto kDetourKept = 5s;
+/// A coordinator that has cost this long and given no answer is asked last for a while. It then gets its
+/// share of the hosts back.
+constexpr auto kCostlySilence = 100ms;
+constexpr auto kSilenceKept = 30s;
 constexpr auto kCoordinatorsHeadStart = 600ms;
 /// A source that sends no frame for this long is left. It doubles after each, for the sake of slow links.
 /// At the longest, or if this member's own link is slow, a source is kept for as long as bytes come.
@@ -108,8 +112,8 @@ class FileFetcher::Download {
   void try_trees() {
     const auto coordinators = context_.config.coordinator_count();
     is_cut_off_ = true;
-    for (std::size_t tried = 0; tried < coordinators; ++tried) {
-      if (try_tree(static_cast<MemberIndex>((context_.id() + tried) % coordinators))) return;
+    for (const MemberIndex coordinator : owner_.coordinators_to_ask()) {
+      if (try_tree(coordinator)) return;
     }
     // Not at once: the news of a load may have reached this host just before the coordinators.
     if (Clock::now() - began_ < kCoordinatorsHeadStart) return;
@@ -122,15 +126,9 @@ class FileFetcher::Download {
   bool try_tree(MemberIndex coordinator) {
     MemberId source = context_.id();
     for (int tries = 0; tries < kSourcesPerTree && source != coordinator && !has_new_detour(); ++tries) {
-      auto asked = ask_about_files(
-          context_, coordinator,
-          pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.id(), source) + context_.member().site);
-      for (const auto deadline =
-               Clock::now() + kFileQuestionTimeout + context_.requests.allowance(coordinator);
-           asked.wait_for(kPoll) != std::future_status::ready;) {
-        if (is_unwanted() || Clock::now() > deadline) return false;
-      }
-      const Requests::Reply reply = asked.get();
+      const auto asked_at = Clock::now();
+      const Requests::Reply reply = ask_for_source(coordinator, source);
+      owner_.note_silence(coordinator, !reply && Clock::now() - asked_at >= kCostlySilence);
       if (reply) is_cut_off_ = false;
       if (!reply || reply->empty()) return false;
       std::string_view in = *reply;
@@ -138,6 +136,17 @@ class FileFetcher::Download {
       if (try_source(source, kHostWait + take<std::uint32_t>(in) * kWaitPerLevel)) return true;
     }
     return false;
+  }
+
+  Requests::Reply ask_for_source(MemberIndex coordinator, MemberId failed) {
+    auto asked = ask_about_files(
+        context_, coordinator,
+        pack(FileQuestion::kSource) + pack_id(id_) + pack(context_.id(), failed) + context_.member().site);
+    for (const auto deadline = Clock::now() + kFileQuestionTimeout + context_.requests.allowance(coordinator);
+         asked.wait_for(kPoll) != std::future_status::ready;) {
+      if (is_unwanted() || Clock::now() > deadline) return std::nullopt;
+    }
+    return asked.get();
   }
 
   /// Takes what the source has, or gets within `wait` of the last. True if nothing more is to be done.
@@ -547,6 +556,22 @@ void FileFetcher::note_origin(const FileId& id, MemberIndex origin) {
 void FileFetcher::note_detour(const FileId& id, MemberIndex through) {
   const std::lock_guard lock(mutex_);
   detour_ = {id, through, Clock::now() + kDetourKept};
+}
+
+void FileFetcher::note_silence(MemberIndex coordinator, bool silent) {
+  const std::lock_guard lock(mutex_);
+  asked_last_until_[coordinator] = silent ? Clock::now() + kSilenceKept : Clock::time_point{};
+}
+
+std::vector<MemberIndex> FileFetcher::coordinators_to_ask() {
+  std::vector<MemberIndex> order(context_.config.coordinator_count());
+  for (std::size_t turn = 0; turn < order.size(); ++turn)
+    order[turn] = static_cast<MemberIndex>((context_.id() + turn) % order.size());
+  const std::lock_guard lock(mutex_);
+  std::stable_partition(order.begin(), order.end(), [this, now = Clock::now()](MemberIndex each) {
+    return asked_last_until_[each] <= now;
+  });
+  return order;
 }
 
 std::optional<MemberIndex> FileFetcher::detour_of(const FileId& id) const {

@@ -79,6 +79,9 @@ class FileFetcher {
   [[nodiscard]] Pace pace_of(const FileId& id) const;
   [[nodiscard]] std::optional<MemberIndex> origin_of(const FileId& id) const;
   void note_part(const FileId& id, Clock::time_point came_at);
+  void note_silence(MemberIndex coordinator, bool silent);
+  /// In the order in which a host asks them for a source.
+  std::vector<MemberIndex> coordinators_to_ask();
 
   Context& context_;
   FileStore& store_;
@@ -86,10 +89,11 @@ class FileFetcher {
   OwnLink own_link_;
   DiskWatch disk_;
   std::atomic<MemberId> parent_ = 0;
-  mutable std::mutex mutex_;  // Guards the next three.
+  mutable std::mutex mutex_;  // Guards the next four.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.
   Detour detour_;
+  std::map<MemberIndex, Clock::time_point> asked_last_until_;
   Workers workers_{16};
   Workers readers_{16};
 };
