@@ -4,6 +4,7 @@
 
 #include "classifier/cluster/replica/loaded_lines.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/table/directory.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -45,6 +46,14 @@ std::uint32_t counters_left_for(const Table& table) {
     if (other.id != table.id()) left -= std::min(left, local_counts(table.domain(), other.id).size());
   }
   return static_cast<std::uint32_t>(left);
+}
+
+std::uint64_t room_left_for(const Table& table, std::uint64_t room) {
+  const TableDirectory* const directory = TableDirectory::find(table.domain());
+  std::uint64_t taken = directory != nullptr ? TableDirectory::footprint(directory->peak) : 0;
+  for (const TableInfo& other : list_tables(table.domain()))
+    taken += other.id != table.id() ? other.used_bytes : 0;
+  return room - std::min(room, taken);
 }
 
 LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now) {

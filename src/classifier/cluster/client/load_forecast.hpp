@@ -18,6 +18,8 @@ LineCounts count_lines(std::span<const RuleLine> lines, LogTime now, bool allow_
 
 // How many counters the table may have beside those of its host's other tables.
 std::uint32_t counters_left_for(const Table& table);
+// How much of `room` it may take beside those tables and their directory.
+std::uint64_t room_left_for(const Table& table, std::uint64_t room);
 
 // Pairs lines with rules by their matches, as a load does.
 LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now);

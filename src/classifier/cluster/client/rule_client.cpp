@@ -209,16 +209,14 @@ class RuleClient::Impl {
       return refusal(Rejection::kTooManyCounters, live.revision);
     const std::uint64_t used = SharedState::of(current).footprint(live);
     const std::uint64_t next = contents->sizes.footprint() + footprint_of_counters(counts.counters);
-    Conditions room = encoder.host().limits.now();
-    for (const TableInfo& other : list_tables(current.domain()))
-      room.room -= other.id != current.id() ? std::min(room.room, other.used_bytes) : 0;
-    if (!has_room_for_load(room.room, used, next)) {
+    const std::uint64_t room = room_left_for(current, encoder.host().limits.now().room);
+    if (!has_room_for_load(room, used, next)) {
       return refusal(
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
                       "room for {} MB; raise heap_bytes in the cluster file",
                       contents->totals.rules, live.rules, needed_for_load(used, next) / 1'000'000 + 1,
-                      room.room / 1'000'000));
+                      room / 1'000'000));
     }
     return now;
   }
