@@ -4,8 +4,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 
 | Part | Lead |
 |---|---|
-| Stores | **`history/one-coordinator` once found accepted changes missing from the log,** from the end of a full disk to a power loss. It is not known whether the product or the witness lost them |
-| Stores | In `loaded-files-deleted-while-the-log-is-lost`, a coordinator once stayed at "copying the log from unreadable-archive" |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged may hold them all. A load that plainly does not fit is refused |
 | Table | The model of the turn leaves out spare desks and switches |
 | Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
