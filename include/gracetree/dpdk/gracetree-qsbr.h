@@ -28,20 +28,20 @@ struct rte_rcu_qsbr {
   uint64_t home_device;
   uint64_t home_inode;
   uint32_t max_threads;
-  char domain_name[44];
+  char domain_name[43];
+  bool checks_records; /* some id has been registered and online outside the tree */
 } __attribute__((aligned(64)));
 
 struct gracetree_dpdk_reader {
-  uint64_t unused[2]; /* written by code that was compiled with DPDK's header */
-  uint64_t placed_in; /* the view in which `watch` means something, or 0 */
-  uint64_t online_in; /* the same while the id is online, or else 0 */
-  struct gracetree_watch* watch;
-  uint64_t place;       /* names the id's latest place in the domain, or is 0 */
-  uint64_t passed;      /* the newest token that it has reported */
-  uint32_t last_thread; /* tells when another thread has taken the id */
+  uint64_t unused[2];            /* written by code that was compiled with DPDK's header */
+  uint64_t placed_in;            /* the view whose process holds `place`, or 0 */
+  uint64_t online_in;            /* the view in which the id is online, registered or not, or else 0 */
+  struct gracetree_watch* watch; /* means something only to `last_thread` */
+  uint64_t place;                /* names the id's latest place in the domain, or is 0 */
+  uint64_t passed;               /* the newest token that it has reported */
+  uint32_t last_thread;          /* tells when another thread has taken the id */
   bool registered;
-  bool registering;
-  uint16_t awaits_in; /* the low bits of the view in which the id is online but not registered, or 0 */
+  bool in_tree; /* `place` follows the id's calls */
 } __attribute__((aligned(64)));
 
 /* For the inlined calls alone. The number is random and odd. A view is one address in one process, and is

@@ -40,48 +40,45 @@ dpdk::Pin variable_of(rte_rcu_qsbr* v, Need need) noexcept try {
   host::die(error.what());
 }
 
-std::atomic_ref<std::uint16_t> awaits_in(dpdk::Reader& reader) { return std::atomic_ref(reader.awaits_in); }
-std::uint16_t short_view(const rte_rcu_qsbr* v) { return static_cast<std::uint16_t>(gracetree_dpdk_view(v)); }
+void mark_registered(rte_rcu_qsbr* v, unsigned id) noexcept {
+  std::atomic_ref(reader_of(v, id).registered).store(true);  // pairs with try_going_online_unregistered()
+  dpdk::note_if_outside_tree(*v, id);
+}
 
-// As in DPDK, an id that is online is waited for from its registration on. Its own thread leaves the
-// processor alone until then. An id of another view stands in this one until its next call.
+// As in DPDK, an id that is online is waited for from its registration on.
 void register_id(rte_rcu_qsbr* v, unsigned id) {
   const dpdk::Pin variable(*v);
   dpdk::Reader& reader = reader_of(v, id);
-  std::atomic_ref(reader.registering).store(true);  // pairs with settled_registration()
-  if (!reader.registered && awaits_in(reader) != 0) variable->take_over(*v, id);
-  awaits_in(reader) = 0;
-  std::atomic_ref(reader.registered).store(true);
+  const Ticket earlier = variable->started();
+  if (!std::atomic_ref(reader.registered)) std::atomic_ref(reader.passed).store(earlier.number());
+  mark_registered(v, id);
   variable->note_registered();
+  variable->tie_to_this_process(*v, id);
 }
 
-// For the id's own thread, which has just changed `awaits_in`. Either a registration in another thread sees
-// that change, or this waits for it. That thread's process may have been killed.
-bool settled_registration(dpdk::Reader& reader) noexcept {
-  const std::atomic_ref registering(reader.registering);
-  if (registering) {
-    for (const host::Instant begin = host::now(); registering;
-         host::back_off(host::now() - begin, host::kLockPatience)) {
-      if (host::now() - begin > host::kLockPatience) registering = false;
-    }
-  }
-  return std::atomic_ref(reader.registered);
+// False if the id is not registered.
+bool try_entering_tree(rte_rcu_qsbr* v, unsigned id) {
+  if (!std::atomic_ref(reader_of(v, id).registered)) return false;
+  const dpdk::Pin variable(*v);
+  variable.keep_for_thread(id);
+  if (variable->take_over(*v, id)) return true;
+  variable.release_for_thread(id);
+  return false;
+}
+
+// False if the id is registered. Either this sees a registration, or that sees the id online.
+bool try_going_online_unregistered(rte_rcu_qsbr* v, unsigned id) {
+  dpdk::Reader& reader = reader_of(v, id);
+  if (std::atomic_ref(reader.placed_in) != 0) dpdk::Pin(*v)->evict(*v, id);
+  std::atomic_ref(reader.online_in).store(gracetree_dpdk_view(v));
+  return !std::atomic_ref(reader.registered);
 }
 
 // As in DPDK, no grace period waits for an id that is not registered.
 [[gnu::noinline]] void take_over(rte_rcu_qsbr* v, unsigned id) noexcept try {
   std::ignore = dpdk::Pin(*v, Need::for_readers);  // which refuses a variable that DPDK has made
   if (id >= v->max_threads) throw Error("a reader's id is not below the variable's max_threads");
-  // An id that was unregistered on its way online must not stay in the tree, since it will not report.
-  if (!std::atomic_ref(reader_of(v, id).registered)) rte_rcu_qsbr_thread_offline(v, id);
-  awaits_in(reader_of(v, id)) = short_view(v);
-  if (!settled_registration(reader_of(v, id))) return;
-  awaits_in(reader_of(v, id)) = 0;
-  const dpdk::Pin variable(*v);
-  variable->take_over(*v, id);
-  dpdk::note_passed(reader_of(v, id));
-  variable.keep_for_thread(id);
-  reader_of(v, id).last_thread = gracetree_dpdk_thread;
+  while (!try_entering_tree(v, id) && !try_going_online_unregistered(v, id)) continue;
 } catch (const std::exception& error) {
   host::die(error.what());
 }
@@ -107,8 +104,7 @@ int rte_rcu_qsbr_init(rte_rcu_qsbr* v, uint32_t max_threads) {
 int rte_rcu_qsbr_thread_register(rte_rcu_qsbr* v, unsigned thread_id) {
   if (v == nullptr || thread_id >= v->max_threads) return fail(EINVAL);
   const int result = or_fail("rte_rcu_qsbr_thread_register", [&] { register_id(v, thread_id); });
-  if (result != 0) std::atomic_ref(reader_of(v, thread_id).registered).store(true);
-  std::atomic_ref(reader_of(v, thread_id).registering).store(false);
+  if (result != 0) mark_registered(v, thread_id);
   return result;
 }
 
@@ -125,8 +121,7 @@ int rte_rcu_qsbr_thread_unregister(rte_rcu_qsbr* v, unsigned thread_id) {
     return 0;
   return or_fail("rte_rcu_qsbr_thread_unregister", [&] {
     const dpdk::Pin variable(*v);
-    if (const std::uint64_t view = variable->evict(*v, thread_id); view != 0)
-      awaits_in(reader_of(v, thread_id)) = static_cast<std::uint16_t>(view);
+    variable->evict(*v, thread_id);
     variable.release_for_thread(thread_id);
     variable->note_unregistered(*v, thread_id);
   });
@@ -145,8 +140,10 @@ void rte_rcu_qsbr_thread_online(rte_rcu_qsbr* v, unsigned thread_id) {
   std::atomic_ref(reader.online_in).store(view, host::kRelease);
   processor_of(reader).busy();
   // Another thread has unregistered the id meanwhile. See Variable::evict().
-  if (std::atomic_ref(reader.last_thread).load() != gracetree_dpdk_thread) [[unlikely]]
+  if (std::atomic_ref(reader.last_thread).load() != gracetree_dpdk_thread) [[unlikely]] {
+    processor_of(reader).idle();
     return take_over(v, thread_id);
+  }
   if (was_online) processor_of(reader).quiescent();
   dpdk::note_passed(reader);
 }
@@ -157,9 +154,10 @@ void rte_rcu_qsbr_thread_offline(rte_rcu_qsbr* v, unsigned thread_id) {
   if (online_in == gracetree_dpdk_view(v) && is_callers(reader)) [[likely]] {
     processor_of(reader).idle();
     std::atomic_ref(reader.online_in).store(0, host::kRelease);  // as in note_passed()
-  } else {
-    if (awaits_in(reader).exchange(0) != 0) settled_registration(reader);
-    if (std::atomic_ref(reader.online_in) != 0) variable_of(v, Need::always)->evict(*v, thread_id);
+  } else if (online_in != 0) {
+    const dpdk::Pin variable = variable_of(v, Need::for_readers);  // first, since a copy inherits online ids
+    std::atomic_ref(reader.online_in).store(0);
+    if (variable && std::atomic_ref(reader.placed_in) != 0) variable->evict(*v, thread_id);
   }
 }
 

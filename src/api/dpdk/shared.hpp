@@ -35,6 +35,18 @@ inline bool has_ids(rte_rcu_qsbr& shared, unsigned likely = 0) {
          std::ranges::any_of(readers.first(likely), is_in_use);
 }
 
+// Whether tokens must wait for the id's record, since no place in the tree stands for it.
+inline bool is_outside_tree(Reader& reader) {
+  return std::atomic_ref(reader.registered).load() && std::atomic_ref(reader.online_in).load() != 0 &&
+         !std::atomic_ref(reader.in_tree).load();
+}
+
+// Follows a registration and an eviction. Each writes before it reads here, so one of two that race sees
+// both.
+inline void note_if_outside_tree(rte_rcu_qsbr& shared, unsigned id) {
+  if (is_outside_tree(readers_of(shared)[id])) std::atomic_ref(shared.checks_records).store(true);
+}
+
 // After each report. Release: pairs with the load in Variable::is_over().
 inline void note_passed(Reader& reader) {
   std::atomic_ref(reader.passed).store(reader.watch->seen, std::memory_order_release);

@@ -28,8 +28,10 @@ bool evict_offline_ids(const host::Tracker& tracker, Ticket ticket) noexcept {
   return !late;
 }
 
+std::string name_of(unsigned id) { return "lcore-" + std::to_string(id); }
+
 bool has_passed(Reader& reader, Ticket ticket) noexcept {
-  return std::atomic_ref(reader.online_in).load() == 0 ||
+  return std::atomic_ref(reader.online_in).load() == 0 || !std::atomic_ref(reader.registered).load() ||
          Ticket{std::atomic_ref(reader.passed).load()} >= ticket;
 }
 
@@ -47,9 +49,11 @@ Variable::Variable(Domain domain, unsigned ids, Lender& lender, std::forward_lis
       domain_(std::move(domain)),
       tracker_(host::Attachment::of(domain_).tracker),
       processors_(ids) {
-  host::Attachment::of(domain_).stall_detector.watch([this, &mutex](host::Instant) {
-    if (const std::unique_lock lock(mutex, std::try_to_lock); lock) give_up_places();
-    return std::nullopt;
+  host::Attachment::of(domain_).stall_detector.watch([this, &mutex](host::Instant) -> std::optional<Report> {
+    const std::unique_lock lock(mutex, std::try_to_lock);
+    if (!lock) return std::nullopt;
+    give_up_places();
+    return name_stall();
   });
 }
 
@@ -63,42 +67,72 @@ void Variable::inherit_online_ids(rte_rcu_qsbr& copy) noexcept {
   copied_at_ = tracker_.tree.started();
   for (unsigned id = 0; id < copy.max_threads; ++id) {
     Reader& reader = readers_of(copy)[id];
-    reader.placed_in = 0;
-    if (reader.online_in == 0) continue;
+    reader.placed_in = reader.last_thread = 0;
+    reader.in_tree = false;
+    if (reader.online_in == 0 || !reader.registered) continue;
     if (!try_placing(id)) host::die("a new domain has no place for an id");
     go_online(copy, id);
   }
 }
 
-void Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
+bool Variable::take_over(rte_rcu_qsbr& shared, unsigned id) {
   const host::CancellationHeld held;
   keep_house();
-  const Reader& reader = readers_of(shared)[id];
+  Reader& reader = readers_of(shared)[id];
   for (const host::Instant begin = host::now(); host::now() - begin < host::kLockPatience;
        host::back_off(host::now() - begin, host::kLockPatience)) {
     const std::scoped_lock lock(mutex_);
     const SharedLock shared_lock(shared);
+    // An unregistration that this misses evicts the id afterwards.
+    if (!std::atomic_ref(reader.registered)) return false;
     if (!try_placing(id)) continue;
     const std::uint64_t earlier = reader.place;
     // A thread may still be in a call on a place that is online, so that place stays its process's.
     const bool moved = is_watched(reader.online_in);
-    const Mode left_as = reader.online_in != 0 && !moved ? Mode::idle : Mode::offline;
+    const Mode left_as = reader.in_tree && reader.online_in != 0 && !moved ? Mode::idle : Mode::offline;
     go_online(shared, id);
+    note_passed(reader);
+    std::atomic_ref(reader.last_thread).store(gracetree_dpdk_thread);
     if (earlier != reader.place) evict_place(earlier, left_as);
-    return;
+    return true;
   }
   throw Error("stopped processes hold every place of " + domain_.name() + "; continue or end them");
 }
 
-std::uint64_t Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
+void Variable::evict(rte_rcu_qsbr& shared, unsigned id) noexcept {
   const SharedLock lock(shared);
   Reader& reader = readers_of(shared)[id];
-  reader.placed_in = 0;
-  // Pairs with rte_rcu_qsbr_thread_online(): either this sees the id online, or that sees it evicted.
+  const std::atomic_ref online_in(reader.online_in);
+  if (std::uint64_t view = online_in; has_died(reader, view)) online_in.compare_exchange_strong(view, 0);
+  // Pairs with rte_rcu_qsbr_thread_online(): either that sees the id evicted, or whoever follows this sees it
+  // online.
   std::atomic_ref(reader.last_thread).store(0);
-  const std::uint64_t view = std::atomic_ref(reader.online_in).exchange(0);
+  std::atomic_ref(reader.placed_in).store(0);
+  std::atomic_ref(reader.in_tree).store(false);
+  note_if_outside_tree(shared, id);
   evict_place(reader.place, Mode::idle);
-  return tracker_.roster.goes_on(reader.place) || is_watched(view) ? view : 0;
+}
+
+void Variable::tie_to_this_process(rte_rcu_qsbr& shared, unsigned id) {
+  Reader& reader = readers_of(shared)[id];
+  const std::uint64_t view = gracetree_dpdk_view(&shared);
+  const auto applies = [&] { return is_outside_tree(reader) && std::atomic_ref(reader.online_in) == view; };
+  if (!applies()) return;
+  const host::CancellationHeld held;
+  keep_house();
+  const std::scoped_lock lock(mutex_);
+  const SharedLock shared_lock(shared);
+  if (!applies() || !try_placing(id)) return;
+  const std::uint64_t earlier = std::atomic_ref(reader.place).exchange(life_token_of(id));
+  if (earlier != reader.place) evict_place(earlier, Mode::offline);
+  evict_place(reader.place, Mode::idle);  // It may have been left behind, and must not be given up now.
+  std::atomic_ref(reader.placed_in).store(view);
+}
+
+// Whether the process of the view in which the id is online is known to have ended.
+bool Variable::has_died(Reader& reader, std::uint64_t view) const noexcept {
+  return view != 0 && std::atomic_ref(reader.placed_in) == view &&
+         !tracker_.roster.goes_on(std::atomic_ref(reader.place)) && !is_watched(view);
 }
 
 void Variable::note_registered() const noexcept { tracker_.header.unused_since = host::Instant{}; }
@@ -118,8 +152,7 @@ std::optional<host::Instant> Variable::unused_since() const noexcept {
 
 bool Variable::try_placing(unsigned id) try {
   if (processors_[id] == nullptr) processors_[id] = &slots_.emplace_front();
-  if (processors_[id]->is_empty())
-    lender_.run([&] { processors_[id]->fill(domain_, "lcore-" + std::to_string(id)); });
+  if (processors_[id]->is_empty()) lender_.run([&] { processors_[id]->fill(domain_, name_of(id)); });
   return true;
 } catch (const host::DomainFull&) {
   give_up_places();
@@ -138,10 +171,11 @@ void Variable::go_online(rte_rcu_qsbr& shared, unsigned id) noexcept {
   processor.offline();
   processor.busy();
   Reader& reader = readers_of(shared)[id];
-  reader.place = tracker_.roster.life(place_of(processor)).token(place_of(processor));
+  std::atomic_ref(reader.last_thread).store(0);
+  std::atomic_ref(reader.place).store(life_token_of(id));
   reader.watch = processors_[id]->watch();
-  reader.last_thread = 0;
-  reader.placed_in = gracetree_dpdk_view(&shared);
+  std::atomic_ref(reader.placed_in).store(gracetree_dpdk_view(&shared));
+  std::atomic_ref(reader.in_tree).store(true);
   // Pairs with the load in rte_rcu_qsbr_thread_offline(), by a thread whose id a copy has inherited.
   std::atomic_ref(reader.online_in).store(reader.placed_in, host::kRelease);
   host::full_fence();  // pairs with the one in start(), for a check that goes by the records
@@ -154,6 +188,11 @@ void Variable::evict_place(std::uint64_t life_token, Mode shown) const noexcept 
   tracker_.tree.record_of(place).section.store(host::SectionState::kOut);
   tracker_.tree.leave(place);
   tracker_.roster.actor(place).mode.store(shown);
+}
+
+std::uint64_t Variable::life_token_of(unsigned id) const noexcept {
+  const host::ActorId place = place_of(processors_[id]->processor());
+  return tracker_.roster.life(place).token(place);
 }
 
 host::ActorId Variable::place_of(Processor& processor) const noexcept {
@@ -176,8 +215,44 @@ Ticket Variable::start() const noexcept {
   return ticket;
 }
 
-// For the ids of which the tree knows too little, after a copy or a move.
+bool Variable::outsiders_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  for (unsigned id = 0; id < shared.max_threads; ++id) {
+    Reader& reader = readers_of(shared)[id];
+    if (!is_outside_tree(reader) || has_passed(reader, ticket)) continue;
+    if (has_died(reader, std::atomic_ref(reader.online_in))) continue;
+    note_late(id, std::atomic_ref(reader.passed));
+    return false;
+  }
+  return true;
+}
+
+// The patrol cannot read the record itself, since the program may have freed the variable.
+void Variable::note_late(unsigned id, std::uint64_t passed) const noexcept {
+  keep_house();
+  const host::Instant time = host::now();
+  const std::scoped_lock lock(stall_mutex_);
+  if (!stall_ || stall_->id != id || stall_->passed != passed)
+    stall_ = Stall{.id = id, .passed = passed, .first_seen = time};
+  stall_->last_seen = time;
+}
+
+std::optional<Report> Variable::name_stall() {
+  const std::scoped_lock lock(stall_mutex_);
+  if (!stall_ || stall_->named) return std::nullopt;
+  const host::Duration age = stall_->last_seen - stall_->first_seen;
+  if (age < tracker_.options.stall_after) return std::nullopt;
+  stall_->named = true;
+  tracker_.header.stalls.fetch_add(1, host::kRelaxed);
+  return Report{.kind = ReportKind::stall,
+                .name = name_of(stall_->id),
+                .age = age,
+                .evidence = "it was online when it was registered, and has made no call since"};
+}
+
+// For the ids of which the tree knows too little, after a registration, a copy or a move. This follows the
+// look at the tree, which an id may leave meanwhile. An id enters the tree only in a quiescent state.
 bool Variable::records_have_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  if (std::atomic_ref(shared.checks_records) && !outsiders_have_passed(shared, ticket)) return false;
   if (copied_at_ && *copied_at_ >= ticket) return all_have_passed(shared, ticket);
   return !has_moved_ || std::ranges::all_of(readers_of(shared), [&](Reader& reader) {
     return has_passed(reader, ticket) || !is_watched(std::atomic_ref(reader.online_in).load());
@@ -196,7 +271,10 @@ bool Variable::is_watched(std::uint64_t view) const noexcept {
 }
 
 bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
-  if (!records_have_passed(shared, ticket)) return false;
+  return tree_has_passed(shared, ticket) && records_have_passed(shared, ticket);
+}
+
+bool Variable::tree_has_passed(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
   if (tracker_.segment.tracking.header->completed.load() >= ticket && !host::detecting_races()) return true;
   const host::Tree::Progress top = tracker_.tree.progress();
   if (top.completed >= ticket || top.started < ticket) return top.completed >= ticket;
@@ -207,10 +285,12 @@ bool Variable::is_over(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
 }
 
 bool Variable::await(rte_rcu_qsbr& shared, Ticket ticket) const noexcept {
+  if (tracker_.tree.completed() < ticket) {
+    keep_house();
+    if (tracker_.grace.wait(ticket, host::Urgency::expedited, kForever) != Status::ok) return false;
+  }
   while (!records_have_passed(shared, ticket)) host::sleep_for(kRecordsPoll);
-  if (tracker_.tree.completed() >= ticket) return true;
-  keep_house();
-  return tracker_.grace.wait(ticket, host::Urgency::expedited, kForever) == Status::ok;
+  return true;
 }
 
 void Variable::keep_house() const noexcept { host::Attachment::of(domain_).try_keeping_house(); }

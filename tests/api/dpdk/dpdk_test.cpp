@@ -136,6 +136,61 @@ TEST_F(Dpdk, AnotherProcesssReaderHoldsATokenUntilItIsKilled) {
   waitpid(child, nullptr, 0);
 }
 
+TEST_F(Dpdk, AnIdThatItsProcessRegisteredWhileOnlineHoldsATokenUntilThatIsKilled) {
+  const pid_t child = fork();
+  if (child == 0) {
+    rte_rcu_qsbr_thread_online(v, 1);
+    rte_rcu_qsbr_thread_register(v, 1);
+    raise(SIGSTOP);
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(child, nullptr, WUNTRACED), child);
+  const std::uint64_t token = rte_rcu_qsbr_start(v);
+  EXPECT_FALSE(is_over(token));
+  kill(child, SIGKILL);
+  EXPECT_EQ(rte_rcu_qsbr_check(v, token, true), 1);
+  waitpid(child, nullptr, 0);
+  ASSERT_EQ(rte_rcu_qsbr_thread_unregister(v, 1), 0);
+  ASSERT_EQ(rte_rcu_qsbr_thread_register(v, 1), 0);
+  EXPECT_TRUE(is_over(rte_rcu_qsbr_start(v)));
+}
+
+TEST_F(Dpdk, AnIdThatWasRegisteredWhileOnlineIsNamedIfItStalls) {
+  rte_rcu_qsbr_thread_online(v, 1);
+  ASSERT_EQ(rte_rcu_qsbr_thread_register(v, 1), 0);
+  const std::uint64_t token = rte_rcu_qsbr_start(v);
+  Options passive{.create = false};
+  passive.housekeeping = false;
+  const Domain observer = Domain::open(v->domain_name, passive);
+  for (int i = 0; i < 2000 && observer.counters().stalls == 0; ++i, std::this_thread::sleep_for(10ms))
+    ASSERT_FALSE(is_over(token));
+  EXPECT_EQ(observer.counters().stalls, 1U);
+  rte_rcu_qsbr_thread_offline(v, 1);
+  EXPECT_TRUE(is_over(token));
+}
+
+// Every order of six calls on one id, beside DPDK's rule.
+TEST_F(Dpdk, ATokenWaitsForAnIdExactlyIfItIsRegisteredAndOnline) {
+  constexpr unsigned kCalls = 5;
+  constexpr unsigned kOrders = kCalls * kCalls * kCalls * kCalls * kCalls * kCalls;
+  bool registered = false;
+  bool online = false;
+  for (unsigned order = kOrders; order < 2 * kOrders; ++order) {
+    for (unsigned rest = order; rest >= kCalls; rest /= kCalls) {
+      const unsigned call = rest % kCalls;
+      if (call == 0) rte_rcu_qsbr_thread_register(v, 2);
+      if (call == 1) rte_rcu_qsbr_thread_unregister(v, 2);
+      if (call == 2) rte_rcu_qsbr_thread_offline(v, 2);
+      if (call == 3) rte_rcu_qsbr_thread_online(v, 2);
+      if (call == 4) rte_rcu_qsbr_quiescent(v, 2);
+      if (call <= 1) registered = call == 0;
+      if (call >= 2) online = call > 2;
+      ASSERT_EQ(is_over(rte_rcu_qsbr_start(v)), !(registered && online)) << order << " " << rest;
+    }
+  }
+  rte_rcu_qsbr_thread_offline(v, 2);
+}
+
 TEST_F(Dpdk, AProcessThatCannotFindTheDomainIsRefused) {
   go_online(1);
   Domain::remove(v->domain_name);

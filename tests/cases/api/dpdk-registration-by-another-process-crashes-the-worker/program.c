@@ -8,6 +8,11 @@
 #include <time.h>
 #include <unistd.h>
 
+static int has_ended(pid_t child) {
+  siginfo_t info = {0};
+  return waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
+}
+
 int main(void) {
   struct rte_rcu_qsbr* v =
       mmap(0, rte_rcu_qsbr_get_memsize(4), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -23,7 +28,7 @@ int main(void) {
   int status;
   for (const time_t end = time(NULL) + 5; time(NULL) < end; ++round) {
     /* A first call holds a lock, so the worker is not stopped in one. */
-    for (const long before = *passes; *passes < before + 2 && time(NULL) < end;) usleep(100);
+    for (const long before = *passes; *passes < before + 2 && !has_ended(worker);) usleep(100);
     kill(worker, SIGSTOP); /* as a preemption would */
     waitpid(worker, &status, WUNTRACED);
     if (WIFSIGNALED(status))
