@@ -41,7 +41,7 @@ std::uint64_t namespace_at(const char* path) {
 }  // namespace
 
 // The file describes the namespace of the process's children, which after unshare() is not its own.
-bool learn_clock_offset() noexcept {
+bool learn_clock_offset() {
   constexpr std::uint64_t kMachinesNamespace = 0xEFFF'FFFA;
   static constinit std::atomic<std::uint64_t> learnt_in{kMachinesNamespace};
   const std::uint64_t own = namespace_at("/proc/self/ns/time");

@@ -14,8 +14,8 @@ using Futex = std::atomic<std::uint32_t>;
 
 // How far this process's time namespace sets its clock ahead of the machine's.
 inline constinit std::atomic<Duration> clock_offset{};
-// False, with errno set, if it cannot be read.
-bool learn_clock_offset() noexcept;
+// False, with errno set, if it cannot be read. Throws std::bad_alloc.
+bool learn_clock_offset();
 
 // The machine's clock, since instants in a segment are compared between processes.
 inline Instant now() noexcept {
