@@ -21,8 +21,31 @@ constexpr Duration kAnswerWithin = 500ms;
 constinit std::atomic<std::size_t> answered_digest{0};
 constinit std::atomic<std::uintptr_t> answered_stack_pointer{0};  // written last
 
+template <class Value>
+void mix(std::size_t& digest, const Value& value) noexcept {
+  const std::hash<std::string_view> hash;
+  const std::array pair{digest, hash({reinterpret_cast<const char*>(&value), sizeof value})};
+  digest = hash({reinterpret_cast<const char*>(pair.data()), sizeof pair});
+}
+
+std::size_t digest_floating_point([[maybe_unused]] const mcontext_t& machine) noexcept {
+  std::size_t digest = 0;
+#if defined(__x86_64__)
+  if (machine.fpregs == nullptr) return digest;
+  mix(digest, machine.fpregs->_xmm);
+  for (const auto& extended : machine.fpregs->_st) {
+    mix(digest, extended.significand);
+    mix(digest, extended.exponent);
+  }
+#elif defined(__aarch64__)
+  const auto& first = *reinterpret_cast<const fpsimd_context*>(machine.__reserved);
+  if (first.head.magic == FPSIMD_MAGIC) mix(digest, first.vregs);
+#endif
+  return digest;
+}
+
 void answer_probe(int /*signal*/, siginfo_t* /*info*/, void* context) {
-  [[maybe_unused]] const mcontext_t& machine = static_cast<const ucontext_t*>(context)->uc_mcontext;
+  const mcontext_t& machine = static_cast<const ucontext_t*>(context)->uc_mcontext;
 #if defined(__x86_64__)
   const auto registers = std::span(machine.gregs).first(REG_RIP + 1);
   const auto stack_pointer = machine.gregs[REG_RSP];
@@ -33,12 +56,10 @@ void answer_probe(int /*signal*/, siginfo_t* /*info*/, void* context) {
   const std::span<const long> registers;
   const long stack_pointer = 0;
 #endif
-  std::size_t digest = 0;
+  std::size_t digest = digest_floating_point(machine);
   for (const auto word : registers) {
     // A sleep that this signal has ended is the same as one that had just run out.
-    const auto value = static_cast<std::int64_t>(word) == -EINTR ? 0 : static_cast<std::size_t>(word);
-    const std::array pair{digest, value};
-    digest = std::hash<std::string_view>{}({reinterpret_cast<const char*>(pair.data()), sizeof pair});
+    mix(digest, static_cast<std::int64_t>(word) == -EINTR ? 0 : static_cast<std::size_t>(word));
   }
   answered_digest = digest;
   answered_stack_pointer = static_cast<std::uintptr_t>(stack_pointer);

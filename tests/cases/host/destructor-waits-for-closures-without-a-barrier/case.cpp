@@ -29,12 +29,13 @@ struct Pool {
     }
   }
 
-  // Changes nothing but registers.
-  void compute(unsigned seconds) {
+  // Changes nothing but registers, of the state's kind.
+  template <class State>
+  void compute(unsigned seconds, State factor) {
     std::thread([this, seconds] { sleep(seconds), flushed = true; }).detach();
-    std::uint64_t state = 1;
-    while (!flushed && out != 0) state = state * 6364136223846793005 + 1;
-    std::printf("computed %lu\n", state);
+    State state = 1;
+    while (!flushed && out != 0) state = state * factor + 1;
+    std::printf("computed %Lg\n", static_cast<long double>(state));
   }
 
   ~Pool() {
@@ -49,7 +50,10 @@ struct Pool {
       std::thread([this] { sleep(way == "awaits-a-thread" ? 4 : 25), flushed = true; }).detach();
       while (!flushed && out != 0) usleep(1000);
     }
-    if (way.starts_with("computes")) compute(way == "computes" ? 20 : 120);
+    if (way == "computes" || way == "computes-for-long")
+      compute<std::uint64_t>(way == "computes" ? 20 : 120, 6364136223846793005);
+    if (way == "computes-doubles") compute<double>(20, 1);
+    if (way == "computes-long-doubles") compute<long double>(20, 1);
     if (way == "sleeps") std::this_thread::sleep_for(17s);
     std::printf("%s: %d deleters ran\n", way.c_str(), kObjects - out);
     finish(out != (way.starts_with("polls") ? 0 : kObjects));
