@@ -97,13 +97,13 @@ void begin_process() {
   }
 }
 
+void try_removing(const std::string& name) try { Domain::remove_if_abandoned(name); } catch (const Error&) {
+  return;  // another user's
+}
+
 void remove_what_killed_processes_left() {
   for (const SegmentInfo& segment : Domain::list()) {
-    try {
-      if (!segment.in_use && segment.name.starts_with(kNamePrefix)) Domain::remove_if_abandoned(segment.name);
-    } catch (const Error&) {
-      continue;  // another user's
-    }
+    if (!segment.in_use && segment.name.starts_with(kNamePrefix)) try_removing(segment.name);
   }
 }
 
@@ -248,7 +248,12 @@ void end_handle(Handle& handle) {
   handle.home_lock = Handle::kNone;
   if (!handle.variable) return;
   handle.variable->remove_if_last();
+  // The Lender would leave the closing to another thread, and the domain's patrol would outlive the Variable.
+  std::optional<Domain> domain = handle.variable->domain();
+  const std::string name = domain->name();
   handles->lender->run([&] { handle.variable.reset(); });
+  domain.reset();
+  try_removing(name);  // Another process may have given it up at the same time, and seen this one.
 }
 
 void give_up_unused_handles() {

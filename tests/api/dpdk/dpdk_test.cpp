@@ -5,10 +5,12 @@
 #include <rte_hash.h>
 #include <rte_rcu_qsbr.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -189,6 +191,26 @@ TEST_F(Dpdk, ATokenWaitsForAnIdExactlyIfItIsRegisteredAndOnline) {
     }
   }
   rte_rcu_qsbr_thread_offline(v, 2);
+}
+
+// Otherwise the next process to give the domain up would not be the last, and its name would stay.
+TEST_F(Dpdk, ADomainIsClosedByTheEndOfTheCallThatGivesItUp) {
+  const auto is_mapped = [](const struct stat& file) {
+    const std::string inode = ' ' + std::to_string(file.st_ino) + ' ';
+    std::ifstream maps("/proc/self/maps");
+    for (std::string line; std::getline(maps, line);) {
+      if (line.find(inode) != std::string::npos && line.find("/dev/shm/") != std::string::npos) return true;
+    }
+    return false;
+  };
+  for (int round = 0; round < 200; ++round) {
+    go_online(0);
+    struct stat file {};
+    ASSERT_EQ(stat((std::string("/dev/shm/gracetree.") + v->domain_name).c_str(), &file), 0);
+    ASSERT_TRUE(is_mapped(file));
+    ASSERT_EQ(rte_rcu_qsbr_init(v, kIds), 0);
+    ASSERT_FALSE(is_mapped(file)) << round;
+  }
 }
 
 TEST_F(Dpdk, AProcessThatCannotFindTheDomainIsRefused) {
