@@ -6,10 +6,8 @@
 
 **Cause.** A registration brought the id online only if it was online in the caller's own view.
 
-**Fix.** It does so for any view. The id has a place in the registering process until its next call.
+**Fix.** It does so for any view. The id first had a place in the registering process, [which broke in two ways](dpdk-registration-by-another-process-crashes-the-worker.md). Tokens now wait for its record until its next call.
 
 **Test.** The case of this name.
 
 **Cost.** If a worker dies online after its id was unregistered, a new registration holds tokens until the id is used or unregistered, as in DPDK.
-
-**Left.** By reading, the id is unprotected again if the registering process ends before the worker's next call.

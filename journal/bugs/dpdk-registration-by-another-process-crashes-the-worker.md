@@ -1,13 +1,16 @@
-# A DPDK worker can crash if another process unregisters and registers its id while it reports (open)
+# A DPDK worker crashed if another process unregistered and registered its id while it reported
 
 **Found by** a tester of fixes.
 
-**Symptom.** A DPDK worker can crash if another process unregisters and registers its id while it reports. If that process then ends before the worker's next call, the id is unprotected.
+**Symptom.** SIGSEGV in the worker. If the registering process ended before the worker's next call, a token was over under the id. 0.6.0 crashes too.
 
-**Cause.** By reading, the registration puts its own process's pointer in `reader.watch`. This came with the fix of `dpdk-id-registered-by-another-process-is-unprotected`, which is kept since an early free is worse. 0.6.0 crashes too. The unprotected id was read, and not run.
+**Cause.** [The registration took the id over](dpdk-id-registered-by-another-process-is-unprotected.md), with a place and a `watch` of its own process, while the id's thread was using the record.
 
-**Fix.** None has been made.
+**Fix.** As in DPDK, being registered and being online are independent. Only the id's own calls put it in the tree or change its `watch`. Until the next of them,
+tokens wait for the record of an id that was registered while online. A writer that finds such an id late for 1 s names it.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, which pauses the worker at each instruction of each call, and `dpdk-id-is-unprotected-once-its-registrar-ends`.
+`Dpdk.ATokenWaitsForAnIdExactlyIfItIsRegisteredAndOnline` tries every order of six calls.
 
-**Cost.** None.
+**Cost.** Once an id has been registered while online, each check of that variable that the tree allows also reads every id's record, as DPDK's does.
+Until its next call, such an id is named only by a process that checks a token, and without its thread. As before, if another process registered it and its own dies meanwhile, it holds tokens until it is used or unregistered.

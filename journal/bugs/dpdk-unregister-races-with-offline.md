@@ -1,13 +1,13 @@
-# A DPDK id that goes offline while another thread unregisters it holds tokens, from its next registration to its next call (open)
+# A DPDK id that went offline while another thread unregistered it held tokens from its next registration
 
 **Found by** a tester of fixes.
 
-**Symptom.** A DPDK id that goes offline while another thread unregisters it holds tokens, from its next registration to its next call.
+**Symptom.** Tokens waited for an offline id until its next call.
 
-**Cause.** By reading, the unregistration stores `awaits_in` after the id's own thread has cleared it.
+**Cause.** The unregistration moved the mark of being online to another field, after the id's own thread had cleared that.
 
-**Fix.** None has been made.
+**Fix.** The second field is gone. [An unregistration leaves the mark alone](dpdk-registration-by-another-process-crashes-the-worker.md), unless the id's process has died.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.
