@@ -3,6 +3,8 @@
 // A restore that skips blocks of zeros leaves what lay beneath them. The file then has more chunks that are
 // not all zeros than the backup had.
 //
+// That handle also fills a hole, which a copier leaves out if it listed the holes while the domain was open.
+//
 // The count is marked with the opening after which it was made. An opener who comes meanwhile makes it void,
 // and so never has to wait for it.
 #include <unistd.h>
@@ -63,6 +65,7 @@ Segment::~Segment() {
   if (descriptor() < 0 || !usable() || shape().version != kSegmentVersion || heap.empty()) return;
   const Opening opening = latest_opening();
   if (!file_.is_last_user()) return;
+  if (makes_holes_ && flecks().leave_closing_mark()) front_->closed_after.store(opening.number);
   if (const std::optional<std::uint64_t> count = count_chunks_with_data())
     holdings.header->data_at_close.store(mark_of(opening) << kCountBits | *count);
 }

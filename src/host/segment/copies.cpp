@@ -4,6 +4,9 @@
 // the count of openings and then the sentinels. An opener takes a sentinel, raises that count, and then
 // raises its twin at the file's end, all before it changes anything. So if a handle was open as the copy
 // passed the sentinels, one is held, and if it opened later, the count at the end is ahead.
+// A copier such as `tar --sparse` takes the file's length and holes before it reads the first page. If a
+// handle opened after that, the copy is too short. If the last one closed after that, the copy lacks its
+// mark.
 //
 // Are the bytes this file's own? What no copy takes along says:
 //   - A new file has another stamp.
@@ -16,6 +19,7 @@
 // an earlier restore or a large block may have filled that hole. So it needs the operator's word.
 // A restore over an earlier one that nobody has opened has none of these signs, but leaves that one's flecks,
 // or more data than the backup had; see closing.cpp.
+// A restore that was interrupted leaves two ends that do not belong together.
 //
 // Was a copy written under a running process? That erases its places, so nothing protects its readers. An
 // opener sees a lock of an opening that the bytes do not know. The process itself finds its sentinel's word
@@ -76,18 +80,36 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
     sentinel_.emplace(sentinels_, service_cores_);
   locks_home_ = sentinel_ && holdings.header->home.lock(directory_, holdings.header->id, *sentinel_);
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
-  raise(*openings_at_end_, openings);
+  raise(back_->openings, openings);
   holdings.header->open_tripwire_tests.store(0);
   lock_opening(file_, {holdings.header->id, openings});
   // Of several openers at once, the last to finish leaves the latest opening's flecks alone.
   for (Opening shown; shown != latest_opening();) {
     shown = latest_opening();
-    const bool emptied = file_.lengthen(bytes_, length_after(shown.number));
-    if (!emptied || !early_flecks().erase() || shown != latest_opening()) continue;
+    makes_holes_ = file_.lengthen(bytes_, length_after(shown.number));
+    if (!makes_holes_ || !early_flecks().erase() || shown != latest_opening()) continue;
     early_flecks().scatter(shown);
     flecks().scatter(shown);
   }
+  finish_opening(openings);
   lay_tripwires(path);
+}
+
+// A kill between any two stores leaves ends that agree. An earlier release would not keep these words true.
+void Segment::finish_opening(std::uint64_t opening) const noexcept {
+  if (shape().version != kSegmentVersion) return;
+  raise(front_->finished_opening, opening);
+  const std::uint64_t domain = holdings.header->id.words[0];
+  if (front_->domain.load() == domain) return;
+  front_->domain.store(0);
+  back_->domain.store(domain);
+  front_->domain.store(domain);
+}
+
+// Drops all that lies past the hole.
+void Segment::shorten() const {
+  front_->finished_opening.store(0);
+  file_.resize(length_after(0));
 }
 
 // Over the actors of version 1, ahead of all that is allocated, so a restore that was cut short has them too.
@@ -112,7 +134,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (!vouched && !is_known_copy()) {
     const std::uint64_t openings = front_->openings.load();
     if (file_.in_use(path, Users::admitted)) return true;
-    if (!commit(sentinels_.data(), sentinels_.size_bytes()) || !commit(openings_at_end_, sizeof(Word)))
+    if (!commit(sentinels_.data(), sentinels_.size_bytes()) || !commit(back_, sizeof(Back)))
       throw_errno("cannot open " + path.string(), errno);
     if (!test_tripwire(path, openings) && !is_suspect(path)) return false;
     if (!is_suspect(path) || file_.in_use(path, Users::admitted)) return true;
@@ -121,7 +143,7 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (rival == F_RDLCK && vouched) throw Error(path.string() + " is in use, so it needs nobody's word");
   if (rival != F_UNLCK) return rival == F_RDLCK;
   if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
-  if (openings_at_end_->load() == 0) throw Error(path.string() + " is a copy that was not finished");
+  if (back_->openings.load() == 0) throw Error(path.string() + " is a copy that was not finished");
 
   if (Sentinel::any_was_overwritten(sentinels_)) refuse_copy(path, Doubt::overwritten_in_use);
 
@@ -129,6 +151,8 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
   if (!vouched && (overtaken() || has_held_sentinel()))
     refuse_copy(path, is_copy ? Doubt::copied_in_use : Doubt::unrecorded_end);
+  if (has_ends_of_two_copies()) refuse_copy(path, Doubt::partly_overwritten);
+  if (is_copy && !vouched && was_measured_in_use(path)) refuse_copy(path, Doubt::copied_in_use);
   if (is_copy && was_overwritten(path)) {
     if (file_.has_hole(path, length_after(0))) refuse_copy(path, Doubt::partly_overwritten);
     if (!vouched) refuse_copy(path, Doubt::overwritten);
@@ -148,8 +172,9 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
 // A process that is killed here leaves a known copy to the next.
 void Segment::make_own(const std::filesystem::path& path) {
   holdings.header->tripwire.store(kBroken);
-  raise(front_->openings, openings_at_end_->load());
-  file_.resize(length_after(0));
+  raise(front_->openings, back_->openings.load());
+  front_->closed_after.store(0);
+  shorten();
   if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
   take_identity();
   Heap contents(*this);
@@ -162,7 +187,8 @@ bool Segment::is_known_copy() const {
 
 // The last test sees an adoption that has begun to remove the other signs.
 bool Segment::is_suspect(const std::filesystem::path& path) const {
-  return has_held_sentinel() || overtaken() || is_too_long(path) || is_known_copy();
+  return has_held_sentinel() || overtaken() || has_ends_of_two_copies() || is_too_long(path) ||
+         is_known_copy();
 }
 
 bool Segment::has_held_sentinel() const noexcept {
@@ -170,9 +196,22 @@ bool Segment::has_held_sentinel() const noexcept {
                              [](const Futex& word) { return Sentinel::is_held(word.load(kRelaxed)); });
 }
 
+// Reads the front first, since an opener stores these words there last.
+bool Segment::has_ends_of_two_copies() const noexcept {
+  const std::uint64_t opening = front_->finished_opening.load();
+  const std::uint64_t domain = front_->domain.load();
+  return opening > back_->openings.load() || (domain != 0 && domain != back_->domain.load());
+}
+
+bool Segment::was_measured_in_use(const std::filesystem::path& path) const {
+  const auto length = static_cast<std::size_t>(file_.examine(path).st_size);
+  return length < length_after(front_->finished_opening.load()) ||
+         (front_->closed_after.load() == front_->openings.load() && !flecks().has_closing_mark(path));
+}
+
 // These two read the first count last, since an opener raises it first.
 bool Segment::overtaken() const noexcept {
-  const std::uint64_t at_end = openings_at_end_->load();
+  const std::uint64_t at_end = back_->openings.load();
   return at_end > front_->openings.load();
 }
 
@@ -187,7 +226,7 @@ bool Segment::was_overwritten(const std::filesystem::path& path) const {
   const Tripwire common(file_, common_tripwire_offset());
   if (!common.is_possible(path)) return false;
   if (!common.is_missing(path, holdings.header->tripwire_tests++)) return true;
-  file_.resize(length_after(0));  // drops the piece that the test has made
+  shorten();  // drops the piece that the test has made
   return false;
 }
 

@@ -233,6 +233,18 @@ struct Shape {
 struct Front {
   Shape shape;
   Word openings;  // 0 until the segment is made, or upgraded, in full
+
+  // Since version 5. Each is 0 if it says nothing.
+  Word finished_opening;  // which has reached Back::openings and the file's length
+  Word domain;            // stored after Back::domain
+  Word closed_after;      // the opening after which the last handle left its mark; see closing.cpp
+};
+static_assert(sizeof(Front) <= 128);  // where an upgraded segment's old header had only padding
+
+// The end of the mapping.
+struct Back {
+  Word openings;
+  Word domain;  // a word of the id. Since version 5
 };
 
 struct Header {

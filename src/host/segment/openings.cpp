@@ -17,6 +17,7 @@ constexpr unsigned kNumberBits = 40;
 constexpr unsigned kDomainBits = 20;
 constexpr off_t kOpeningLocksEnd = kFirstOpeningLock + (off_t{1} << (kDomainBits + kNumberBits));
 constexpr unsigned kFlecks = 6;
+constexpr std::uint64_t kClosingMark = 2;  // flecks are odd
 constexpr std::size_t kWordsInARead = 8192;
 
 off_t lock_offset(const Opening& opening) {
@@ -52,20 +53,45 @@ void Flecks::scatter(const Opening& opening) const noexcept {
   }
 }
 
-unsigned Flecks::count_openings(const std::filesystem::path& path) const {
+template <class Test>
+bool Flecks::any_word(const std::filesystem::path& path, Test test) const {
   std::vector<std::uint64_t> words(kWordsInARead);
   const std::size_t step = std::span(words).size_bytes();
-  std::uint64_t first = 0;
   for (std::size_t done = 0; done < bytes_; done += step) {
     const ssize_t got =
         TEMP_FAILURE_RETRY(pread(file_.get(), words.data(), step, static_cast<off_t>(offset_ + done)));
     if (got < 0) throw_errno("cannot read " + path.string(), errno);
-    for (const std::uint64_t word : std::span(words).first(static_cast<std::size_t>(got) / sizeof first)) {
-      if (first == 0) first = word;
-      if (word != 0 && word != first) return 2;
+    for (const std::uint64_t word : std::span(words).first(static_cast<std::size_t>(got) / sizeof words[0])) {
+      if (word != 0 && test(word)) return true;
     }
   }
+  return false;
+}
+
+unsigned Flecks::count_openings(const std::filesystem::path& path) const {
+  std::uint64_t first = 0;
+  const auto is_of_another = [&](std::uint64_t word) {
+    if (word == kClosingMark) return false;
+    if (first == 0) first = word;
+    return word != first;
+  };
+  if (any_word(path, is_of_another)) return 2;
   return first != 0 ? 1 : 0;
+}
+
+bool Flecks::leave_closing_mark() const noexcept try {
+  const std::size_t end = offset_ + bytes_;
+  if (end > file_size_limit()) return false;
+  const off_t hole = lseek(file_.checked(), static_cast<off_t>(offset_), SEEK_HOLE);
+  if (hole < 0 || static_cast<std::size_t>(hole) + sizeof kClosingMark > end) return false;
+  return TEMP_FAILURE_RETRY(pwrite(file_.checked(), &kClosingMark, sizeof kClosingMark, hole)) ==
+         sizeof kClosingMark;
+} catch (const std::exception&) {
+  return false;
+}
+
+bool Flecks::has_closing_mark(const std::filesystem::path& path) const {
+  return any_word(path, [](std::uint64_t word) { return word == kClosingMark; });
 }
 
 }  // namespace gracetree::host

@@ -33,8 +33,15 @@ class Flecks {
   void scatter(const Opening& opening) const noexcept;
   // Of how many openings they are, up to 2.
   unsigned count_openings(const std::filesystem::path& path) const;
+  // Writes a word that is no fleck into the first hole. False if it cannot.
+  bool leave_closing_mark() const noexcept;
+  bool has_closing_mark(const std::filesystem::path& path) const;
 
  private:
+  // Asks about each word that is not 0, in order.
+  template <class Test>
+  bool any_word(const std::filesystem::path& path, Test test) const;
+
   const SegmentFile& file_;
   std::size_t offset_;
   std::size_t bytes_;

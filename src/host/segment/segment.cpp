@@ -294,7 +294,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
   place(holdings.dead_threads, kDeadThreadHints);
   place(holdings.cores, shape.cores);
-  place_one(openings_at_end_);  // stays last
+  place_one(back_);  // stays last
   return round_up(end, kPageBytes);
 }
 
@@ -382,7 +382,7 @@ bool Segment::commit_records() const noexcept {
          commit(presences.data(), presences.size_bytes()) &&
          commit_between(spans.data(), &queues[kReadyQueues]) && commit(actors.data(), actors.size_bytes()) &&
          commit_between(holdings.header, std::to_address(holdings.writers.end())) &&
-         commit_between(header, openings_at_end_ + 1);
+         commit_between(header, back_ + 1);
 }
 
 void Segment::Unmap::operator()(void* address) const noexcept { munmap(address, bytes); }

@@ -185,6 +185,8 @@ class Segment {
   // copies.cpp
   void begin_use(const std::filesystem::path& path, Purpose purpose);
   bool adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched);
+  void finish_opening(std::uint64_t opening) const noexcept;
+  void shorten() const;
   void make_own(const std::filesystem::path& path);
   Opening latest_opening() const noexcept {
     return is_upgraded() ? Opening{holdings.header->id, front_->openings.load()} : Opening{};
@@ -196,6 +198,8 @@ class Segment {
   bool is_suspect(const std::filesystem::path& path) const;
   bool has_held_sentinel() const noexcept;
   bool overtaken() const noexcept;
+  bool has_ends_of_two_copies() const noexcept;
+  bool was_measured_in_use(const std::filesystem::path& path) const;
   bool is_too_long(const std::filesystem::path& path) const;
   bool was_overwritten(const std::filesystem::path& path) const;
   std::size_t common_tripwire_offset() const noexcept;
@@ -223,12 +227,13 @@ class Segment {
   std::optional<Sentinel::KeptFile> kept_file_;  // stands in for `file_` once the program has closed that
   mutable Word anonymous_barriers_{0};
   bool locks_home_ = false;
+  bool makes_holes_ = false;
   Mapping usable_;
   std::byte* base_ = nullptr;
   std::size_t bytes_ = 0;  // of the mapping
   Front* front_ = nullptr;
   std::span<Futex> sentinels_;
-  Word* openings_at_end_ = nullptr;
+  Back* back_ = nullptr;
 };
 
 }  // namespace gracetree::host

@@ -170,7 +170,7 @@ bool Segment::upgrade(const std::filesystem::path& path, std::optional<Origin> v
   if (!commit_records()) throw_errno("cannot upgrade " + path.string(), errno);
   remove_old_side_file(path);
   for (Futex& word : sentinels_) word.store(0, kRelaxed);
-  raise(*openings_at_end_, 1);
+  raise(back_->openings, 1);
   front_->openings.store(1);
   return true;
 }

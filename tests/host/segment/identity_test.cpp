@@ -254,6 +254,31 @@ TEST_F(Identity, ACopyThatHasOnlyItsFullLengthIsRefused) {
   expect_refused("copy", "not finished");
 }
 
+TEST_F(Identity, AnInterruptedRestoreIsRefusedOverAnotherDomainThatWasOpenedAsOften) {
+  open_small("original").region("earlier", 1)[0] = std::byte{1};
+  copy();
+  ASSERT_TRUE(Domain::remove("original", directory_));
+  open_small("original");
+  run("dd if=gracetree.copy of=gracetree.original bs=1M count=8 conv=notrunc status=none");
+  for (int i = 0; i < 3; ++i) expect_refused("original", "written over parts");
+  EXPECT_THROW(Domain::vouch("original", Origin::copy, {.directory = directory_}), Error);
+}
+
+TEST_F(Identity, ACopyOpensWhereverAnOpenerOfItsOriginalWasKilled) {
+  open_small("original").region("kept", 1)[0] = std::byte{1};
+  for (int i = 0; i < 20; ++i) {
+    Child opener([&](const auto& ready) {
+      ready();
+      for (;;) observe();
+    });
+    std::this_thread::sleep_for(std::chrono::microseconds(i * 211));
+    opener.kill();
+    copy();
+    ASSERT_EQ(open_small("copy").region("kept", 1)[0], std::byte{1}) << i;
+    ASSERT_TRUE(Domain::remove("copy", directory_));
+  }
+}
+
 TEST_F(Identity, ARestoreThatSkipsZerosIsRefusedOverADomainThatWasMadeAgain) {
   for (int i = 0; i < 3; ++i) open_small("original");
   copy();
