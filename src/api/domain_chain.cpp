@@ -240,7 +240,7 @@ void await_deleters(std::chrono::nanoseconds limit) {
   for (const Link* link = &link_after(nullptr); link != nullptr; link = link->older) {
     host::Attachment& attachment = host::Attachment::of(link->domain);
     if (attachment.may_wait() != Status::ok) return;
-    for (const auto accepted = attachment.closures.accepted(); !attachment.closures.ran_all(accepted);) {
+    for (auto accepted = attachment.closures.accepted(); !attachment.closures.ran_all(accepted);) {
       const host::Duration waited = host::now() - begin;
       if (waited >= limit) return;
       host::back_off(waited, limit - waited);

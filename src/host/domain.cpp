@@ -2,6 +2,7 @@
 
 #include "host/free/barrier.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/os/shortage.hpp"
 #include "host/read/sections.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/segment/ownership.hpp"
@@ -143,7 +144,13 @@ Status Domain::defer(std::function<void()> closure, std::size_t bytes) const {
   using enum host::Closures::Refusal;
   if (inherited()) return Status::invalid;
   host::full_fence();  // [A], as in Grace::ticket()
-  return attachment_->closures.add(std::move(closure), bytes, bytes == 0 ? never : allowed, *attachment_);
+  try {
+    return attachment_->closures.add(std::move(closure), bytes, bytes == 0 ? never : allowed, *attachment_);
+  } catch (const std::bad_alloc&) {
+    return Status::memory_full;
+  } catch (const host::Shortage&) {
+    return Status::memory_full;
+  }
 }
 
 void Domain::open_gate(std::uint64_t gate) const noexcept {

@@ -2,6 +2,7 @@
 
 #include "host/free/sweep.hpp"
 #include "host/os/exit_gate.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/read/sections.hpp"
 
 namespace gracetree::host {
@@ -49,7 +50,9 @@ class Barrier {
     std::vector<std::pair<const Queue*, std::uint64_t>> tails;
     for (const Queue& queue : tracker_.queues.in_use()) {
       const std::uint64_t tail = queue.tail.load();
-      if (queue.head.load() < tail) tails.emplace_back(&queue, tail);
+      const auto has_passed = [&] { return queue.head.load() >= tail; };
+      if (has_passed() || try_allocating([&] { tails.emplace_back(&queue, tail); })) continue;
+      if (!wait_until(has_passed)) return false;  // the other tails are read later, which is only stricter
     }
     return wait_until([&] {
       while (!tails.empty() && tails.back().first->head.load() >= tails.back().second) tails.pop_back();
@@ -88,7 +91,7 @@ class Barrier {
 
 Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
   Barrier waiter(tracker, exit_has_begun() ? std::max(limit, kShortestInExit) : limit);
-  const Closures::Accepted accepted = closures.accepted();
+  Closures::Accepted accepted = closures.accepted();
   const Closures::Demand demand(accepted);
   std::uint64_t redone = 0;
   do {  // again if a dead claimant's free went back into a queue meanwhile

@@ -7,6 +7,7 @@
 
 #include "host/os/exit_gate.hpp"
 #include "host/os/race_detector.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/read/sections.hpp"
 #include "host/segment/attachment.hpp"
 
@@ -18,6 +19,7 @@ constexpr Duration kLongestNap = 200ms;
 constexpr Duration kExitingNap = 1ms;
 constexpr Duration kExcusedEvery = 10ms;
 constexpr Duration kOtherSectionsNap = 1ms;
+constexpr Duration kShortageNap = 10ms;
 // After a round of several closures, so that a stream of them shares grace periods and wakeups.
 constexpr Duration kGathering = 100us;
 // A worker that frees just behind a caller that allocates takes the allocator's lines from it at every step.
@@ -63,6 +65,11 @@ void explain_slow_exit() noexcept {
 }
 
 }  // namespace
+
+Closures::Closures(Tracker& tracker) : tracker_(tracker), unused_batches_(shards_.size()) {
+  spares_.reserve(shards_.size());
+  running_.reserve(shards_.size());
+}
 
 Status Closures::add(std::function<void()>&& closure, std::size_t bytes, Refusal refusal, Attachment& owner,
                      const void* object) {
@@ -154,7 +161,7 @@ void Closures::start_pool() {
 void Closures::try_starting_pool() noexcept {
   try {
     start_pool();
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     lacks_pool_ = true;
   }
 }
@@ -164,6 +171,7 @@ void Closures::start_late_pool() noexcept {
   if (lock && !pool_ && listed_ != 0) try_starting_pool();
 }
 
+// Needs an unused batch for each shard.
 void Closures::take_round() {
   std::unique_lock listing(callers_mutex_);
   const std::uint64_t listed = std::exchange(listed_, 0);
@@ -172,7 +180,8 @@ void Closures::take_round() {
   ++rounds_;
   std::size_t count = 0;
   for_each_bit(listed, [&](unsigned index) {
-    Batch& batch = batches_.emplace_back();
+    batches_.splice(batches_.end(), unused_batches_, unused_batches_.begin());
+    Batch& batch = batches_.back();
     Shard& shard = shards_[index];
     const std::lock_guard lock(shard.mutex);
     batch.closures.swap(shard.closures);
@@ -252,6 +261,7 @@ Duration Closures::run_some(int thread) noexcept {
       nap(left);  // which no caller has to end
       return WorkerPool::kNow;
     }
+    if (!try_allocating([&] { unused_batches_.resize(shards_.size()); })) return kShortageNap;
     take_round();
   }
   const Ticket completed = tracker_.tree.completed();
@@ -272,7 +282,7 @@ Duration Closures::run_some(int thread) noexcept {
     if (tracker_.options.log_reports) explain_slow_exit();
     return kExitingNap;
   }
-  running_.push_back(&running);
+  if (!try_allocating([&] { running_.push_back(&running); })) return kShortageNap;
   ++batch->workers;
   do {
     const unsigned most = in_a_row_;
@@ -329,7 +339,9 @@ void Closures::settle() noexcept {
   for (auto batch = batches_.begin(); batch != batches_.end();) {
     if (batch->workers == 0 && batch->next == batch->closures.size()) {
       keep_as_spare(std::move(batch->closures));
-      batch = batches_.erase(batch);
+      batch->closures.clear();
+      batch->next = 0;
+      unused_batches_.splice(unused_batches_.end(), batches_, batch++);
     } else {
       ++batch;
     }
@@ -369,37 +381,57 @@ std::optional<Report> Closures::find_stuck(Instant time) {
       running.reported = false;
     }
     const Duration age = time - running.first_seen.value_or(time);
-    if (age < tracker_.options.stall_after || std::exchange(running.reported, true)) continue;
-    return Report{.kind = ReportKind::stuck_free,
+    if (age < tracker_.options.stall_after || running.reported) continue;
+    Report report{.kind = ReportKind::stuck_free,
                   .name = "closure",
                   .process = getpid(),
                   .thread = running.thread,
                   .age = age,
                   .evidence = "a deferred closure or deleter has not returned"};
+    running.reported = true;
+    return report;
   }
   return std::nullopt;
 }
 
-Closures::Accepted Closures::accepted() const {
+Closures::Accepted Closures::accepted() const noexcept {
   Accepted accepted;
-  const auto note = [&](const ClosureTally& tally) {
-    const std::uint64_t count = tally.accepted.load();
-    if (tally.ran.load() < count) accepted.emplace_back(&tally, count);
-  };
-  note(tally_);
-  if (record_ != nullptr) record_->for_each_other(note);
+  note_group(accepted, nullptr);
   return accepted;
 }
 
-Closures::Demand::Demand(const Accepted& accepted) noexcept : accepted_(accepted) {
-  for (const auto& [tally, count] : accepted_) {
-    raise(tally->awaited, count);
+// The first group begins with this handle's tally. A later group's counts are read later, which is only
+// stricter.
+void Closures::note_group(Accepted& accepted, const ClosureTally* after) const noexcept {
+  accepted.size_ = 0;
+  const auto note = [&](const ClosureTally& tally) {
+    if (accepted.size_ == accepted.counts_.size() || (after != nullptr && &tally <= after)) return;
+    const std::uint64_t count = tally.accepted.load();
+    if (tally.ran.load() < count) accepted.counts_[accepted.size_++] = {&tally, count};
+  };
+  if (after == nullptr) note(tally_);
+  if (record_ != nullptr) record_->for_each_other(note);
+}
+
+void Closures::Accepted::add_demand() const noexcept {
+  for (const auto& [tally, rounds] : counts()) {
+    raise(tally->awaited, rounds);
     ++tally->barriers;
   }
 }
 
+void Closures::Accepted::drop_demand() const noexcept {
+  for (const Count& count : counts()) --count.tally->barriers;
+}
+
+Closures::Demand::Demand(Accepted& accepted) noexcept : accepted_(accepted) {
+  accepted_.demanded_ = true;
+  accepted_.add_demand();
+}
+
 Closures::Demand::~Demand() {
-  for (const auto& one : accepted_) --one.first->barriers;
+  accepted_.drop_demand();
+  accepted_.demanded_ = false;
 }
 
 std::uint64_t Closures::pending() const noexcept {
@@ -417,11 +449,19 @@ bool Closures::stop_if_idle() noexcept {
   return true;
 }
 
-bool Closures::ran_all(const Accepted& accepted) {
+bool Closures::ran_all(Accepted& accepted) noexcept {
   start_late_pool();
-  if (!accepted.empty()) futex_wake(call_, ~0U);  // ends a nap behind a long section
-  return std::ranges::all_of(accepted,
-                             [](const auto& one) { return one.first->ran.load(kAcquire) >= one.second; });
+  if (accepted.size_ != 0) futex_wake(call_, ~0U);  // ends a nap behind a long section
+  const auto has_run = [](const Accepted::Count& count) {
+    return count.tally->ran.load(kAcquire) >= count.rounds;
+  };
+  while (std::ranges::all_of(accepted.counts(), has_run)) {
+    if (accepted.size_ < accepted.counts_.size()) return true;
+    if (accepted.demanded_) accepted.drop_demand();
+    note_group(accepted, accepted.counts_.back().tally);
+    if (accepted.demanded_) accepted.add_demand();
+  }
+  return false;
 }
 
 }  // namespace gracetree::host

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <list>
+#include <span>
 
 #include "host/free/worker_pool.hpp"
 #include "host/os/brief_lock.hpp"
@@ -20,7 +21,7 @@ namespace gracetree::host {
 
 class Closures {
  public:
-  explicit Closures(Tracker& tracker) : tracker_(tracker) { spares_.reserve(shards_.size()); }
+  explicit Closures(Tracker& tracker);
 
   // What add() does at the cap, and when no thread can be had to run the closure.
   enum class Refusal : std::uint8_t { allowed, never };
@@ -37,19 +38,34 @@ class Closures {
   // For the stall detector. Reports each closure once that has run for longer than Options::stall_after.
   std::optional<Report> find_stuck(Instant time);
   // How far each of this process's handles of the domain has accepted closures.
-  using Accepted = std::vector<std::pair<const ClosureTally*, std::uint64_t>>;
-  Accepted accepted() const;
-  bool ran_all(const Accepted& accepted);
+  class Accepted {
+    friend Closures;
+    struct Count {
+      const ClosureTally* tally;
+      std::uint64_t rounds;
+    };
+    std::span<const Count> counts() const noexcept { return std::span(counts_).first(size_); }
+    void add_demand() const noexcept;
+    void drop_demand() const noexcept;
+
+    // No memory is allocated, so many handles are taken in groups, in the order of their tallies.
+    std::array<Count, 32> counts_{};
+    std::size_t size_ = 0;
+    bool demanded_ = false;
+  };
+  Accepted accepted() const noexcept;
+  // Moves `accepted` on to its next group once one has run.
+  bool ran_all(Accepted& accepted) noexcept;
   // Has those closures run even during exit(), for as long as it lives.
   class Demand {
    public:
-    explicit Demand(const Accepted& accepted) noexcept;
+    explicit Demand(Accepted& accepted) noexcept;
     ~Demand();
     Demand(const Demand&) = delete;
     Demand& operator=(const Demand&) = delete;
 
    private:
-    const Accepted& accepted_;
+    Accepted& accepted_;
   };
   // Takes no lock, so it may be a little out of date.
   std::uint64_t pending() const noexcept;
@@ -105,6 +121,7 @@ class Closures {
   bool stays_with(const Batch& batch, Ticket completed, std::uint64_t step) const noexcept;
   std::uint64_t count_finished(Running& running) noexcept;
   Duration await(Ticket ticket) noexcept;
+  void note_group(Accepted& accepted, const ClosureTally* after) const noexcept;
   void take_round();
   bool all_claimed() const noexcept;
   std::pair<Batch*, Ticket> choose_batch(Ticket completed) noexcept;
@@ -128,6 +145,7 @@ class Closures {
 
   alignas(128) std::mutex workers_mutex_;     // guards this group. Taken before the others
   std::list<Batch> batches_;                  // only the newest round's have closures to claim
+  std::list<Batch> unused_batches_;           // so that a round can be taken while malloc fails
   std::uint64_t rounds_ = tally_.accepted;    // that have been taken
   std::vector<std::vector<Closure>> spares_;  // emptied batches' memory, while a flood lasts
   std::vector<Running*> running_;

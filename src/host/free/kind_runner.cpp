@@ -1,6 +1,7 @@
 #include "host/free/kind_runner.hpp"
 
 #include "host/os/exit_gate.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 
@@ -30,7 +31,7 @@ void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>&
   std::optional<Place> place;
   std::vector<Queue*> round;  // the queues that may have due frees; each gives one in turn
   std::size_t served = 0;
-  work([&] {
+  const auto step = [&] {
     if (!place && !(place = join_or_rescue(tracker_, Role::service, name))) return WorkerPool::kWhenCalled;
     advertise(tracker_.roster.actor(place->id));
     Freer freer(tracker_, place->id);
@@ -41,9 +42,14 @@ void KindRunner::thread_body(const std::function<void(const WorkerPool::Step&)>&
       if (std::exchange(fresh, true)) return WorkerPool::kWhenCalled;
       round.clear();
       served = 0;
-      tracker_.queues.for_each_pending([&](Queue& queue) { round.push_back(&queue); });
+      bool ran = false;
+      tracker_.queues.for_each_pending([&](Queue& queue) {
+        if (!try_allocating([&] { round.push_back(&queue); })) ran = ran || run_front(queue, freer);
+      });
+      if (ran) return WorkerPool::kNow;
     }
-  });
+  };
+  work(std::cref(step));  // which allocates nothing
   if (place) tracker_.roster.leave(*place);
 }
 

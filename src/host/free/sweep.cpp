@@ -112,9 +112,9 @@ class Sweep {
 bool sweep_structures(Tracker& tracker, const std::function<bool()>& go_on) noexcept {
   bool finished_any = false;
   for (bool again = true; std::exchange(again, false);) {  // a structure may hold the roots of others
-    for (const Structure structure : tracker.structures.ended()) {
+    tracker.structures.for_each_ended([&](Structure structure) {
       if (Sweep(tracker, structure).run(go_on)) again = finished_any = true;
-    }
+    });
   }
   return finished_any;
 }

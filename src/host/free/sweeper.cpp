@@ -1,6 +1,7 @@
 #include "host/free/sweeper.hpp"
 
 #include "host/free/sweep.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/recovery/service.hpp"
 
 namespace gracetree::host {
@@ -34,8 +35,10 @@ Sweeper::~Sweeper() {
 
 void Sweeper::wake_if_needed(Instant time) {
   const Instant lease_ended = tracker_.segment.holdings.header->next_sweep.load(kRelaxed);
-  if (time >= lease_ended + kLookEvery || (time >= lease_ended && !tracker_.structures.ended().empty()))
-    futex_signal(call_, 1);
+  if (time < lease_ended) return;
+  bool needed = time >= lease_ended + kLookEvery;
+  if (!needed) tracker_.structures.for_each_ended([&](Structure) { needed = true; });
+  if (needed) futex_signal(call_, 1);
 }
 
 void Sweeper::run() {
@@ -49,7 +52,7 @@ void Sweeper::run() {
         lease_ended == own_lease_ended || now() >= lease_ended + (called ? 0s : kLookEvery);
     if (has_lease && renew_lease()) {
       sweep_structures(tracker_, [this] { return renew_lease(); });
-      if (now() >= next_look_) give_back_memory();
+      if (now() >= next_look_) try_allocating([this] { give_back_memory(); });
       meter.update();
       own_lease_ended = next_sweep.load(kRelaxed);
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "host/os/try_allocating.hpp"
+
 namespace gracetree::host {
 
 void BlockCache::add(std::span<const BlockVersion> freed) noexcept {
@@ -11,11 +13,11 @@ void BlockCache::add(std::span<const BlockVersion> freed) noexcept {
     const Format format = heap_.format(claim.block.span());
     const unsigned size_class = format.size_class();
     Shelf* const shelf = format.formatted() && size_class < kCachedClasses ? find(format.pool()) : nullptr;
-    if (shelf == nullptr) {
+    if (shelf == nullptr ||
+        !try_allocating([&] { shelf->stacks[size_class].blocks.push_back(claim.block); })) {
       heap_.hint(claim.block);
       continue;
     }
-    shelf->stacks[size_class].blocks.push_back(claim.block);
     ++shelf->stacks[size_class].added;
     shelf->cold |= bit(size_class);
     bytes_ += kClasses[size_class].bytes;
@@ -34,8 +36,10 @@ void BlockCache::drop(BlockVersion draft) noexcept {
 // Keeps the free neighbours of the block that it finds, so that they can be fetched together. It starts with
 // none, or thousands of writers would grow the heap for blocks that they never use.
 Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
-  Shelf* const known = find(format.pool());
-  Allocator& allocator = (known != nullptr ? *known : make_shelf(format.pool())).allocator;
+  Shelf* shelf = find(format.pool());
+  if (shelf == nullptr) shelf = make_shelf(format.pool());
+  if (shelf == nullptr) return allocate_unshelved(format, record, block);
+  Allocator& allocator = shelf->allocator;
   const Status status = heap_.allocate(format.size_class(), allocator, record);
   block = record.load().block;
   if (status != Status::ok || format.size_class() >= kCachedClasses) return status;
@@ -46,12 +50,22 @@ Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& bl
   return status;
 }
 
-BlockCache::Shelf& BlockCache::make_shelf(Pool pool) noexcept {
+Status BlockCache::allocate_unshelved(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
+  Allocator allocator{id_, format.pool()};
+  const Status status = heap_.allocate(format.size_class(), allocator, record);
+  block = record.load().block;
+  return status;
+}
+
+BlockCache::Shelf* BlockCache::make_shelf(Pool pool) noexcept {
   if (shelves_.size() == kShelves) {
     flush(*shelves_.back());
     shelves_.pop_back();
   }
-  return **shelves_.insert(shelves_.begin(), std::make_unique<Shelf>(Shelf{.allocator = {id_, pool}}));
+  const bool made = try_allocating([&] {
+    shelves_.insert(shelves_.begin(), std::make_unique<Shelf>(Shelf{.allocator = {id_, pool}}));
+  });
+  return made ? shelves_.front().get() : nullptr;
 }
 
 void BlockCache::warm() noexcept {

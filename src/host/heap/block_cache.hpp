@@ -79,7 +79,9 @@ class BlockCache {
     }
   }
   Status search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
-  Shelf& make_shelf(Pool pool) noexcept;
+  // Null if malloc fails.
+  Shelf* make_shelf(Pool pool) noexcept;
+  Status allocate_unshelved(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
   void flush(Shelf& shelf) noexcept;
 
   Heap& heap_;

@@ -21,15 +21,9 @@ Structure Structures::open(BlockVersion root, ActorId actor) noexcept {
 
 // A root that is `freeing` may be under its handler, which can still read the structure. If that state
 // belongs to a later use of the root's block, the sweep merely waits for that free.
-std::vector<Structure> Structures::ended() const {
-  std::vector<Structure> found;
-  for (const StructureRecord& record : used()) {
-    const Structure structure{record.word.load()};
-    const std::optional<BlockVersion> root = root_of(structure);
-    if (root && !alive(structure) && heap_.state(root->block).use() != Use::freeing)
-      found.push_back(structure);
-  }
-  return found;
+bool Structures::has_ended(Structure structure) const noexcept {
+  const std::optional<BlockVersion> root = root_of(structure);
+  return root && !alive(structure) && heap_.state(root->block).use() != Use::freeing;
 }
 
 void Structures::vacate(Structure structure) noexcept {

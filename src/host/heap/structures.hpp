@@ -50,8 +50,13 @@ class Structures {
     return holdings_.builders[index_of(place.id)].load() == pin_of(place, structure);
   }
 
-  // The structures whose root's free is over, and whose records are not yet vacant.
-  std::vector<Structure> ended() const;
+  // Visits the structures whose root's free is over, and whose records are not yet vacant.
+  template <class Visit>
+  void for_each_ended(Visit visit) const {
+    for (const StructureRecord& record : used()) {
+      if (const Structure structure{record.word.load()}; has_ended(structure)) visit(structure);
+    }
+  }
   // Whether the record is still this structure's.
   bool current(Structure structure) const noexcept {
     return record_of(structure).word.load() == static_cast<std::uint64_t>(structure);
@@ -59,6 +64,8 @@ class Structures {
   void vacate(Structure structure) noexcept;
 
  private:
+  bool has_ended(Structure structure) const noexcept;
+
   // A record's word, and an open structure's name: generation 63..29, opener 28..12, phase 11..10, pool 9..0.
   static constexpr std::uint64_t kPoolMask = bit(10) - 1;
   static constexpr std::uint64_t kOpening = bit(10);

@@ -1,6 +1,7 @@
 #include "host/recovery/event_log.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "host/os/steps.hpp"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Duration kMiscountGap = 250ms;
 constexpr int kMiscountBurst = 3;
+constexpr std::uint64_t kRead = ~std::uint64_t{0};  // no position
 
 // A claim is the ring's lap, counted from 1, in its top bits, and a token below.
 constexpr unsigned kLapShift = 56;
@@ -71,17 +73,22 @@ void EventLog::log_miscount(ActorId self, Cause cause, unsigned depth, unsigned 
 std::uint64_t EventLog::Reader::read(const Visit& visit) {
   const std::uint64_t end = ring_.count.load();
   const std::uint64_t oldest = end - std::min<std::uint64_t>(end, records_.size());
-  const std::uint64_t overwritten = oldest - std::min(next_, oldest);
-  for (next_ += overwritten; next_ < end; ++next_) unwritten_.push_back(next_);
-  std::erase_if(unwritten_, [&](std::uint64_t position) {
+  overwritten_ += oldest - std::min(next_, oldest);
+  for (next_ = std::max(next_, oldest); next_ < end; ++next_) unwritten_.push_back(next_);
+  const auto try_reading = [&](std::uint64_t position) {
     EventRecord& record = records_[position % records_.size()];
     const std::uint64_t number = record.number.load(kAcquire);
     const Event event = record.event.load();
     if (number != position + 1 || record.number.load(kAcquire) != number) return position < oldest;
     visit(event, record.logged, number);
     return true;
-  });
-  return overwritten;
+  };
+  for (std::uint64_t& position : unwritten_) {
+    if (position != kRead && try_reading(position)) position = kRead;
+  }
+  std::erase(unwritten_, kRead);
+  read_until_ = next_;
+  return std::exchange(overwritten_, 0);
 }
 
 }  // namespace gracetree::host

@@ -35,15 +35,17 @@ class EventLog {
     Reader(EventRing& ring, std::span<EventRecord> records)
         : ring_(ring), records_(records), next_(ring.delivered.load()) {}
 
-    // Returns how many events were overwritten unread.
+    // Returns how many events were overwritten unread. After an exception, the next call goes on from there.
     std::uint64_t read(const Visit& visit);
     // All that read() gave has been delivered.
-    void delivered() noexcept { raise(ring_.delivered, next_); }
+    void delivered() noexcept { raise(ring_.delivered, read_until_); }
 
    private:
     EventRing& ring_;
     std::span<EventRecord> records_;
     std::uint64_t next_;
+    std::uint64_t read_until_ = 0;          // by the last read() that returned
+    std::uint64_t overwritten_ = 0;         // and not yet returned
     std::vector<std::uint64_t> unwritten_;  // earlier positions, whose writers were paused or killed
   };
 

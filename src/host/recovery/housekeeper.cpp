@@ -8,6 +8,7 @@
 #include "host/free/adopter.hpp"
 #include "host/free/freer.hpp"
 #include "host/os/exit_gate.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/read/sections.hpp"
 #include "host/recovery/rescue.hpp"
 #include "host/recovery/service.hpp"
@@ -257,10 +258,11 @@ class Housekeeper::Shift {
     tracker_.tree.pass_down(earlier_);
     bool adopted = false;
     Descent descent{.ticket = open, .budget = kLateAtATime, .from = next_late_};
-    descent.on_late = [&](const LateReader& late) {
+    const auto on_late = [&](const LateReader& late) {
       if (!worker_->adopter.adopt_if_dead(late.id, true)) return tracker_.grace.hurry(late, time);
       adopted = true;
     };
+    descent.on_late = std::cref(on_late);  // which allocates nothing
     descent.run(tracker_.tree);
     many_late_ = next_late_ != 0 || descent.from != 0;
     next_late_ = descent.from;
@@ -272,9 +274,11 @@ class Housekeeper::Shift {
     bool unstarted = false;
     tracker_.queues.for_each_pending([&](Queue& queue) {
       const std::size_t index = tracker_.queues.index_of_queue(queue);
-      if (index >= tails_.size()) tails_.resize(index + 1);
+      const bool noted = index < tails_.size() || try_allocating([&] { tails_.resize(index + 1); });
+      const std::uint64_t earlier = noted ? tails_[index] : queue.head.load();
       const std::uint64_t tail = queue.tail.load();
-      const std::uint64_t appended = tail - std::exchange(tails_[index], tail);
+      const std::uint64_t appended = tail - earlier;
+      if (noted) tails_[index] = tail;
       if (appended == 0) tracker_.queues.unmark_if_empty(queue);
       const std::optional<Entry> newest = Queues::peek(queue, tail - 1);
       const std::optional<Entry> front = Queues::front(queue);

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "host/os/os.hpp"
+#include "host/os/try_allocating.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -36,18 +37,21 @@ void write_whole(std::string_view text) {
 // Shared with the thread, which may outlive the domain. The words in `lines` are used only under the mutex.
 struct ReportLog::Backlog {
   struct Line {
-    std::string text;
+    std::string text;  // as it is written
     Word* logged;
     std::uint64_t key;
   };
+
+  void add_count_of_dropped() {
+    lines.push_back({prefix + std::to_string(dropped) + " more reports were not logged\n", nullptr, 0});
+    dropped = 0;
+  }
 
   void write_all() {
     for (;;) {
       wait_for_room();
       std::unique_lock lock(mutex);
-      if (lines.empty() && dropped != 0)
-        lines.push_back(
-            {std::to_string(std::exchange(dropped, 0)) + " more reports were not logged", nullptr, 0});
+      if (lines.empty() && dropped != 0) try_allocating([this] { add_count_of_dropped(); });
       if (lines.empty()) {
         writing = false;
         finished.notify_all();
@@ -57,7 +61,7 @@ struct ReportLog::Backlog {
       lines.pop_front();
       if (line.logged != nullptr && line.logged->exchange(line.key) == line.key) continue;
       lock.unlock();
-      write_whole(prefix + line.text + "\n");
+      write_whole(line.text);
     }
   }
 
@@ -81,7 +85,7 @@ ReportLog::~ReportLog() {
 void ReportLog::add(std::string line, Word* logged, std::uint64_t key) {
   const std::lock_guard lock(backlog_->mutex);
   if (backlog_->lines.size() < kMostLines) {
-    backlog_->lines.push_back({std::move(line), logged, key});
+    backlog_->lines.push_back({backlog_->prefix + std::move(line) + "\n", logged, key});
   } else {
     ++backlog_->dropped;
   }

@@ -4,6 +4,7 @@
 
 #include "host/os/exit_gate.hpp"
 #include "host/os/thread_states.hpp"
+#include "host/os/try_allocating.hpp"
 #include "host/recovery/service.hpp"
 
 namespace gracetree::host {
@@ -24,9 +25,10 @@ Report report_on(ReportKind kind, const Identity& who) {
 
 // Here its ids would name some other process, which an operator might then kill.
 void mark_as_foreign(Report& report, std::uint64_t id_space) {
-  report.evidence += "; its ids are process " + std::to_string(std::exchange(report.process, 0)) +
-                     " and thread " + std::to_string(std::exchange(report.thread, 0)) +
-                     " in another pid namespace, pid:[" + std::to_string(id_space) + "]";
+  report.evidence += "; its ids are process " + std::to_string(report.process) + " and thread " +
+                     std::to_string(report.thread) + " in another pid namespace, pid:[" +
+                     std::to_string(id_space) + "]";
+  report.process = report.thread = 0;
 }
 
 const char* evidence_of(Cause cause) {
@@ -52,7 +54,7 @@ std::optional<Duration> StallDetector::Lasting::seen(const void* where, std::uin
     return std::nullopt;
   }
   sighting.last = time;
-  if (time - sighting.since < limit || std::exchange(sighting.reported, true)) return std::nullopt;
+  if (time - sighting.since < limit || sighting.reported) return std::nullopt;
   return time - sighting.since;
 }
 
@@ -99,8 +101,8 @@ void StallDetector::start() {
       futex_wait(wakeups_, seen, std::max(lasting_.next_due(limit, time + period) - time, period / 8));
     }
     tracker_.shelter.leave();
-    find_events();  // a short program's last miscount is named too
-    deliver();
+    try_allocating([this] { find_events(); });  // a short program's last miscount is named too
+    try_allocating([this] { deliver(); });
   });
 }
 
@@ -108,7 +110,7 @@ std::uint64_t StallDetector::subscribe(Callback callback) {
   const std::lock_guard lock(mutex_);
   watch_exit();
   start();
-  callbacks_.emplace(++subscriptions_, std::move(callback));
+  callbacks_.emplace(++subscriptions_, std::make_shared<const Callback>(std::move(callback)));
   return subscriptions_;
 }
 
@@ -131,55 +133,64 @@ void StallDetector::patrol() {
   tracker_.segment.end_if_overwritten();
   const Instant time = now();
   find_stalls(time);
-  find_events();
-  find_stuck_frees(time);
-  find_unhandled_kinds(time);
+  try_allocating([&] { find_events(); });
+  try_allocating([&] { find_stuck_frees(time); });
+  try_allocating([&] { find_unhandled_kinds(time); });
   {
     const std::lock_guard lock(mutex_);
     for (const Watch& watch : watches_) {
-      while (std::optional<Report> report = watch(time)) findings_.push_back({std::move(*report)});
+      try_allocating([&] {
+        while (std::optional<Report> report = watch(time)) findings_.push_back({std::move(*report)});
+      });
     }
   }
   lasting_.forget_unseen(time);
   probe_ = tracker_.grace.ticket();
   tracker_.tree.start(probe_);
   probe_time_ = now();
-  deliver();
+  try_allocating([this] { deliver(); });
 }
 
 void StallDetector::find_stalls(Instant time) {
   const Duration head_start = std::min(time - probe_time_, kPatrolEvery);
   tracker_.tree.pass_down(probe_);
   Descent descent{.ticket = probe_};
-  descent.on_late = [&](const LateReader& late) {
+  const auto on_late = [&](const LateReader& late) {
     tracker_.grace.hurry(late, time);
-    const auto age = lasting_.seen(&late.record, late.key(), time, head_start, tracker_.options.stall_after);
-    const ActorId id = late.id;
-    if (!age || !tracker_.roster.alive(id)) return;
-    const Actor& actor = tracker_.roster.actor(id);
-    const Identity who = actor.identity.load();
-    Report report = report_on(ReportKind::stall, who);
-    report.age = *age;
-    report.depth = actor.manual_depth.load(kRelaxed);
-    report.evidence =
-        "it has not passed grace period " + std::to_string(late.word.passed().near(probe_).next().number());
-    // From outside, a lost exit looks like a handler that is still running.
-    if (report.depth > 0 && actor.mode.load(kRelaxed) != Mode::busy) {
-      report.kind = ReportKind::nesting;
-      report.evidence = "it is idle, but an interrupt entry has had no exit; " + report.evidence;
-    }
-    if (late.record.counted_key.exchange(late.key()) != late.key()) {
-      (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
-          .fetch_add(1, kRelaxed);
-    }
-    findings_.push_back({std::move(report), &late.record.logged_key, late.key(), who.id_space});
+    try_allocating([&] { look_at(late, time, head_start); });
   };
+  descent.on_late = std::cref(on_late);  // which allocates nothing
   do {
     if (descent.from != 0) sleep_for(kBetweenParts);
     touch(this, Access::rest);
     descent.budget = kLateAtATime;
     descent.run(tracker_.tree);
   } while (descent.from != 0);
+}
+
+void StallDetector::look_at(const LateReader& late, Instant time, Duration head_start) {
+  const auto age = lasting_.seen(&late.record, late.key(), time, head_start, tracker_.options.stall_after);
+  const ActorId id = late.id;
+  if (!age) return;
+  if (!tracker_.roster.alive(id)) return lasting_.settle(&late.record);
+  const Actor& actor = tracker_.roster.actor(id);
+  const Identity who = actor.identity.load();
+  Report report = report_on(ReportKind::stall, who);
+  report.age = *age;
+  report.depth = actor.manual_depth.load(kRelaxed);
+  report.evidence =
+      "it has not passed grace period " + std::to_string(late.word.passed().near(probe_).next().number());
+  // From outside, a lost exit looks like a handler that is still running.
+  if (report.depth > 0 && actor.mode.load(kRelaxed) != Mode::busy) {
+    report.kind = ReportKind::nesting;
+    report.evidence = "it is idle, but an interrupt entry has had no exit; " + report.evidence;
+  }
+  if (late.record.counted_key.exchange(late.key()) != late.key()) {
+    (report.kind == ReportKind::stall ? tracker_.header.stalls : tracker_.header.nesting_errors)
+        .fetch_add(1, kRelaxed);
+  }
+  findings_.push_back({std::move(report), &late.record.logged_key, late.key(), who.id_space});
+  lasting_.settle(&late.record);
 }
 
 void StallDetector::find_events() {
@@ -207,13 +218,15 @@ void StallDetector::find_stuck_frees(Instant time) {
     const Kind kind = actor.in_hand.load().free_kind();
     if (kind == Kind::heap) return;  // that free has taken effect, and holds nothing up
     const auto age = lasting_.seen(&actor, freeing, time, 0ns, tracker_.options.stall_after);
-    if (!age || !tracker_.roster.alive(id)) return;
+    if (!age) return;
+    if (!tracker_.roster.alive(id)) return lasting_.settle(&actor);
     const Identity who = actor.identity.load();
     Report report = report_on(ReportKind::stuck_free, who);
     report.name = tracker_.directory.kind_name(kind);
     report.age = *age;
     report.evidence = "a handler of this kind has not returned";
     findings_.push_back({std::move(report), &actor.logged_freeing, freeing, who.id_space});
+    lasting_.settle(&actor);
   });
 }
 
@@ -242,12 +255,13 @@ void StallDetector::find_unhandled_kinds(Instant time) {
                           .evidence = "frees of this kind are due, and wait for a process to register it"},
                          &logged,
                          static_cast<std::uint64_t>(entry.second)});
+    lasting_.settle(&logged);
   }
 }
 
 // Gives each report its thread's state, and the ids that the thread has in this process's pid namespace.
 void StallDetector::describe_threads() {
-  std::vector<Report*> unknown;
+  std::vector<Finding*> unknown;
   std::vector<ThreadName> threads;
   const std::uint64_t own_space = tracker_.roster.id_space();
   for (Finding& finding : findings_) {
@@ -255,7 +269,7 @@ void StallDetector::describe_threads() {
     if (report.thread == 0) continue;
     const ThreadName name{finding.id_space.value_or(own_space), {report.process, report.thread}};
     if (report.state == ThreadState::unknown) {
-      unknown.push_back(&report);
+      unknown.push_back(&finding);
       threads.push_back(name);
     } else if (name.id_space != own_space) {
       mark_as_foreign(report, name.id_space);
@@ -263,11 +277,12 @@ void StallDetector::describe_threads() {
   }
   const std::vector<ThreadView> views = look_up_threads(threads, own_space);
   for (std::size_t i = 0; i < views.size(); ++i) {
-    Report& report = *unknown[i];
+    Report& report = unknown[i]->report;
     report.state = views[i].state;
     if (const std::optional<ThreadId> id = views[i].id) {
       report.process = id->process;
       report.thread = id->thread;
+      unknown[i]->id_space.reset();
     } else {
       mark_as_foreign(report, threads[i].id_space);
     }
@@ -294,17 +309,25 @@ void StallDetector::deliver() {
   }
   if (withheld) findings_.clear();
   const std::lock_guard lock(mutex_);
-  for (const Finding& finding : std::exchange(findings_, {})) {
-    if (tracker_.options.on_report) tracker_.options.on_report(finding.report);
-    tracker_.segment.end_forked_child();
-    for (const auto& [subscription, callback] : std::map(callbacks_)) {
-      if (callbacks_.contains(subscription)) callback(finding.report);
-      tracker_.segment.end_forked_child();
-    }
-  }
+  for (const Finding& finding : std::exchange(findings_, {})) tell_listeners(finding.report);
   if (!tracker_.options.log_reports && !has_listener()) return;
   crashes_.delivered();
   miscounts_.delivered();
+}
+
+// A callback may subscribe and unsubscribe. One that runs out of memory keeps the report from no other.
+void StallDetector::tell_listeners(const Report& report) {
+  const auto tell = [&](const Callback& callback) {
+    try_allocating([&] { callback(report); });
+    tracker_.segment.end_forked_child();
+  };
+  if (tracker_.options.on_report) tell(tracker_.options.on_report);
+  const std::uint64_t newest = subscriptions_;
+  for (auto next = callbacks_.begin(); next != callbacks_.end() && next->first <= newest;) {
+    const auto [subscription, callback] = *next;
+    tell(*callback);
+    next = callbacks_.upper_bound(subscription);
+  }
 }
 
 }  // namespace gracetree::host

@@ -3,6 +3,8 @@
 // Every stall detector finds stalls by itself, from the tree, so a stopped process's readers are named as
 // long as any other process runs. It starts a probe grace period at each patrol, whatever else is pending, so
 // that every stalled reader falls behind one soon after its own stall.
+//
+// While malloc fails, reports wait for a later patrol, and the rest of each patrol goes on.
 #pragma once
 
 #include <map>
@@ -10,6 +12,7 @@
 
 #include "host/recovery/report_log.hpp"
 #include "host/segment/tracker.hpp"
+#include "host/tree/descent.hpp"
 
 namespace gracetree::host {
 
@@ -36,9 +39,11 @@ class StallDetector {
   // Conditions that last, each by where it is and a key that changes when it ends.
   class Lasting {
    public:
-    // How long the condition has lasted, the first time that this is at least `limit`.
+    // How long the condition has lasted, if that is at least `limit` and it has not been settled.
     std::optional<Duration> seen(const void* where, std::uint64_t key, Instant time, Duration head_start,
                                  Duration limit);
+    // The condition needs no further report.
+    void settle(const void* where) { sightings_.at(where).reported = true; }
     void forget_unseen(Instant time);
     // When the next condition will have lasted for `limit`, or `latest` if that is sooner.
     Instant next_due(Duration limit, Instant latest) const;
@@ -63,18 +68,20 @@ class StallDetector {
   bool has_listener();
   void patrol();
   void find_stalls(Instant time);
+  void look_at(const LateReader& late, Instant time, Duration head_start);
   void find_events();
   void find_stuck_frees(Instant time);
   void find_unhandled_kinds(Instant time);
   void describe_threads();
   void deliver();
+  void tell_listeners(const Report& report);
 
   Tracker& tracker_;
   std::atomic<bool> stopping_{false};
   Futex wakeups_{0};
   std::recursive_mutex mutex_;  // guards the next four
   OwnThread thread_;
-  std::map<std::uint64_t, Callback> callbacks_;
+  std::map<std::uint64_t, std::shared_ptr<const Callback>> callbacks_;
   std::uint64_t subscriptions_ = 0;
   std::vector<Watch> watches_;
 

@@ -94,11 +94,12 @@ void Grace::mend(Waiter& waiter, Instant time) noexcept {
   tree_.pass_down(tree_.started());
   bool late = false;
   bool dead = false;
-  Descent descent{.ticket = *waiter.open_, .on_late = [&](const LateReader& reader) {
-                    hurry(reader, time);
-                    late = true;
-                    dead = dead || !roster_.alive(reader.id);
-                  }};
+  const auto on_late = [&](const LateReader& reader) {
+    hurry(reader, time);
+    late = true;
+    dead = dead || !roster_.alive(reader.id);
+  };
+  Descent descent{.ticket = *waiter.open_, .on_late = std::cref(on_late)};  // which allocates nothing
   descend(waiter, waiter.mending_, descent, time);
   if (late)
     header_.reaping.summon(time);  // only a housekeeper adopts, or looks for the other proofs of death

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/os/try_allocating.hpp"
+
 namespace gracetree::host {
 namespace {
 
@@ -15,7 +17,8 @@ void Collector::begin(Run run) noexcept {
     waiting_ -= runs_.front().end - runs_.front().next;
     runs_.erase(runs_.begin());
   }
-  runs_.push_back(run);
+  // Housekeepers run the frees that are not noted.
+  if (!try_allocating([&] { runs_.push_back(run); })) waiting_ -= run.end - run.next;
 }
 
 // Drops what has run from the front of the note.
