@@ -123,6 +123,21 @@ TEST_F(ProtocolLoad, AKilledLoaderBlocksNoOther) {
   EXPECT_EQ(world.oracle.switches(), 1U);
 }
 
+TEST_F(ProtocolLoad, ASilentOriginIsWaitedForOnlyWhileTooFewCoordinatorsHaveTheFile) {
+  const std::uint32_t leaf = world.setup.hosts - 1;
+  world.machine(1).disk_full = world.machine(2).disk_full = true;
+  world.machine(2).loads().arriving = true;
+  loads(leaf).begin();
+  world.run_for(500ms);
+  world.host(leaf).pause();
+  loads(4).begin();
+  EXPECT_FALSE(ends_within(4, 30s));
+  world.machine(1).disk_full = false;
+  EXPECT_FALSE(ends_within(4, 10s));
+  EXPECT_TRUE(ends_within(4, 10s));
+  EXPECT_THAT(loads(4).endings, ElementsAre("switched"));
+}
+
 // The root keeps the origin's last report for a while, and other hosts go on writing.
 TEST_F(ProtocolLoad, IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath) {
   const std::uint32_t leaf = world.setup.hosts - 1;

@@ -25,7 +25,7 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
   const std::optional<Stage>& stage = root_.ledger.files().staged();
   if (!stage) return std::nullopt;
   if (std::exchange(number_, stage->loads_before + 1) != stage->loads_before + 1) {
-    since_ = wanted_at_ = now;
+    since_ = wanted_at_ = needed_at_ = now;
     give_up_at_ = flush_deadline_ = build_deadline_ = std::nullopt;
     hold_ = {};
   }
@@ -35,8 +35,11 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
 
   const Duration patience = root_.config.unavailable_after;
   const bool wanted = readiness.loader != LoaderState::kAbsent;
-  // The file can crowd the reports of the loader's host out of a slow link.
-  if (wanted || readiness.arriving) wanted_at_ = now;
+  const bool safe = flushed(stage->file);
+  // The file can crowd the reports of the loader's host out of a slow link. But once it is safe, what still
+  // arrives mostly comes from a coordinator, and says little of that host.
+  if (wanted || !safe) needed_at_ = now;
+  if (wanted || (readiness.arriving && now - needed_at_ <= 5 * patience)) wanted_at_ = now;
   if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
 
   const std::size_t members = root_.ledger.members().size();
@@ -44,7 +47,6 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
   const bool half_are_ready = readiness.ready != 0 && 2 * std::size_t{readiness.ready} + silent >= members;
   if (!give_up_at_ && half_are_ready) give_up_at_ = much_later;
   const bool ready = readiness.ready + silent >= members || (give_up_at_ && now >= *give_up_at_);
-  const bool safe = flushed(stage->file);
   if (readiness.arriving) flush_deadline_ = build_deadline_ = std::nullopt;
   if (ready && readiness.ready != 0 && !flush_deadline_) flush_deadline_ = much_later + 10 * patience;
   if (!safe && flush_deadline_ && now >= *flush_deadline_)

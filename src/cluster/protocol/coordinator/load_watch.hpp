@@ -40,6 +40,7 @@ class LoadWatch {
   std::uint64_t number_ = 0;  ///< Of the load that the rest is about, as in Readiness.
   Time since_;
   Time wanted_at_;
+  Time needed_at_;                  ///< When it was last wanted, or had too few copies.
   std::optional<Time> give_up_at_;  ///< On the members that are not ready.
   std::optional<Time> flush_deadline_;
   std::optional<Time> build_deadline_;
