@@ -62,7 +62,7 @@ enum class LoadOutcome : std::uint8_t {
   kSwitched,  ///< It took effect.
   kRejected,  ///< The switch is in the log, and the replicas' verdict has a cause.
   kRefused,   ///< No switch is in the log, and none ever will be.
-  kUnknown,   ///< Contact was lost. It takes effect once or not at all.
+  kUnknown,   ///< No verdict came in time. It takes effect once or not at all.
 };
 
 struct LoadReceipt {

@@ -76,6 +76,8 @@ struct Context {
   Logged logged{config};
   /// Records that clients made before this may count on a larger heap than the member has now.
   protocol::Time heap_lowered_at{};
+  /// Clients' records, loads and rollbacks, as NodeStatus::refused. Belongs to the event loop.
+  std::uint64_t refused = 0;
 
   [[nodiscard]] const Member& member() const { return config.members[self]; }
   /// What other members know this one by. `self` is only its place in this cluster file.

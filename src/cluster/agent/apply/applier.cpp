@@ -151,16 +151,19 @@ void Applier::run_jobs() {
 bool Applier::attempt(const char* what, const std::function<void()>& step) {
   std::string failure;
   bool done = false;
+  bool short_of_heap = false;
   try {
     step();
     done = true;
   } catch (const ShortOfHeap& shortage) {
+    short_of_heap = true;
     if (!awaits_frees()) failure = fmt::format("cannot {}: {}", what, shortage.what());
   } catch (...) {
     failure = fmt::format("cannot {}: {}", what, current_failure());
   }
   call_ = nullptr;
   std::unique_lock lock(mutex_);
+  trouble_.short_of_heap = short_of_heap;
   const bool is_news = std::exchange(trouble_.failure, failure) != failure;
   lock.unlock();
   if (is_news && !failure.empty() && !stop_.raised()) context_.log.warn("{}", failure);

@@ -39,6 +39,7 @@ class Applier {
     const char* call = nullptr;       ///< The call of the replica's that is running, if it should be quick.
     protocol::Position position;      ///< The last record that it was given.
     std::uint64_t jobs_finished = 0;  ///< Rises while all is well.
+    bool short_of_heap = false;       ///< At its last try, even if that is no failure.
   };
   using Finished = std::function<void(std::optional<protocol::LogPoint>)>;
 

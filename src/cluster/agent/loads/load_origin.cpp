@@ -46,37 +46,55 @@ void LoadOrigin::poll() {
   if (host != nullptr) abort_orphan(*host);
   if (loads_.empty()) return;
 
-  const bool rooted = host != nullptr && host->status().rooted;
+  const protocol::HostStatus status = host != nullptr ? host->status() : protocol::HostStatus{};
+  const bool can_switch = status.rooted && !status.log_lost;
   bool is_next = true;
   for (const LoadPointer& load : loads_) {
     if (host == nullptr) {
       load->obstacle = "this host has not joined the cluster, or has left it";
     } else if (load->switched_at != protocol::Position{}) {
-      await_verdict(*load);
+      await_verdict(*load, *host);
     } else {
       const protocol::Time before = load->advanced_at;
       advance(load, *host, is_next);
-      if (!rooted) load->advanced_at = before;
-      if (!rooted) load->obstacle = "no root can be reached";
+      if (!can_switch) {
+        load->advanced_at = before;
+        load->obstacle = status.rooted ? "the log has lost changes; `gracetree status` says who has them"
+                                       : "no root can be reached";
+      }
       is_next = is_next && !load->file;
     }
     if (now() - load->advanced_at <= std::max<protocol::Duration>(load->request->timeout, 2 * kRepeatAfter))
       continue;
-    const bool may_switch = load->sent || load->request->kind == LoaderFrame::kResume;
-    load->request->finish({may_switch ? LoadOutcome::kUnknown : LoadOutcome::kRefused,
-                           {},
-                           {},
-                           load->obstacle,
-                           host == nullptr ? Outcome::kNotMember
-                           : rooted        ? Outcome::kBusy
-                                           : Outcome::kNoQuorum});
+    const Outcome cause = host == nullptr ? Outcome::kNotMember
+                          : can_switch    ? Outcome::kBusy
+                                          : Outcome::kNoQuorum;
+    if (load->sent || load->request->kind == LoaderFrame::kResume) {
+      load->request->finish({.reason = load->obstacle, .refusal = cause});
+    } else {
+      refuse(*load->request, load->obstacle, cause);
+    }
   }
+}
+
+void LoadOrigin::refuse(LoadRequest& request, std::string reason, Outcome cause) {
+  if (!request.is_over()) ++context_.refused;
+  request.finish({.outcome = LoadOutcome::kRefused, .reason = std::move(reason), .refusal = cause});
+}
+
+std::string LoadOrigin::standstill(const protocol::Host& host) const {
+  const Applier::Trouble trouble = applier_.trouble();
+  if (!trouble.failure.empty()) return trouble.failure;
+  // A replica finishes the batches that it has, however slowly, unless it needs what the readers hold.
+  if (host.is_held(now()) && (!host.status().applying || trouble.short_of_heap))
+    return "waits for a stalled reader of its own; `gracetree status` names it";
+  return {};
 }
 
 void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_next) {
   const protocol::FileLedger& files = host.ledger()->files();
   LoadRequest& request = *load->request;
-  if (const protocol::LoadEnd* end = files.end_of(request.load)) return conclude(load, *end);
+  if (const protocol::LoadEnd* end = files.end_of(request.load)) return conclude(load, host, *end);
   if (request.kind == LoaderFrame::kResume)
     return request.finish({.reason = "the agent restarted, and the log does not say how the load ended"});
 
@@ -102,22 +120,23 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
   const bool must_learn = !knows_last_load && (is_rollback || request.part != 0);
   const LastLoads last_loads = applier_.last_loads();
   const protocol::Position last = last_loads.of(request.part).position;
-  if (files.staged() || !is_next || (must_learn && applier_.trouble().failure.empty())) {
+  const std::string stopped = must_learn ? standstill(host) : std::string();
+  if (files.staged() || !is_next || (must_learn && stopped.empty())) {
     load->advanced_at = now();
   } else if (must_learn) {
-    load->obstacle = "this host " + applier_.trouble().failure;
+    load->obstacle = "this host " + stopped;
   } else if (is_rollback && last < load->rolls_back) {
     load->obstacle = "this host has yet to receive the last load";
   } else if (is_rollback && last > load->rolls_back) {
     request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
   } else if (!load->sent && !has_room_for_part(last_loads, request.part)) {
-    request.finish({.outcome = LoadOutcome::kRefused, .reason = "too many parts of the data have had loads"});
+    refuse(request, "too many parts of the data have had loads");
   } else if (!is_rollback && !load->sent && !has_room_for_load(*host.ledger())) {
     load->obstacle =
         "the files of earlier loads fill their share of log_limit_bytes, since a host is silent, stalled or "
         "behind; "
         "`gracetree status` names it";
-  } else if (!load->sent || now() - load->acted_at >= kRepeatAfter) {
+  } else if (!host.status().log_lost && (!load->sent || now() - load->acted_at >= kRepeatAfter)) {
     stage(*load, host);
   }
 }
@@ -143,20 +162,19 @@ void LoadOrigin::stage(Load& load, protocol::Host& host) {
   context_.poll_soon();
 }
 
-void LoadOrigin::conclude(const LoadPointer& load, const protocol::LoadEnd& end) {
-  if (end.switched_at == protocol::Position{})
-    return load->request->finish({.outcome = LoadOutcome::kRefused, .reason = end.cause});
+void LoadOrigin::conclude(const LoadPointer& load, const protocol::Host& host, const protocol::LoadEnd& end) {
+  if (end.switched_at == protocol::Position{}) return refuse(*load->request, end.cause);
   load->switched_at = end.switched_at;
   load->advanced_at = now();
-  await_verdict(*load);
+  await_verdict(*load, host);
 }
 
-void LoadOrigin::await_verdict(Load& load) {
+void LoadOrigin::await_verdict(Load& load, const protocol::Host& host) {
   const Position position = to_public(load.switched_at);
   if (applier_.marks().applied < load.switched_at) {
-    const std::string failure = applier_.trouble().failure;
-    load.obstacle = "the switch is in the log, but this host " + failure;
-    if (failure.empty()) load.advanced_at = now();
+    const std::string stopped = standstill(host);
+    load.obstacle = "the switch is in the log, but this host " + stopped;
+    if (stopped.empty()) load.advanced_at = now();
   } else if (const auto verdict = context_.verdicts.find(load.switched_at)) {
     load.request->finish(
         {verdict->took_effect() ? LoadOutcome::kSwitched : LoadOutcome::kRejected, position, *verdict});

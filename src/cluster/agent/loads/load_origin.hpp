@@ -2,6 +2,8 @@
 //
 // - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted.
 // - The log's Stage of a load whose loader has gone is aborted.
+// - A load times out only while it cannot advance: with no root, a lost log, or this host's replica at a
+//   standstill. A lost log may have held the load's switch, so that is no ground for a refusal.
 #pragma once
 
 #include "cluster/agent/apply/applier.hpp"
@@ -40,8 +42,12 @@ class LoadOrigin {
   using LoadPointer = std::shared_ptr<Load>;
 
   void advance(const LoadPointer& load, protocol::Host& host, bool is_next);
-  void conclude(const LoadPointer& load, const protocol::LoadEnd& end);
-  void await_verdict(Load& load);
+  void conclude(const LoadPointer& load, const protocol::Host& host, const protocol::LoadEnd& end);
+  void await_verdict(Load& load, const protocol::Host& host);
+  /// Why the replica cannot go on, in words that follow "this host". Empty if it can.
+  [[nodiscard]] std::string standstill(const protocol::Host& host) const;
+  /// Counts the refusal, unlike the answer that there is nothing to roll back.
+  void refuse(LoadRequest& request, std::string reason, Outcome cause = Outcome::kRejected);
   void find_image(const LoadPointer& load);
   void show_detour_if_cut_off(const LoadPointer& load);
   [[nodiscard]] bool has_room_for_load(const protocol::Ledger& ledger) const;

@@ -89,7 +89,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
 }
 
 void Submissions::note_shed(Source& source, std::uint64_t count) {
-  refused_ += count;
+  context_.refused += count;
   source.queue_deadline_.note_refusal(now());
 }
 
@@ -323,7 +323,7 @@ void Submissions::refuse_bundle(const std::shared_ptr<Source>& source, Source::B
 
 void Submissions::refuse(Source& source, const Receipts& refusals) {
   if (refusals.first.outcome == Outcome::kOk) return;
-  if (refusals.first.outcome != Outcome::kUnknown) refused_ += refusals.count;
+  if (refusals.first.outcome != Outcome::kUnknown) context_.refused += refusals.count;
   source.connection_->send(code(Local::kReceipts), refusals.encode());
 }
 
@@ -365,7 +365,7 @@ void Submissions::freed(protocol::Position through) {
 }
 
 void Submissions::describe(NodeStatus& status) const {
-  status.refused = refused_;
+  status.refused = context_.refused;
   status.retire_to_free = retire_to_free_;
   status.times.queue = queue_time_.get(now());
   for (const auto& source : round_robin_)

@@ -146,7 +146,6 @@ class Submissions {
   std::deque<Unfreed> unfreed_;
   protocol::QueueDeadline::Holdups holdups_;
   std::optional<FullLog> full_log_;
-  std::uint64_t refused_ = 0;
   protocol::RecentMax queue_time_;
   LatencyBuckets retire_to_free_{};
 };

@@ -157,6 +157,8 @@ HostStatus HostMachine::status() const {
   status.problem = problem_;
   status.fatal = fatal_;
   status.announcing = breach_announcements_ > 0;
+  status.log_lost = children_.log_lost();
+  status.applying = feed_.applying();
   std::uint64_t checkpoint = 0;
   for (const CheckpointFile& held : stored_files_.checkpoints)
     checkpoint = std::max(checkpoint, held.point.batches);

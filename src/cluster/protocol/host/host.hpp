@@ -166,6 +166,8 @@ struct HostStatus {
   /// refuses the log, which no wait would cure.
   bool awaits_checkpoint = false;
   bool announcing = false;  ///< It is fenced, and is still trying to tell a root that it was running.
+  bool log_lost = false;    ///< The root logs no record: see loss_watch.hpp.
+  bool applying = false;    ///< The driver has a batch that it has yet to apply.
 };
 
 class Host {
@@ -204,6 +206,8 @@ class Host {
   /// and earlier incarnations of this host are gone.
   virtual void leave() = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
+  /// Whether batches have long been waiting while this host's own readers stand still.
+  [[nodiscard]] virtual bool is_held(Time now) const = 0;
   /// This host has passed the position, as have most, and all that its ledger does not name as behind.
   [[nodiscard]] virtual Position healthy_through() const = 0;
   /// The replica has applied all that was accepted by this time, if there is one.

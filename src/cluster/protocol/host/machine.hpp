@@ -40,6 +40,7 @@ class HostMachine final : public Host {
   void set_draining(bool draining) override;
   void leave() override;
   [[nodiscard]] HostStatus status() const override;
+  [[nodiscard]] bool is_held(Time now) const override { return feed_.is_held(now); }
   [[nodiscard]] const Ledger* ledger() const override { return ledger_.get(); }
   [[nodiscard]] Position healthy_through() const override { return std::min(healthy_, feed_.passed()); }
   [[nodiscard]] std::optional<Time> current_at() const override { return freshness_.current_at(); }

@@ -46,6 +46,7 @@ class ReplicaFeed {
 
   [[nodiscard]] const LogPoint& applied() const { return applied_; }
   [[nodiscard]] Position passed() const { return passed_; }
+  [[nodiscard]] bool applying() const { return !unapplied_.empty(); }
   [[nodiscard]] bool restoring() const { return restore_ != Restore::kNone; }
   /// Whether it has stopped applying until its own readers move.
   [[nodiscard]] bool is_held(Time now) const {
