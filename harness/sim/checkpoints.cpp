@@ -45,15 +45,15 @@ void Machine::tick_checkpointer() {
   }
   host_->set_stored_files(
       {loads_.flushed(), own.follows ? checkpointer.listed : std::vector<CheckpointFile>{}});
-  if (!own.follows || checkpointer.writing || checkpointer.copying) return;
+  if (!own.follows || checkpointer.writing || checkpointer.policy.awaits_copy(*host_->ledger(), clock()))
+    return;
 
   const Duration cost = world_.events.between(1ms, 100ms);
   if (const auto copy = checkpointer.policy.to_copy(own, *host_->ledger(), clock())) {
-    checkpointer.copying = true;
+    checkpointer.policy.copy_began(*copy, clock());
     later(cost, [this, wanted = copy->checkpoint, found = find_checkpoint(copy->checkpoint.point.position)] {
-      checkpointer_->copying = false;
       if (found) keep_checkpoint(*found);
-      if (!found || disk_full) checkpointer_->policy.copy_failed(wanted.file, clock());
+      checkpointer_->policy.copy_ended(wanted.file, !found || disk_full, clock());
     });
   } else if (checkpointer.policy.should_write(own, *host_->ledger(), replica_.point, clock())) {
     checkpointer.writing = true;

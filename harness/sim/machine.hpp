@@ -114,7 +114,6 @@ class Machine final : private HostDriver, private CoordinatorDriver {
     CheckpointPolicy policy;
     std::vector<CheckpointFile> listed;
     bool writing = false;
-    bool copying = false;
   };
 
   void send(const Address& to, Frame frame) override;

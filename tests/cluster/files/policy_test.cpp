@@ -69,8 +69,35 @@ TEST_F(Policy, CopiesOnlyANewerCheckpointOfACoordinatorThatFollowsTheLog) {
   EXPECT_FALSE(policy.to_copy(own_, ledger_, now_));
   policy.heard(2, {.follows = true, .newest = checkpoint_at(5, 2)}, now_);
   EXPECT_EQ(policy.to_copy(own_, ledger_, now_).value().from, 2);
-  policy.copy_failed(checkpoint_at(5, 2).file, now_);
+  policy.copy_ended(checkpoint_at(5, 2).file, true, now_);
   EXPECT_FALSE(policy.to_copy(own_, ledger_, now_));
+}
+
+TEST_F(Policy, GoesOnBesideACopyThatIsTooSlowForTheLog) {
+  CheckpointPolicy policy(config_, 0);
+  const auto grow_log_to = [&](std::uint64_t offset) {
+    Batch batch({}, std::make_shared<const std::string>("batch"));
+    batch.point = point_at(offset);
+    ledger_.apply(batch);
+  };
+  policy.copy_began({checkpoint_at(5, 2), 1}, now_);
+  now_ += 60s;
+  grow_log_to(config_.checkpoint_bytes);
+  EXPECT_TRUE(policy.awaits_copy(ledger_, now_));
+  grow_log_to(config_.log_limit / 4 * 3);
+  EXPECT_FALSE(policy.awaits_copy(ledger_, now_));
+
+  policy.heard(1, {.follows = true, .newest = checkpoint_at(9, 3)}, now_);
+  policy.heard(2, {.follows = true, .newest = checkpoint_at(5, 2)}, now_);
+  EXPECT_FALSE(policy.to_copy(own_, ledger_, now_));
+  policy.heard(2, {.follows = true, .newest = checkpoint_at(7, 4)}, now_);
+  const auto copy = policy.to_copy(own_, ledger_, now_).value();
+  EXPECT_EQ(copy.from, 2);
+  policy.copy_began(copy, now_);
+  EXPECT_TRUE(policy.awaits_copy(ledger_, now_));
+
+  policy.copy_ended(checkpoint_at(5, 2).file, false, now_);
+  EXPECT_EQ(policy.to_copy(own_, ledger_, now_).value().from, 1);
 }
 
 TEST_F(Policy, WritesForAMemberThatNeedsALaterCheckpoint) {

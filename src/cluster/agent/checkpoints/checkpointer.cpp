@@ -79,7 +79,7 @@ void Checkpointer::tick(protocol::Host* host) {
   caught_up_ = has_caught_up();
   const auto own = inventory_.newest_complete();
   context_.checkpoint = own ? own->point : protocol::LogPoint{};
-  if (follows_ && !writing_ && !copying_) start_work(*ledger);
+  if (follows_ && !writing_ && !policy_.awaits_copy(*ledger, now())) start_work(*ledger);
   collect();
 }
 
@@ -151,7 +151,8 @@ void Checkpointer::start_work(const protocol::Ledger& ledger) {
 
 void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
   if (copy.from) files_.fetcher.note_origin(copy.checkpoint.file, *copy.from);
-  copying_ = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint, given_up = inventory_.given_up()] {
+  const bool started = copier_.start("gt-copy", [this, checkpoint = copy.checkpoint,
+                                                 given_up = inventory_.given_up()] {
     bool failed = false;
     try {
       shelve(files_, checkpoint, stop_, [&](protocol::Position load) { return !given_up.contains(load); });
@@ -160,11 +161,11 @@ void Checkpointer::copy(const protocol::CheckpointPolicy::Copy& copy) {
       if (!stop_.raised()) context_.log.warn("cannot copy a checkpoint: {}", error.what());
     }
     asio::post(context_.io, [this, checkpoint, failed] {
-      copying_ = false;
-      if (failed) policy_.copy_failed(checkpoint.file, now());
+      policy_.copy_ended(checkpoint.file, failed, now());
       note_available(inventory_.newest_complete());
     });
   });
+  if (started) policy_.copy_began(copy, now());
 }
 
 }  // namespace gracetree::cluster

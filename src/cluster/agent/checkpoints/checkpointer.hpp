@@ -58,11 +58,10 @@ class Checkpointer {
   bool refuses_log_ = false;
   bool follows_ = false;
   bool writing_ = false;
-  bool copying_ = false;
   bool caught_up_ = false;
 
   StopFlag stop_;
-  Workers copier_{2};
+  Workers copier_{4};  // A copy for each peer and for the log, and a thread that is ending.
 };
 
 }  // namespace gracetree::cluster

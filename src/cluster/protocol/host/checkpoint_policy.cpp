@@ -1,5 +1,6 @@
 #include "cluster/protocol/host/checkpoint_policy.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 namespace gracetree::protocol {
@@ -37,12 +38,32 @@ bool CheckpointPolicy::counts(const Peer& peer, Time now) const {
   return peer.news.follows && now - peer.heard_at < 2 * config_.link_timeout;
 }
 
+// A peer whose disk hangs, or whose link is slow, is waited for only until half of the log's remaining room
+// has gone.
+bool CheckpointPolicy::can_wait(std::uint64_t tail) const {
+  return tail < std::midpoint(config_.checkpoint_bytes, config_.log_limit);
+}
+
+bool CheckpointPolicy::awaits_copy(const Ledger& ledger, Time now) {
+  if (running_.empty()) return false;
+  config_.adopt(ledger.settings());
+  const auto& logged = ledger.files().checkpoints();
+  const std::uint64_t tail = ledger.point().offset - (logged.empty() ? 0 : logged.back().point.offset);
+  for (RunningCopy& each : running_)
+    each.overdue = each.overdue || (!can_wait(tail) && now - each.began_at >= 2 * config_.link_timeout);
+  return !std::ranges::all_of(running_, &RunningCopy::overdue);
+}
+
 std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const CheckpointerNews& own,
                                                                 const Ledger& ledger, Time now) const {
   std::optional<Copy> best;
   const auto consider = [&](const CheckpointFile& checkpoint, std::optional<Address> from) {
     const auto failed = failed_.find(checkpoint.file);
     if (failed != failed_.end() && now - failed->second < kCopyAgainAfter) return;
+    const auto overlaps = [&](const RunningCopy& each) {
+      return each.copy.from == from || each.copy.checkpoint.file == checkpoint.file;
+    };
+    if (std::ranges::any_of(running_, overlaps)) return;
     if (is_newer(checkpoint, best ? best->checkpoint : own.newest)) best = {checkpoint, from};
   };
   for (Address checkpointer = 0; checkpointer < peers_.size(); ++checkpointer) {
@@ -97,10 +118,8 @@ bool CheckpointPolicy::should_write(const CheckpointerNews& own, const Ledger& l
     return false;
   }
   if (!due_since_) due_since_ = now;
-  // A writer whose disk hangs is waited for only until half of the log's remaining room has gone.
   const std::uint64_t tail = applied.offset - own.newest.value_or(CheckpointFile{}).point.offset;
-  const bool can_wait = tail < std::midpoint(config_.checkpoint_bytes, config_.log_limit);
-  const Duration delay = any_writing && can_wait ? kLongestWrite : 2 * rank * config_.link_timeout;
+  const Duration delay = any_writing && can_wait(tail) ? kLongestWrite : 2 * rank * config_.link_timeout;
   const bool pauses = now - started_at_ < config_.link_timeout &&
                       applied.offset < started_offset_ + config_.log_limit / kPausesInLog;
   if (now - *due_since_ < delay || pauses) return false;
@@ -115,7 +134,9 @@ void CheckpointPolicy::wrote(Duration cost, Time now) {
   needed_ = {};
 }
 
-void CheckpointPolicy::copy_failed(const FileId& file, Time now) {
+void CheckpointPolicy::copy_ended(const FileId& file, bool failed, Time now) {
+  std::erase_if(running_, [&](const RunningCopy& each) { return each.copy.checkpoint.file == file; });
+  if (!failed) return;
   std::erase_if(failed_, [&](const auto& each) { return now - each.second >= kCopyAgainAfter; });
   failed_[file] = now;
 }
