@@ -54,6 +54,8 @@ plant_restart_bug(has_no_generations "kStartAlone, .generation = state_.generati
 plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || random_() % 2 == 0);"
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
+plant_restart_bug(never_makes_way "has_left || makes_way;" "has_left;" "stuck behind a learner")
+plant_restart_bug(turns_stay_short "turns_ended_ += makes_way ? 1 : 0;" "" "stuck with slow learners")
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "reading_vouched_for_.reset();" ${lost})
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)

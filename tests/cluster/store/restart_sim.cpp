@@ -6,7 +6,8 @@
 // through a clean restart or a crash of etcd while the third is away. When the authority changes they
 // must restart one at a time, though answers come late, and must also do so while one is away. A true
 // word of the operator must lose nothing at any moment, and must let two serve after a kill. Once all disks
-// have been put back, a backup of the history that was given up counts as an old disk.
+// have been put back, a backup of the history that was given up counts as an old disk. After a power
+// loss, two must serve soon though the third never catches up, and all must serve though each is slow to.
 #include <fmt/format.h>
 
 #include <list>
@@ -61,6 +62,8 @@ struct Machine {
   Disk disk;
   std::vector<Disk> backups;
   bool full = false;
+  std::chrono::seconds catches_up_in{};  // As a learner.
+  Time joined_at;
   bool stale_trust = false;
   bool restarting = false;  // For its trust, and it has not served since.
   std::optional<Agent> agent;
@@ -80,6 +83,7 @@ class World {
     vouch_for_whole_disks();
     restore_a_backup_of_an_abandoned_history();
     restart_without_the_last_copy();
+    restart_with_slow_learners();
     require(!abandoned_whole_disk_, "a whole disk was set aside");
   }
 
@@ -351,6 +355,23 @@ class World {
     settle("with the last copy back");
   }
 
+  void restart_with_slow_learners() {
+    const auto restart_all = [this] {
+      for (Coordinator each = 0; each < kCoordinators; ++each) kill(each);
+      for (Coordinator each = 0; each < kCoordinators; ++each) start(each);
+    };
+    answers_all_ = true;  // A lone voter removes a learner whose agent it fails to hear.
+    const auto stuck = static_cast<Coordinator>(draw(kCoordinators));
+    machines_[stuck].catches_up_in = 1h;
+    restart_all();
+    await([&] { return serves(0) || serves(1) || serves(2); }, 20s, "stuck behind a learner");
+    machines_[stuck].catches_up_in = {};
+    settle("after a learner was stuck");
+    for (auto& machine : machines_) machine.catches_up_in = 1s * draw(20);
+    restart_all();
+    settle("with slow learners");
+  }
+
   void note_restart(Coordinator at) {
     if (!std::exchange(machines_[at].stale_trust, false) || !starved_) return;
     require(std::ranges::none_of(machines_, &Machine::restarting), "two restarted together for an authority");
@@ -367,7 +388,9 @@ class World {
       if (machines_[at].full && draw(30) == 0) raft_.processes[at] = {};
       if (draw(30) == 0) raft_.campaign(at);
       for (Coordinator to = 0; to < kCoordinators; ++to) {
-        if (!machines_[to].full && draw(lag_) == 0) raft_.replicate(at, to, draw(3) != 0);
+        const bool is_slow = now_ < machines_[to].joined_at + machines_[to].catches_up_in && to != at &&
+                             raft_.awake(to) != nullptr && raft_.awake(to)->log.empty();
+        if (!machines_[to].full && !is_slow && draw(lag_) == 0) raft_.replicate(at, to, draw(3) != 0);
       }
       auto& agent = machines_[at].agent;
       if (!agent || agent->paused) continue;
@@ -441,7 +464,7 @@ class World {
     auto& other = machines_[peer].agent;
     if (other && !other->paused && raft_.linked(from, peer)) {
       const auto answer = other->machine.answer(agent.machine.question_for(peer));
-      if (draw(starved_ ? 5 : 100) != 0) agent.seen.peers[peer] = answer;
+      if (answers_all_ || draw(starved_ ? 5 : 100) != 0) agent.seen.peers[peer] = answer;
     }
     if (other && !agent.seen.peers[peer])
       agent.wakes = now_ + agent.machine.ask_timeout(agent.seen.probe, now_);
@@ -465,7 +488,7 @@ class World {
       case Step::kAskSecond:
         return ask(at, agent, machine.others()[1]);
       case Step::kDecide: {
-        agent.seen.now = now_;
+        agent.seen.now = agent.seen.quorum_now = now_;
         agent.seen.running = raft_.processes[at].folder != nullptr;
         agent.seen.stale_trust = agent.seen.running && machines_[at].stale_trust;
         const auto before = machine.detail();
@@ -551,6 +574,7 @@ class World {
         raft_.replicate(at, at, true);
         break;
       case Kind::kStartLearner:
+        machines_[at].joined_at = now_;
         agent.held = &disk.folders.emplace_back(Folder{.ancestry = action.ancestry});
         for (const auto& member : action.members)
           agent.held->id = member.coordinator == at ? member.id : agent.held->id;
@@ -605,6 +629,7 @@ class World {
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.
   bool starved_ = false;           // Many probes and questions time out.
+  bool answers_all_ = false;       // No answer of a peer is lost.
   std::uint64_t ids_ = 0;
   std::uint64_t writes_ = 0;
   std::vector<std::uint64_t> acknowledged_;

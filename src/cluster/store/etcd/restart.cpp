@@ -41,6 +41,12 @@ constexpr milliseconds kQuorumPatience = 3s;
 /// Longer than etcd takes to reconnect after a partition.
 constexpr milliseconds kHangPatience = 15s;
 constexpr milliseconds kLearnerPatience = 60s;
+/// How long a lone voter's learner may keep the third coordinator waiting. Each turn is twice as long as the
+/// last, since both may be slow and neither stuck.
+constexpr milliseconds kFirstTurn = 5s;
+constexpr int kMostDoublings = 4;
+/// Time enough for the other to take the learner's place, and less than that one's turn.
+constexpr milliseconds kGiveWay = 3s;
 constexpr milliseconds kShrinkPeriod = 10s;
 /// A folder whose etcd fails more often than this without serving is given up.
 constexpr int kMaxFailedRuns = 2;
@@ -276,6 +282,9 @@ Action RestartMachine::wait(const Observation& seen) {
   } else if (via_ && seen.now < join_after_) {
     via_.reset();
     delay_ = kProbePeriod;  // The detail still names the failure.
+  } else if (via_ && seen.now < gives_way_until_ && is_any_joining(seen.peers)) {
+    via_.reset();
+    delay_ = kLearnerPoll;
   } else if (!absent.empty()) {
     detail_ = fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and "));
     delay_ = kAbsentPoll;
@@ -290,6 +299,12 @@ bool RestartMachine::is_vouched_for(const Peers& peers) const {
   if (!disk_.seal || disk_.seal->witness >= kCoordinators) return false;
   const auto& witness = peers[disk_.seal->witness];
   return witness && witness->vouches;
+}
+
+bool RestartMachine::is_any_joining(const Peers& peers, std::optional<Coordinator> except) const {
+  return std::ranges::any_of(others(), [&](auto peer) {
+    return peer != except && peers[peer] && peers[peer]->phase == Phase::kJoining;
+  });
 }
 
 // A restart of all three may be called off after it was recorded, and this member may then join the others
@@ -402,7 +417,10 @@ Action RestartMachine::learn(const Observation& seen) {
   quorum_seen_ = seen.now;
   if (!seen.probe.members || !via_) return {};
   const auto own = std::ranges::find(*seen.probe.members, id_, &ListedMember::id);
-  if (own == seen.probe.members->end()) return stop("this member was removed from etcd while it was joining");
+  if (own == seen.probe.members->end()) {
+    gives_way_until_ = seen.now + kGiveWay;
+    return stop("this member was removed from etcd while it was joining");
+  }
   if (!own->learner) start_voting(seen.now);
   if (!own->learner || voters_.count() == 1) return {};
   return {.kind = Kind::kPromote, .via = *via_, .member = id_};
@@ -451,7 +469,7 @@ Action RestartMachine::vote(const Observation& seen) {
     return learner != seen.probe.members->end() ? sponsor(*learner, seen) : Action{};
   }
   has_served_ = true;
-  failed_runs_ = 0;
+  failed_runs_ = turns_ended_ = 0;
   failure_delay_ = join_delay_ = 0ms;
   if (!was_serving) return {};  // The next round fetches the peers' tokens.
   delay_ = kProbePeriod;
@@ -513,11 +531,19 @@ bool RestartMachine::may_be_mute(Time now) const { return mute_from_ && now >= *
 Action RestartMachine::sponsor(const ListedMember& learner, const Observation& seen) {
   auto& tried = sponsorship_;
   if (tried.learner != learner.id)
-    tried = {.learner = learner.id, .coordinator = learner.coordinator, .seen_joining = seen.now};
+    tried = {.learner = learner.id,
+             .coordinator = learner.coordinator,
+             .first_seen = seen.quorum_now,
+             .seen_joining = seen.now};
   if (!tried.maybe_promoted && !tried.maybe_removed && seen.asked &&
       seen.now - tried.seen_joining >= kSponsorPatience) {
     const auto state = learner.coordinator ? seen.peers[*learner.coordinator] : std::nullopt;
-    tried.maybe_removed = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
+    const bool has_left = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
+    const auto turn = kFirstTurn * (1 << std::min(turns_ended_, kMostDoublings));
+    const bool makes_way =
+        seen.quorum_now - tried.first_seen >= turn && is_any_joining(seen.peers, learner.coordinator);
+    turns_ended_ += makes_way ? 1 : 0;
+    tried.maybe_removed = has_left || makes_way;
     tried.seen_joining = seen.now;
   }
   return {.kind = tried.maybe_removed ? Kind::kRemove : Kind::kPromote, .via = self_, .member = learner.id};
@@ -585,6 +611,7 @@ void RestartMachine::start_voting(Time may_be_mute_from) {
 
 void RestartMachine::put_off_joining(Time now) {
   join_after_ = now + join_delay_;
+  gives_way_until_ = now + kGiveWay;
   join_delay_ = std::clamp(2 * join_delay_, kProbePeriod, kLongestJoinDelay);
 }
 

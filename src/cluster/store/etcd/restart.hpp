@@ -53,6 +53,8 @@ struct Probe {
 
 struct Observation {
   Time now;
+  /// By a clock that one peer's slow disk does not slow, though it may slow that of `now`.
+  Time quorum_now;
   std::int64_t wall_ms = 0;  ///< As in Ancestor.
   bool running = false;      ///< This coordinator's etcd process exists.
   bool stale_trust = false;  ///< That process was started with other authorities than today's.
@@ -169,6 +171,7 @@ class RestartMachine {
     std::optional<Coordinator> coordinator;
     bool maybe_promoted = false;
     bool maybe_removed = false;
+    Time first_seen;  ///< By `quorum_now`.
     Time seen_joining;
   };
 
@@ -192,6 +195,7 @@ class RestartMachine {
   void note_voters(const Members& members);
   void enter(Stage stage, Phase phase);
   [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
+  [[nodiscard]] bool is_any_joining(const Peers& peers, std::optional<Coordinator> except = {}) const;
   [[nodiscard]] bool is_outdated() const;
   [[nodiscard]] bool may_be_mute(Time now) const;
 
@@ -219,6 +223,7 @@ class RestartMachine {
   bool others_are_newer_ = false;  // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};
   Time join_after_;
+  Time gives_way_until_;  // To a peer that is joining, after this member has lost its place as the learner.
 
   // While it joins.
   bool waited_for_learner_ = false;
@@ -231,6 +236,7 @@ class RestartMachine {
   std::array<Token, kCoordinators> tokens_{};
   Coordinator last_heard_ = 0;
   Sponsorship sponsorship_;
+  int turns_ended_ = 0;  // Of learners that made way for the third coordinator, since it last served.
   std::optional<Time> mute_from_;
   std::optional<Time> stuck_since_;
   std::optional<Time> answered_at_;

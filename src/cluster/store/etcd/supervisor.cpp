@@ -104,21 +104,23 @@ void Supervisor::note_trouble() {
   if (state().phase == Phase::kVoting) elector_.look_soon();
 }
 
+std::chrono::milliseconds Supervisor::quorum_flush_time() const {
+  return std::max(gauge_.of(self_).value_or(0ms), gauge_.of_quorum());
+}
+
 // A member that does not serve may be joining any other, or be joined by it.
 std::chrono::milliseconds Supervisor::flush_time() const {
-  return machine_.serving() ? std::max(gauge_.of(self_).value_or(0ms), gauge_.of_quorum())
-                            : gauge_.of_slowest();
+  return machine_.serving() ? quorum_flush_time() : gauge_.of_slowest();
 }
 
 Allowance Supervisor::allowance() const {
   return [this] { return FlushGauge::kFlushesPerCall * flush_time(); };
 }
 
-// The machine's clock runs slow while the disks do, which lengthens all its waits alike.
-Time Supervisor::machine_time() {
+Time Supervisor::DiskClock::advance(std::chrono::milliseconds flush) {
   const auto now = Clock::now();
-  const auto passed = now - std::exchange(machine_time_at_, now);
-  return machine_time_ += passed * kUsualFlush.count() / std::max(kUsualFlush, flush_time()).count();
+  const auto passed = now - std::exchange(read_at_, now);
+  return time_ += passed * kUsualFlush.count() / std::max(kUsualFlush, flush).count();
 }
 
 // Other threads change only the machine's memory as a witness and the operator's word, so this thread reads
@@ -176,6 +178,7 @@ Observation Supervisor::observe(const Query& query) {
   process_.bound_log();
   seen.wall_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   seen.now = machine_time();
+  seen.quorum_now = quorum_clock_.advance(quorum_flush_time());
   return seen;
 }
 

@@ -47,10 +47,21 @@ class Supervisor {
   [[nodiscard]] FlushGauge& gauge() { return gauge_; }
 
  private:
+  /// Runs slow while the disks do, which lengthens all waits on it alike.
+  class DiskClock {
+   public:
+    Time advance(std::chrono::milliseconds flush);
+
+   private:
+    Time time_ = std::chrono::steady_clock::now();
+    Time read_at_ = time_;
+  };
+
   void run();
+  [[nodiscard]] std::chrono::milliseconds quorum_flush_time() const;
   [[nodiscard]] std::chrono::milliseconds flush_time() const;
   [[nodiscard]] Allowance allowance() const;
-  Time machine_time();
+  Time machine_time() { return machine_clock_.advance(flush_time()); }
   [[nodiscard]] bool all_are_well(const Observation& seen) const;
   Observation observe(const Query& query);
   void note_releases(const Observation& seen);
@@ -92,8 +103,8 @@ class Supervisor {
   std::vector<File> removed_logs_;  // In the last probe.
   FlushGauge gauge_;
   Elector elector_;
-  Time machine_time_ = std::chrono::steady_clock::now();
-  Time machine_time_at_ = machine_time_;
+  DiskClock machine_clock_;
+  DiskClock quorum_clock_;
   std::array<std::unique_ptr<Client>, kCoordinators> clients_;
   std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
   // Each peer's quickest answer, which shows its distance and not its load.
