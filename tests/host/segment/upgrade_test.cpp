@@ -51,10 +51,7 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
 #ifndef __x86_64__
     GTEST_SKIP() << "the sample has x86-64's layout";
 #endif
-    fs::create_directories(directory);
-    const std::string unpack = "tar -xJf '" GRACETREE_SAMPLES "/" + GetParam().first +
-                               "-segment.tar.xz' --no-same-owner -C " + directory.string();
-    ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    ASSERT_NO_FATAL_FAILURE(unpack_into(directory));
     const OldProgram old(path);
     host::Header* header = old.header;
     ASSERT_EQ(header->shape.version, GetParam().second);
@@ -65,6 +62,20 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
   }
   void TearDown() override { fs::remove_all(directory); }
 
+  static void unpack_into(const fs::path& folder) {
+    fs::create_directories(folder);
+    const std::string unpack = "tar -xJf '" GRACETREE_SAMPLES "/" + GetParam().first +
+                               "-segment.tar.xz' --no-same-owner -C " + folder.string();
+    ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  }
+  std::string bytes_of_sample(std::size_t offset, std::size_t length) const {
+    unpack_into(directory / "released");
+    std::ifstream file(directory / "released" / path.filename());
+    std::string bytes(length, '\0');
+    EXPECT_TRUE(file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes)));
+    return bytes;
+  }
+
   Domain open_quietly() const {
     return Domain::open("sample", {.directory = directory, .housekeeping = false});
   }
@@ -74,9 +85,13 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
     const host::Segment& segment = host::Attachment::of(upgraded).tracker.segment;
     const std::string header(reinterpret_cast<const char*>(segment.header), sizeof(host::Header));
     const std::size_t past_cores = segment.offset_of(std::to_address(segment.holdings.cores.end()));
+    const std::size_t actors_at = segment.offset_of(segment.old.actors.data());
+    const std::string actors = bytes_of_sample(actors_at, segment.old.actors.size());
     { const Domain closing = std::move(upgraded); }
     std::fstream file(path);
     file << header;
+    file.seekp(static_cast<std::streamoff>(actors_at));
+    file << actors;  // An opening lays flecks over them.
     file.seekp(static_cast<std::streamoff>(host::round_up(past_cores, 256)));
     file << std::string(sizeof(host::Word), '\0') << std::flush;
     fs::resize_file(path, fs::file_size(path) / host::kPageBytes * host::kPageBytes);
