@@ -4,13 +4,21 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 
 | Part | Lead |
 |---|---|
+| Host | An interrupted restore in place of a backup that 0.6.0 made is not noticed. A copier that reads ranges in parallel may evade the check for torn copies |
+| Host | The probe of an exit does not read what AVX and SVE add to the registers, and its Arm code has not been compiled |
+| Host | `mlockall` may fill a split segment past 256 handles, without `/proc`, or while `malloc` fails |
+| DPDK | If another process registers an online id, and the worker dies before its next call, tokens wait until the id is used or unregistered |
+| Protocol | A load that is aborted after the log went back to between its stage and its switch is called refused, though a lost copy may hold the switch. A setting was once confirmed during `log-lost` |
+| Protocol | A load waits without end if its own host's replica hangs in a call after the switch is logged. A slow coordinator or relay may set the pace of every load |
+| Stores | A lone voter removes its learner after one unanswered question. In the simulator, with 1% of answers lost, slow joins then took over 120 s |
+| Stores | A host that restores may take a slow standby's checkpoint. While a standby is paused, each load seems to take 1.5 s longer |
+| Reports | Held tables count neither as retired bytes nor as used ones, so no alert warns of them, and a dry run may not count them |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged may hold them all. A load that plainly does not fit is refused |
 | Table | The model of the turn leaves out spare desks and switches |
 | Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
 | Protocol | A relay's slow uplink may still have large records resent from below it. A root that drops large packets kept its seat for 10 s |
 | Table | A kill during packing may pin a span |
 | Table | `Editor::outrun` may free a passed writer's old block without its gate. A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
-| Host | A first use still aborts if `malloc` fails inside `learn_clock_offset` |
 | Remote | A load through two servers ended as unknown while the first one's disk hung |
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | During a revocation, some refusals said that no root can be reached. Two later tries did not show it |
