@@ -55,7 +55,12 @@ plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || rando
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
 plant_restart_bug(never_makes_way "has_left || makes_way;" "has_left;" "stuck behind a learner")
-plant_restart_bug(turns_stay_short "turns_ended_ += makes_way ? 1 : 0;" "" "stuck with slow learners")
+plant_restart_bug(turns_stay_short "turns_ended_ += makes_way ? 1 : 0;" ""
+                  "stuck with slow learners|stuck on slow links")
+set(slow "stuck on slow links")
+plant_restart_bug(patience_stays_short "joins_timed_out_ += seen.running ? 1 : 0;" "" ${slow})
+plant_restart_bug(overlooks_the_copy "advanced_at_ = quorum_seen_ = seen.now;" "{}" ${slow})
+plant_restart_bug(bears_no_silence "silent_learners_ += has_left && !state ? 1 : 0;" "" ${slow})
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "reading_vouched_for_.reset();" ${lost})
 
 gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp LIBRARIES cluster_rig PROCESSORS 2)

@@ -370,6 +370,21 @@ class World {
     for (auto& machine : machines_) machine.catches_up_in = 1s * draw(20);
     restart_all();
     settle("with slow learners");
+    if (draw(8) == 0) restart_on_slow_links(restart_all);
+  }
+
+  /// Each copy outlasts a learner's first patience. It may show no progress, or crowd out all answers.
+  void restart_on_slow_links(const auto& restart_all) {
+    shows_progress_ = draw(2) == 0;
+    copies_crowd_ = shows_progress_ && draw(2) == 0;
+    for (auto& machine : machines_) machine.catches_up_in = 85s + 1s * draw(20);
+    restart_all();
+    await([&] { return is_whole(); }, 1500s, "stuck on slow links");
+  }
+
+  [[nodiscard]] bool is_copying(Coordinator at) const {
+    return now_ < machines_[at].joined_at + machines_[at].catches_up_in && raft_.awake(at) != nullptr &&
+           raft_.awake(at)->log.empty();
   }
 
   void note_restart(Coordinator at) {
@@ -388,8 +403,7 @@ class World {
       if (machines_[at].full && draw(30) == 0) raft_.processes[at] = {};
       if (draw(30) == 0) raft_.campaign(at);
       for (Coordinator to = 0; to < kCoordinators; ++to) {
-        const bool is_slow = now_ < machines_[to].joined_at + machines_[to].catches_up_in && to != at &&
-                             raft_.awake(to) != nullptr && raft_.awake(to)->log.empty();
+        const bool is_slow = to != at && is_copying(to);
         if (!machines_[to].full && !is_slow && draw(lag_) == 0) raft_.replicate(at, to, draw(3) != 0);
       }
       auto& agent = machines_[at].agent;
@@ -462,7 +476,7 @@ class World {
   void ask(Coordinator from, Agent& agent, Coordinator peer) {
     if (!agent.seen.asked) return;
     auto& other = machines_[peer].agent;
-    if (other && !other->paused && raft_.linked(from, peer)) {
+    if (other && !other->paused && raft_.linked(from, peer) && !(copies_crowd_ && is_copying(peer))) {
       const auto answer = other->machine.answer(agent.machine.question_for(peer));
       if (answers_all_ || draw(starved_ ? 5 : 100) != 0) agent.seen.peers[peer] = answer;
     }
@@ -489,6 +503,9 @@ class World {
         return ask(at, agent, machine.others()[1]);
       case Step::kDecide: {
         agent.seen.now = agent.seen.quorum_now = now_;
+        agent.seen.received_bytes =
+            shows_progress_ && is_copying(at) ? (now_ - machines_[at].joined_at) / 1s : 0;
+        if (copies_crowd_ && is_copying(at)) agent.seen.probe = {Probe::Result::kSilent};
         agent.seen.running = raft_.processes[at].folder != nullptr;
         agent.seen.stale_trust = agent.seen.running && machines_[at].stale_trust;
         const auto before = machine.detail();
@@ -630,6 +647,8 @@ class World {
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.
   bool starved_ = false;           // Many probes and questions time out.
   bool answers_all_ = false;       // No answer of a peer is lost.
+  bool shows_progress_ = false;    // A learner sees the database arrive.
+  bool copies_crowd_ = false;      // Meanwhile its probes and its answers are lost.
   std::uint64_t ids_ = 0;
   std::uint64_t writes_ = 0;
   std::vector<std::uint64_t> acknowledged_;

@@ -40,11 +40,12 @@ constexpr milliseconds kResumePatience = 1s;
 constexpr milliseconds kQuorumPatience = 3s;
 /// Longer than etcd takes to reconnect after a partition.
 constexpr milliseconds kHangPatience = 15s;
+/// Counted from the last bytes of the database. It doubles after each failure, since the log that follows may
+/// be slow to come too.
 constexpr milliseconds kLearnerPatience = 60s;
 /// How long a lone voter's learner may keep the third coordinator waiting. Each turn is twice as long as the
 /// last, since both may be slow and neither stuck.
 constexpr milliseconds kFirstTurn = 5s;
-constexpr int kMostDoublings = 4;
 /// Time enough for the other to take the learner's place, and less than that one's turn.
 constexpr milliseconds kGiveWay = 3s;
 constexpr milliseconds kShrinkPeriod = 10s;
@@ -53,6 +54,9 @@ constexpr int kMaxFailedRuns = 2;
 
 /// Whether it is more than an election, a peer's restart or a few late answers.
 bool has_lasted(std::optional<Time> since, Time now) { return since && now - *since >= kQuorumPatience; }
+
+/// The bound only prevents an overflow.
+milliseconds doubled(milliseconds first, int times) { return first * (1 << std::min(times, 20)); }
 
 void note_spell(std::optional<Time>& since, bool holds, Time now) {
   since = holds ? std::optional(since.value_or(now)) : std::nullopt;
@@ -213,7 +217,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
       stage_ = Stage::kLaunch;
       return;
     case Kind::kStartLearner:
-      joined_at_ = quorum_seen_ = now;
+      advanced_at_ = quorum_seen_ = now;
       stage_ = Stage::kLearn;
       return;
     case Kind::kResume:
@@ -401,7 +405,11 @@ Action RestartMachine::make_room(const Observation& seen) {
 
 // The leader refuses a promotion until the learner has caught up. A lone voter does the asking itself.
 Action RestartMachine::learn(const Observation& seen) {
-  if (!seen.running || seen.now - joined_at_ > kLearnerPatience) {
+  // Only a leader sends its database, which can crowd the probes out of a slow link.
+  if (std::exchange(received_bytes_, seen.received_bytes) < seen.received_bytes)
+    advanced_at_ = quorum_seen_ = seen.now;
+  if (!seen.running || seen.now - advanced_at_ > doubled(kLearnerPatience, joins_timed_out_)) {
+    joins_timed_out_ += seen.running ? 1 : 0;
     put_off_joining(seen.now);
     if (!seen.running && others_are_newer_)
       return stop("etcd cannot join members of a later release; upgrade etcd on " + names_[self_]);
@@ -469,7 +477,7 @@ Action RestartMachine::vote(const Observation& seen) {
     return learner != seen.probe.members->end() ? sponsor(*learner, seen) : Action{};
   }
   has_served_ = true;
-  failed_runs_ = turns_ended_ = 0;
+  failed_runs_ = joins_timed_out_ = turns_ended_ = silent_learners_ = 0;
   failure_delay_ = join_delay_ = 0ms;
   if (!was_serving) return {};  // The next round fetches the peers' tokens.
   delay_ = kProbePeriod;
@@ -538,13 +546,17 @@ Action RestartMachine::sponsor(const ListedMember& learner, const Observation& s
   if (!tried.maybe_promoted && !tried.maybe_removed && seen.asked &&
       seen.now - tried.seen_joining >= kSponsorPatience) {
     const auto state = learner.coordinator ? seen.peers[*learner.coordinator] : std::nullopt;
-    const bool has_left = !state || (state->phase != Phase::kJoining && state->phase != Phase::kVoting);
-    const auto turn = kFirstTurn * (1 << std::min(turns_ended_, kMostDoublings));
+    // The copy can crowd a learner's answers out of a slow link, so each silence may be twice as long.
+    const bool has_left = state
+                              ? state->phase != Phase::kJoining && state->phase != Phase::kVoting
+                              : seen.now - tried.seen_joining >= doubled(kSponsorPatience, silent_learners_);
+    silent_learners_ += has_left && !state ? 1 : 0;
+    const auto turn = doubled(kFirstTurn, turns_ended_);
     const bool makes_way =
         seen.quorum_now - tried.first_seen >= turn && is_any_joining(seen.peers, learner.coordinator);
     turns_ended_ += makes_way ? 1 : 0;
     tried.maybe_removed = has_left || makes_way;
-    tried.seen_joining = seen.now;
+    if (state) tried.seen_joining = seen.now;
   }
   return {.kind = tried.maybe_removed ? Kind::kRemove : Kind::kPromote, .via = self_, .member = learner.id};
 }

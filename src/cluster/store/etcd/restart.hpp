@@ -60,6 +60,7 @@ struct Observation {
   bool stale_trust = false;  ///< That process was started with other authorities than today's.
   /// How long its threads have waited for a core since it was last seen without a quorum.
   std::chrono::nanoseconds starved_for{};
+  std::uint64_t received_bytes = 0;  ///< Of the database that a leader is sending to this learner.
   Probe probe;
   bool asked = false;  ///< Whether `peers` were asked.
   Peers peers;
@@ -229,14 +230,17 @@ class RestartMachine {
   bool waited_for_learner_ = false;
   Members joined_;
   MemberId id_{};
-  Time joined_at_;
+  std::uint64_t received_bytes_ = 0;
+  Time advanced_at_;         // When it joined, or more of the database came.
+  int joins_timed_out_ = 0;  // Since it last served.
   Time quorum_seen_;
 
   // While it votes.
   std::array<Token, kCoordinators> tokens_{};
   Coordinator last_heard_ = 0;
   Sponsorship sponsorship_;
-  int turns_ended_ = 0;  // Of learners that made way for the third coordinator, since it last served.
+  int turns_ended_ = 0;      // Of learners that made way for the third coordinator, since it last served.
+  int silent_learners_ = 0;  // That it has removed since then.
   std::optional<Time> mute_from_;
   std::optional<Time> stuck_since_;
   std::optional<Time> answered_at_;

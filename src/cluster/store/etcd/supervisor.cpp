@@ -44,6 +44,18 @@ RestartMachine::Names names_of(const Config& config) {
 
 bool is_mostly_unused(const OwnStatus& status) { return status.bytes_in_use < status.database_bytes / 4; }
 
+/// etcd keeps a database under a temporary name until all of it has come.
+std::uint64_t received_bytes(const fs::path& data_directory) try {
+  const auto folder = data_directory / "member/snap";
+  std::uint64_t bytes = 0;
+  for (const auto& name : list_directory(folder)) {
+    if (name.starts_with("tmp")) bytes += fs::file_size(folder / name);
+  }
+  return bytes;
+} catch (const std::runtime_error&) {
+  return 0;  // etcd has yet to make the folder, or has just renamed the file.
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
@@ -169,6 +181,7 @@ Observation Supervisor::observe(const Query& query) {
   note_releases(seen);
   follow_files();
   seen.running = process_.running();
+  if (seen.running && state().phase == Phase::kJoining) seen.received_bytes = received_bytes(disk_.folder());
   if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
   if (seen.running && seen.asked &&
       (seen.probe.result == Probe::Result::kSilent || seen.probe.result == Probe::Result::kNoQuorum))
