@@ -178,7 +178,11 @@ class TableBuilder::Impl {
   std::invoke_result_t<Allocate> with_room(Processor& processor, Allocate allocate) {
     if (auto made = allocate(); status_of(made) != Status::heap_full) return made;
     const std::lock_guard lock(room_mutex_);
-    if (compiled_form_bytes(table_) != 0 && !TableAccess::is_replica(table_)) {
+    if (reader_stalls_ || compiled_form_bytes(table_) == 0 || TableAccess::is_replica(table_))
+      return allocate();
+    // While a reader stalls, a dropped form would leave room neither for the load nor for the next form.
+    reader_stalls_ = processor.synchronize(kLongestWaitForRoom) != Status::ok;
+    if (!reader_stalls_) {
       dropped_form_ = true;
       free_compiled_form(table_, processor, kLongestWaitForRoom);
     }
@@ -298,7 +302,8 @@ class TableBuilder::Impl {
 
   // A worker that finds the heap full waits here for the room that another is making.
   std::mutex room_mutex_;
-  bool dropped_form_ = false;  // under room_mutex_
+  bool dropped_form_ = false;   // under room_mutex_
+  bool reader_stalls_ = false;  // under room_mutex_
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable work_, done_;

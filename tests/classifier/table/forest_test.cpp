@@ -333,6 +333,20 @@ TEST_F(ForestBesideALoad, OutlastsALoadThatFails) {
   expect_no_leak();
 }
 
+TEST_F(ForestBesideALoad, StaysWhileAReaderWouldKeepItsRoom) {
+  ASSERT_EQ(processor_.barrier(), Status::ok);
+  const Guard stalled(processor_);
+  const TableRoot& root = *TableAccess::header(table_).root_in(domain_.base());
+  const Ref form = root.forest.load();
+  ASSERT_TRUE(form);
+  const std::vector<NewRule> too_many(64, NewRule{{{1}, 0, 1}, kMaxRuleBytes});
+  {
+    TableBuilder builder(table_, too_many.size());
+    EXPECT_THROW((builder.add(too_many), builder.finish()), OutOfRoom);
+  }
+  EXPECT_TRUE(root.forest.load() == form);
+}
+
 TEST_F(OneForest, LookupsUseTheIndexWhileTheForestsLockIsKept) {
   grow_to(500);
   ASSERT_NO_FATAL_FAILURE(plan_anew());
