@@ -12,4 +12,4 @@ The judge is unchanged.
 
 **Test.** `Rivals/OwnJoin.*`, and the case of this name.
 
-**Cost.** Meanwhile, each of that client's replacements counts about 256 bytes more against the cap.
+**Cost.** Meanwhile, each of that client's replacements counts about 256 bytes more against the cap. A change that would then take half the cap is [counted exactly](change-behind-own-comments-is-too-large.md).

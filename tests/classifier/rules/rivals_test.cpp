@@ -205,6 +205,25 @@ TEST_P(OwnJoin, CountsOnceItIsEncoded) {
     EXPECT_TRUE(RuleClient::interpret(client.cluster().submit({change.update, change.retired_bytes})));
 }
 
+TEST_P(OwnJoin, CountsRuleByRuleOnceItIsEncoded) {
+  RuleClient& client = clients_[0];
+  const std::vector<RuleEdit> join = prepare_join();
+  ASSERT_TRUE(client.submit({.number = 50, .bytes = kMaxRuleBytes}));
+  const RuleClient::Encoded first = client.encode(join);
+  for (const RuleClient::Encoded& change : {first, client.encode(replacements_)})
+    EXPECT_TRUE(RuleClient::interpret(client.cluster().submit({change.update, change.retired_bytes})));
+}
+
+TEST_P(OwnJoin, CostsOtherRulesNothing) {
+  RuleClient& client = clients_[0];
+  const std::vector<RuleEdit> join = prepare_join();
+  ASSERT_TRUE(client.submit({.number = 50, .bytes = kMaxRuleBytes}));
+  const auto others = std::span(replacements_).subspan(1);
+  const std::uint32_t price = client.encode(others).retired_bytes;
+  (void)client.encode(join);
+  EXPECT_EQ(client.encode(others).retired_bytes, price);
+}
+
 INSTANTIATE_TEST_SUITE_P(Rivals, OwnJoin, testing::Bool());
 
 // Rules 1 and 2 are counters. Every policy has them with no action, and each edit sets both to the next

@@ -45,7 +45,7 @@ void ChangeEncoder::forget_blocks_before_load(const HostFigures& figures) {
   const std::uint64_t last_switch = figures.shared.last_switch.load(std::memory_order_relaxed);
   if (known_since_.load(std::memory_order_relaxed) == last_switch) return;
   largest_known_ = 0;
-  has_unheard_join_ = false;
+  unheard_joins_.clear();
   known_since_ = last_switch;
 }
 
@@ -54,9 +54,9 @@ void ChangeEncoder::remember_block(std::uint32_t bytes) {
   host::raise(largest_known_, bytes);
 }
 
-void ChangeEncoder::remember_join() {
+void ChangeEncoder::remember_join(std::uint32_t number, const DetailParts& parts) {
   forget_blocks_before_load(last_host());
-  has_unheard_join_ = true;
+  unheard_joins_.add(number, parts);
 }
 
 std::uint32_t ChangeEncoder::largest_block(const HostFigures& figures, std::span<const RuleEdit> sending) {
@@ -66,7 +66,7 @@ std::uint32_t ChangeEncoder::largest_block(const HostFigures& figures, std::span
   const auto largest = static_cast<std::uint32_t>(
       std::max<std::uint64_t>({sent, largest_given(sending), largest_known_,
                                figures.shared.largest_staged_block, figures.shared.largest_block}));
-  return may_join || has_unheard_join_ ? grown(largest) : largest;
+  return may_join || unheard_joins_.any() ? grown(largest) : largest;
 }
 
 std::optional<ChangePrice> ChangeEncoder::exact_price(const Table& table,
@@ -75,11 +75,16 @@ std::optional<ChangePrice> ChangeEncoder::exact_price(const Table& table,
   std::vector<const Rule*> found;
   return price_each(edits, [&](std::uint32_t number) {
     std::uint32_t block = on_their_way.largest(number);  // first, as they leave it for the table
-    const bool may_join = on_their_way.may_join(number) || has_unheard_join_;
+    DetailParts parts = on_their_way.parts(number);
+    parts.raise(unheard_joins_.parts(number));
+    const bool may_join = parts.terms != 0;
     const Guard guard(processor);
     table.find_numbered(number, found);
-    for (const Rule* rule : found) block = std::max(block, table.bytes_of(*rule));
-    return may_join ? grown(block) : block;
+    for (const Rule* rule : found) {
+      block = std::max(block, table.bytes_of(*rule));
+      parts.raise(DetailParts::of(details_of(*rule)));
+    }
+    return may_join ? std::max(block, parts.joined_block()) : block;
   });
 } catch (const std::exception&) {
   return std::nullopt;

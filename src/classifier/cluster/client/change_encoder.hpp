@@ -44,7 +44,7 @@ class ChangeEncoder {
   // Notes a block that the table may have. The next load does away with it.
   void remember_block(std::uint32_t bytes);
   // The same for a join (see may_join()) whose verdict the client does not hear.
-  void remember_join();
+  void remember_join(std::uint32_t number, const DetailParts& parts);
 
   BlocksOnTheirWay on_their_way;
 
@@ -69,7 +69,7 @@ class ChangeEncoder {
   std::atomic<cluster::Incarnation> incarnation_{};  // for which `current_` was last looked up
 
   std::atomic<std::uint64_t> largest_known_ = 0;
-  std::atomic<bool> has_unheard_join_ = false;
+  UnheardJoins unheard_joins_;
   std::atomic<std::uint64_t> known_since_ = 0;
 };
 

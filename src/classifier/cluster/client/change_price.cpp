@@ -1,7 +1,6 @@
 #include "classifier/cluster/client/change_price.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/block_sizes.hpp"
@@ -46,6 +45,16 @@ bool may_join(const RuleEdit& edit) {
 
 std::uint32_t grown(std::uint32_t block) { return rounded(block + kMaxCommentBytes + 1); }
 
+DetailParts DetailParts::of(const PackedDetails* details) {
+  if (details == nullptr) return {};
+  return {details->size() - details->comment_bytes, details->comment_bytes};
+}
+
+void DetailParts::raise(const DetailParts& other) {
+  terms = std::max(terms, other.terms);
+  comment = std::max(comment, other.comment);
+}
+
 std::uint32_t largest_given(std::span<const RuleEdit> edits) {
   std::uint32_t largest = kMinRuleBytes;
   for (const RuleEdit& edit : edits) {
@@ -87,16 +96,18 @@ BlocksOnTheirWay::Blocks BlocksOnTheirWay::add(std::span<const RuleEdit> edits) 
   Blocks added;
   for (const RuleEdit& edit : edits) {
     if (new_block(edit) > kMinRuleBytes && is_valid(edit))
-      added.push_back({edit.number, new_block(edit), classifier::may_join(edit)});
+      added.push_back(
+          {edit.number, new_block(edit), DetailParts::of(edit.details.get()), classifier::may_join(edit)});
   }
   if (added.empty()) return added;
   const std::lock_guard lock(mutex_);
   for (const Block& block : added) {
     blocks_.emplace(block.number, block.bytes);
     sizes_.insert(block.bytes);
-    if (block.may_join) joining_.insert(block.number);
+    if (block.parts.terms != 0) terms_.emplace(block.number, block.parts.terms);
+    if (block.parts.comment != 0) comments_.emplace(block.number, block.parts.comment);
+    if (block.may_join) ++joins_;
   }
-  joins_ = joining_.size();
   largest_ = *sizes_.rbegin();
   return added;
 }
@@ -107,21 +118,46 @@ void BlocksOnTheirWay::remove(const Blocks& added) {
   for (const Block& block : added) {
     blocks_.erase(blocks_.find({block.number, block.bytes}));
     sizes_.erase(sizes_.find(block.bytes));
-    if (block.may_join) joining_.erase(joining_.find(block.number));
+    if (block.parts.terms != 0) terms_.erase(terms_.find({block.number, block.parts.terms}));
+    if (block.parts.comment != 0) comments_.erase(comments_.find({block.number, block.parts.comment}));
+    if (block.may_join) --joins_;
   }
-  joins_ = joining_.size();
   largest_ = sizes_.empty() ? 0 : *sizes_.rbegin();
+}
+
+std::uint32_t BlocksOnTheirWay::largest_in(const BytesByNumber& all, std::uint32_t number) {
+  const auto after = all.upper_bound({number, UINT32_MAX});
+  return after != all.begin() && std::prev(after)->first == number ? std::prev(after)->second : 0;
 }
 
 std::uint32_t BlocksOnTheirWay::largest(std::uint32_t number) const {
   const std::lock_guard lock(mutex_);
-  const auto after = blocks_.upper_bound({number, UINT32_MAX});
-  return after != blocks_.begin() && std::prev(after)->first == number ? std::prev(after)->second : 0;
+  return largest_in(blocks_, number);
 }
 
-bool BlocksOnTheirWay::may_join(std::uint32_t number) const {
+DetailParts BlocksOnTheirWay::parts(std::uint32_t number) const {
   const std::lock_guard lock(mutex_);
-  return joining_.contains(number);
+  return {largest_in(terms_, number), largest_in(comments_, number)};
+}
+
+void UnheardJoins::add(std::uint32_t number, const DetailParts& parts) {
+  const std::lock_guard lock(mutex_);
+  const bool has_place = by_number_.size() < kMostNumbers || by_number_.contains(number);
+  (has_place ? by_number_[number] : of_the_rest_).raise(parts);
+  any_ = true;
+}
+
+void UnheardJoins::clear() {
+  const std::lock_guard lock(mutex_);
+  by_number_.clear();
+  of_the_rest_ = {};
+  any_ = false;
+}
+
+DetailParts UnheardJoins::parts(std::uint32_t number) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_number_.find(number);
+  return found != by_number_.end() ? found->second : of_the_rest_;
 }
 
 }  // namespace gracetree::classifier

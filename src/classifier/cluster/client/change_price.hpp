@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -28,6 +29,16 @@ std::uint32_t largest_given(std::span<const RuleEdit> edits);
 bool may_join(const RuleEdit& edit);
 std::uint32_t grown(std::uint32_t block);
 
+// The longest of the two parts of a rule's details, which replacements give separately.
+struct DetailParts {
+  std::uint32_t terms = 0;  // all but the comment
+  std::uint32_t comment = 0;
+
+  static DetailParts of(const PackedDetails* details);
+  void raise(const DetailParts& other);
+  std::uint32_t joined_block() const { return kMinRuleBytes + terms + comment; }
+};
+
 // Takes each rule to have a block of `largest`, which is at least largest_given().
 ChangePrice price_alike(std::span<const RuleEdit> edits, std::uint32_t largest);
 
@@ -41,6 +52,7 @@ class BlocksOnTheirWay {
   struct Block {
     std::uint32_t number = 0;
     std::uint32_t bytes = 0;  // by the edit alone
+    DetailParts parts;
     bool may_join = false;
   };
   using Blocks = std::vector<Block>;
@@ -50,15 +62,34 @@ class BlocksOnTheirWay {
   std::uint32_t largest() const { return largest_; }
   std::uint32_t largest(std::uint32_t number) const;
   bool may_join() const { return joins_ != 0; }
-  bool may_join(std::uint32_t number) const;
+  DetailParts parts(std::uint32_t number) const;
 
  private:
+  using BytesByNumber = std::multiset<std::pair<std::uint32_t, std::uint32_t>>;
+  static std::uint32_t largest_in(const BytesByNumber& all, std::uint32_t number);
+
   mutable std::mutex mutex_;
-  std::multiset<std::pair<std::uint32_t, std::uint32_t>> blocks_;  // numbers and bytes
-  std::multiset<std::uint32_t> joining_;                           // numbers
+  BytesByNumber blocks_, terms_, comments_;
   std::multiset<std::uint32_t> sizes_;
   std::atomic<std::uint32_t> largest_ = 0;
   std::atomic<std::size_t> joins_ = 0;
+};
+
+// What a client's replacements may have given to rules, where it has not heard their verdicts.
+class UnheardJoins {
+ public:
+  void add(std::uint32_t number, const DetailParts& parts);
+  void clear();
+  bool any() const { return any_; }
+  DetailParts parts(std::uint32_t number) const;
+
+ private:
+  static constexpr std::size_t kMostNumbers = 1 << 18;
+
+  mutable std::mutex mutex_;
+  std::map<std::uint32_t, DetailParts> by_number_;
+  DetailParts of_the_rest_;  // once kMostNumbers are noted
+  std::atomic<bool> any_ = false;
 };
 
 }  // namespace gracetree::classifier

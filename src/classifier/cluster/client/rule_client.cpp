@@ -271,7 +271,8 @@ class RuleClient::Impl {
     if (change.rejection == Rejection::kMalformed) change.edit = invalid_edit;
     for (const BlocksOnTheirWay::Block& block : blocks) {
       if (change.effect != Effect::kRefused) encoder.remember_block(block.bytes);
-      if (change.effect == Effect::kUnknown && block.may_join) encoder.remember_join();
+      if (change.effect == Effect::kUnknown && block.may_join)
+        encoder.remember_join(block.number, block.parts);
     }
     encoder.on_their_way.remove(blocks);
     explain_missing_table(change);
@@ -337,7 +338,9 @@ RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
   impl_->encoder.remember_block(largest_given(edits));
   Encoded change = impl_->encoder.encode(edits, {.if_revision = if_revision});
-  if (std::ranges::any_of(edits, may_join)) impl_->encoder.remember_join();
+  for (const RuleEdit& edit : edits) {
+    if (may_join(edit)) impl_->encoder.remember_join(edit.number, DetailParts::of(edit.details.get()));
+  }
   return change;
 }
 
