@@ -238,6 +238,7 @@ void Transport::connect_by_name(MemberId to) {
     failure = known.failure;
     for (const auto& address : known.addresses)
       link.endpoints.emplace(link.endpoints.begin(), address, home.port);
+    link.heard_endpoints = to < coordinators_ && &home != &homes.front() ? known.addresses.size() : 0;
   }
   if (!link.endpoints.empty()) return connect(to);
   if (is_pending) {
@@ -326,6 +327,7 @@ void Transport::adopt(Connection::Socket socket, std::optional<MemberId> dialled
                                                .source = source,
                                                .socket = descriptor};
   if (dialled) {
+    peer.dialled_by_hearsay = links_[*dialled].endpoints.size() <= links_[*dialled].heard_endpoints;
     slowness_.note_round_trip(*dialled, round_trip);
     peer.spared_until = peer.opened + std::max<Clock::duration>(slowness_.handshake_allowance(*dialled),
                                                                 links_[*dialled].handshake_time);
@@ -496,7 +498,7 @@ void Transport::check_home(Peer& peer, const Member& claimed) {
   const auto home = home_of(claimed);
   const auto listed = home_of(directory_.find(from).value_or(claimed));
   auto& link = links_[from];
-  if (peer.member) link.listed_home = home;
+  if (peer.member && !peer.dialled_by_hearsay) link.listed_home = home;
   peer.elsewhere = home != link.listed_home.value_or(listed);
   if (!peer.elsewhere) {
     for (const auto& other : std::vector(link.connections)) {
@@ -516,6 +518,7 @@ void Transport::check_home(Peer& peer, const Member& claimed) {
     throw Malformed(
         fmt::format("it calls itself {}, at {:?}, but that member answers at {}", peer.name, home, listed));
   }
+  if (peer.dialled_by_hearsay) return;  // The listed address was tried first.
   if (now - link.asked_home > kRivalMemory) {
     link.asked_home = now;
     dial(from, 0ms);

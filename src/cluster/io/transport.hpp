@@ -103,6 +103,8 @@ class Transport {
     Clock::time_point overdue_since{};
     /// What the member's name resolved to, less those that have failed since. The last is dialled.
     std::vector<asio::ip::tcp::endpoint> endpoints;
+    std::size_t heard_endpoints =
+        0;  ///< So many at the front are only where a coordinator was last heard of.
     Clock::time_point dialled{};
     Clock::duration handshake_time{};        ///< reset() spares the next handshake for this long.
     bool used = false;                       // Since the last check for idle links.
@@ -118,6 +120,7 @@ class Transport {
     bool greeted = false;
     std::optional<MemberId> revoked;  // It has greeted as this host, and gets no link.
     bool elsewhere = false;           // It is not the machine at the listed address.
+    bool dialled_by_hearsay = false;  // So its answer shows nothing about the listed address.
     Clock::time_point opened;
     std::uint64_t trust_changes = 0;  // TlsSource::changes() as it was opened.
     std::optional<asio::ip::address> source;
