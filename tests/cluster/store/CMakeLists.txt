@@ -24,7 +24,12 @@ add_test(NAME EtcdRestart.ADiskThatHoldsItsOwnRemoval COMMAND restart-sim 105988
 set_tests_properties(EtcdRestart.Simulated EtcdRestart.ADiskThatHoldsItsOwnRemoval PROPERTIES LABELS unit)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${decisions})
+# A fifth argument is the first seed.
 function(plant_restart_bug name original altered violation)
+  set(first_seed 1)
+  if(ARGN)
+    set(first_seed ${ARGN})
+  endif()
   file(READ ${decisions} sound)
   string(REPLACE "${original}" "${altered}" text "${sound}")
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
@@ -34,7 +39,7 @@ function(plant_restart_bug name original altered violation)
   target_link_libraries(planted_restart_${name} PRIVATE restart_sim_main)
   set_target_properties(planted_restart_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
-  add_test(NAME EtcdRestartPlantedBug.${name} COMMAND planted_restart_${name} 1 1000)
+  add_test(NAME EtcdRestartPlantedBug.${name} COMMAND planted_restart_${name} ${first_seed} 1000)
   set_tests_properties(EtcdRestartPlantedBug.${name} PROPERTIES LABELS release-only
                        PASS_REGULAR_EXPRESSION "violation: (${violation})")
 endfunction()
@@ -55,8 +60,7 @@ plant_restart_bug(serves_alone " && voters_.any();" " && (voters_.any() || rando
                   "a write was acknowledged from one disk")
 plant_restart_bug(never_vouches "answer.vouches = kept.vouches;" "" "stuck with two whole disks")
 plant_restart_bug(never_makes_way "has_left || makes_way;" "has_left;" "stuck behind a learner")
-plant_restart_bug(turns_stay_short "turns_ended_ += makes_way ? 1 : 0;" ""
-                  "stuck with slow learners|stuck on slow links")
+plant_restart_bug(turns_stay_short "turns_ended_ += makes_way ? 1 : 0;" "" "stuck with slow learners" 2)
 set(slow "stuck on slow links")
 plant_restart_bug(patience_stays_short "joins_timed_out_ += seen.running ? 1 : 0;" "" ${slow})
 plant_restart_bug(overlooks_the_copy "advanced_at_ = quorum_seen_ = seen.now;" "{}" ${slow})
