@@ -79,6 +79,25 @@ The cause is not known. `rcu_retire` was slower by about a third, and remote loo
 | | A load of 3 million rules, s | 1.82, 1.62, 1.78 | 2.04, 1.82, 1.78 |
 | | A restart with those, s | 1.21, 0.96, 0.95 | 0.96, 1.28, 0.94 |
 
+A fifth series timed 839ef197. The waits were 10.5, 3.6 and 8.9 s, and 37.3, 9.3 and 13.7 s. The durable job was slower in every pair, and these runs do not tell how much of that the waits explain.
+Its reads were about an eighth fewer, and a round trip took a fifth to two fifths longer. This series has no figures for DPDK's calls.
+
+| Path | Figure | 0.6.0 | 839ef197 |
+|---|---|---|---|
+| Durable job | p50 until in force, ms | 2.6, 2.4, 2.3 | 8.9, 4.3, 4.6 |
+| | p99 | 7.9, 8.2, 6.8 | 82.8, 14.2, 41.4 |
+| | M reads/s | 229, 247, 240 | 209, 219, 199 |
+| fw1_10k | M lookups/s | 37.3, 38.8, 21.5 | 39.0, 39.5, 38.6 |
+| | The same, beside edits | 24.4, 34.2, 30.3 | 20.4, 37.3, 36.3 |
+| `rcu_retire` | ns | 186, 178, 224 | 179, 197, 215 |
+| qsbr | A deferred free, ns | 163, 151, 209 | 115, 124, 139 |
+| | Offline and online, ns | 33.3, 33.3, 33.1 | 35.5, 37.1, 35.5 |
+| Local | A million edits, s | 0.94, 0.85, 1.13 | 1.23, 1.02, 1.16 |
+| | A round trip, ms | 0.67, 0.60, 0.74 | 0.81, 0.83, 0.90 |
+| Remote | A round trip, ms | 1.08, 1.01, 1.15 | 1.30, 1.33, 1.51 |
+| | A million lookups, s | 1.50, 1.00, 1.49 | 1.66, 1.32, 1.59 |
+| Three coordinators | A flood, M changes/s | 1.20, 1.37, 1.07 | 1.12, 1.22, 1.08 |
+
 ## Availability
 
 - **A crashed host's reboot holds every free until a fence,** unless `machines_are_never_cloned` is set. The promise of 2 s gives way there to the first promise.
@@ -102,3 +121,8 @@ The cause is not known. `rcu_retire` was slower by about a third, and remote loo
 - A destructor that spins for closures while it counts gets them after up to 90 s.
 - A client that has just flooded is refused while its host's replica is over 0.5 s late.
 - DPDK's reader calls compare a thread's number. In one run on a busy machine, a quiescent state went from 1.07 to 1.21 ns. This was not timed in turn with 0.6.0.
+- Checks of a DPDK variable that has had an id registered while online read every id's record.
+- `down`, `host remove` and `segments --remove` take 2 s longer if a domain stays in use.
+- After all three coordinators restart, healthy joins that need over 5 s waste their first tries. Turns double, so after five minutes of hung joins a healthy coordinator waited 121 s, where it had waited 61.
+- A live loader is refused if two coordinators have its file and no report of its host gets through for 14 s.
+- A remote watch that is too old ends only at its timeout if a listed server is away.

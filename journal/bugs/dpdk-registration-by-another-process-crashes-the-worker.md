@@ -13,4 +13,4 @@ tokens wait for the record of an id that was registered while online. A writer t
 `Dpdk.ATokenWaitsForAnIdExactlyIfItIsRegisteredAndOnline` tries every order of six calls.
 
 **Cost.** Once an id has been registered while online, each check of that variable that the tree allows also reads every id's record, as DPDK's does.
-Until its next call, such an id is named only by a process that checks a token, and without its thread. As before, if another process registered it and its own dies meanwhile, it holds tokens until it is used or unregistered.
+Until its next call, such an id is named only by a process that checks a token, and without its thread. If another process registered it and its own dies meanwhile, it holds tokens until it is used or unregistered.
