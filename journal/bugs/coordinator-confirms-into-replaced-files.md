@@ -17,3 +17,6 @@ of its supervisor, and the member then rejoins as from an old disk.
 then report `log-lost`. A copy that overwrites a file in place counts as damage, which is seen at the next start.
 
 **Cost.** Two calls of `stat` for each commit of a lone coordinator. One whose folder is deleted or moved now refuses writers.
+
+**The case failed once in CI.** Its lone coordinator wrote a record between the two tars, so the backup was older, and `log-lost` was rightly reported.
+A gap of 0.3 s forced that in 13 of 16 runs. The case now pauses that coordinator for both tars. It then passed 24 of 24 with the gap, and 0.6.0 still loses the rule.
