@@ -118,15 +118,25 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
   return best;
 }
 
+// A name that is damaged hides its checkpoint, of which this member or a host may have a sound copy. Later
+// ones may have displaced it from every shelf, though, so each of those gets its turn too.
+std::optional<CheckpointFile> Checkpoints::next_to_mend(protocol::Position at_least) {
+  const auto shelved = files_.shelf.held();
+  const std::lock_guard lock(logged_mutex_);
+  if (!logged_ || logged_->point.position < at_least) return std::nullopt;
+  std::vector<CheckpointFile> candidates{*logged_};
+  for (const auto& held : shelved) {
+    if (held.checkpoint.point.position > logged_->point.position) candidates.push_back(held.checkpoint);
+  }
+  return candidates[tries_to_mend_++ % candidates.size()];
+}
+
 CheckpointFile Checkpoints::find(protocol::Position at_least) {
   // What could not be read before may be readable now, and is then among the offers.
   if (context_.is_coordinator()) newest_whole();
   auto offer = best_offer(at_least);
-  // A name that is damaged hides its checkpoint, of which this member or a host may have a sound copy.
-  if (const std::lock_guard lock(logged_mutex_);
-      !offer && context_.is_coordinator() && logged_ && logged_->point.position >= at_least) {
-    offer.emplace(CheckpointOffer{*logged_}, context_.self);
-  }
+  if (const auto next = !offer && context_.is_coordinator() ? next_to_mend(at_least) : std::nullopt)
+    offer.emplace(CheckpointOffer{*next}, context_.self);
   if (!offer)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
   const CheckpointFile checkpoint = offer->first.checkpoint;

@@ -35,6 +35,7 @@ class Checkpoints {
 
  private:
   std::optional<std::pair<CheckpointOffer, MemberIndex>> best_offer(protocol::Position at_least);
+  std::optional<CheckpointFile> next_to_mend(protocol::Position at_least);
 
   Context& context_;
   MemberFiles& files_;
@@ -43,6 +44,7 @@ class Checkpoints {
   Pin fetching_;  // So that what has arrived outlasts a failed attempt.
   std::mutex logged_mutex_;
   std::optional<CheckpointFile> logged_;
+  std::size_t tries_to_mend_ = 0;  // Under the same mutex.
 };
 
 /// Waits for a flushed copy of a checkpoint, and of each rollback image if `needs_image` says so of that
