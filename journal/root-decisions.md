@@ -10,7 +10,7 @@ with `maybe_ran` false. Nothing that survives such a restore knows that it happe
 | Hosts' folders remember the highest ticket | A flush before handlers, and a wiped or late host knows nothing |
 | A ticket is the position plus a random number for each root | Programs match tickets to receipts. They would pass their tests, and break at the first takeover |
 | Each root skips a random distance | Two forks overlap with a chance of their length over the range, and the range must be small enough not to overflow |
-| **Each root skips to the wall clock, before its first handler** | Chosen. A clock that is behind falls back on the random distance. Clusters without handlers keep small positions |
+| **Each root skips to the wall clock, before its first handler** | Chosen. A clock that is behind falls back on the random distance. Clusters without handlers keep small positions. [Opaque tickets](bugs/position-handler-ticket-repeats.md) replaced it in 0.8.0 |
 
 Gaps do not tell a client whether its receipt is from a lost stretch. For that each root logs a random name, and the
 ledger keeps the last 256 with their ends.

@@ -20,17 +20,23 @@ enum class Incarnation : std::uint64_t {};
 /// Names a cluster-wide handler. Zero is no handler.
 enum class HandlerKind : std::uint32_t {};
 
-/// Names one record's handler for good. A destination stores the whole of it, or to_string(ticket): the
-/// position alone can come again if every member's disk and the clock are put back together.
-struct HandlerTicket {
-  Position position{};  ///< The record's, as in its Receipt.
-  /// A hash of the log through that record, which holds a random number from each root. Zero for a record
-  /// that release 0.5.0 or an earlier one logged.
-  std::uint64_t history = 0;
+/// Names one record's handler for good. A destination stores to_string(ticket) to recognise a repeat.
+///
+/// Tickets have no order and are not positions, because a log that is restored from an older copy uses its
+/// positions again.
+class HandlerTicket {
+ public:
+  HandlerTicket() = default;
+  /// For the agent and for tests. `history` is a hash of the log through the record, which covers a random
+  /// number from each root. It is zero for a record that release 0.5.0 or an earlier one logged.
+  HandlerTicket(Position position, std::uint64_t history) : position_(position), history_(history) {}
 
-  /// For a handler that needs only the order.
-  operator Position() const { return position; }  // NOLINT(google-explicit-constructor)
-  friend auto operator<=>(const HandlerTicket&, const HandlerTicket&) = default;
+  friend bool operator==(const HandlerTicket&, const HandlerTicket&) = default;
+  friend std::string to_string(const HandlerTicket& ticket);
+
+ private:
+  Position position_{};
+  std::uint64_t history_ = 0;
 };
 
 /// "POSITION-HISTORY", in decimal and hexadecimal, or "POSITION" if the history is zero.
@@ -150,7 +156,7 @@ struct HandlerBacklog {
   HandlerKind kind{};
   std::string host;  ///< Empty if no member runs the kind.
   std::uint64_t count = 0;
-  Position oldest{}, newest{};  ///< Tickets.
+  Position oldest{}, newest{};  ///< Of their records.
 };
 
 /// Sums over the hosts that answered.

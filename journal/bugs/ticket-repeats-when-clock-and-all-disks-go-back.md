@@ -21,7 +21,7 @@ whatever ticket it could choose then, it can choose now. Only chance can keep th
 So a `HandlerTicket` is now the position and the hash of the record's batch. That hash covers each root's random history, and the
 record too, so it differs even if the root's memory was put back with the disks. The ledger keeps it with each pending handler: it
 remembers only 256 histories, and a handler can wait for longer. A record from before the upgrade has no hash, and its ticket prints as
-its position, so a destination that saw it then still knows it. A handler that takes a `Position` keeps working, with the old limit.
+its position, so a destination that saw it then still knows it. The conversion to a `Position` was [removed later](position-handler-ticket-repeats.md).
 
 **Test** `tests/cases/members/ticket-repeats-when-clock-and-all-disks-go-back`. It holds the clock still, so as to meet the same
 reading every time.

@@ -10,7 +10,9 @@ one, with `maybe_ran` false.
 **Fix** Every host and keeper tells the root where its replica or cache ends. The root keeps the furthest such position
 in the store's head, and skips past it before its next handler.
 
-**Test** `ProtocolRoot.ARootWhoseClockIsBehindSkipsTheTicketsThatAHostsCacheShows`.
+[Opaque tickets](position-handler-ticket-repeats.md) have since replaced that fix.
+
+**Test** `ProtocolTickets.AreNotUsedAgainAfterTheStoreIsPutBack`.
 
 **On the way** If every machine's disk and the clock all go back together, nothing is left that knows of the lost log,
 so no fix can be certain there. A random start would make a repeat unlikely, but would give up the certainty that a

@@ -183,13 +183,14 @@ class Replica final : public cluster::Replica, Member {
 
 cluster::AgentOptions agent_options(const Member& member) {
   cluster::AgentOptions options;
-  options.handlers[kHandler] = [&member](cluster::Position ticket, std::string_view payload, bool maybe_ran) {
+  options.handlers[kHandler] = [&member](cluster::HandlerTicket ticket, std::string_view payload,
+                                         bool maybe_ran) {
+    const Word position = std::stoull(to_string(ticket));  // The judge matches it to a receipt.
     const Word runs = member.client.planted("repeated-handler") ? 2 : 1;
     for (Word run = 0; run < runs; ++run)
-      member.record.note(
-          "handler", 0,
-          {word(ticket), id_in(payload), maybe_ran && !member.client.planted("unflagged-rerun")});
-    if (member.client.number("lag_ms") != 0 && word(ticket) % 4 == 0) sleep_us(30'000);  // room for a kill
+      member.record.note("handler", 0,
+                         {position, id_in(payload), maybe_ran && !member.client.planted("unflagged-rerun")});
+    if (member.client.number("lag_ms") != 0 && position % 4 == 0) sleep_us(30'000);  // room for a kill
   };
   options.events.joined = [&member](cluster::Incarnation incarnation) {
     member.record.note("joined", member.table.birth, {word(incarnation)});

@@ -57,17 +57,17 @@ int main(int, char** words) try {
   auto domain = gracetree::Domain::open(config.members[member].domain);
   Version version(domain, name);
   const int calls = open("calls", O_WRONLY | O_CREAT | O_APPEND, 0600);
-  const auto note = [&](const char* what, cluster::Position ticket) {
-    dprintf(calls, "%s %lu %s\n", what, static_cast<unsigned long>(ticket), name.c_str());
+  const auto note = [&](const char* what, cluster::HandlerTicket ticket) {
+    dprintf(calls, "%s %lu %s\n", what, std::stoul(to_string(ticket)), name.c_str());
   };
   cluster::AgentOptions options;
-  options.handlers[cluster::HandlerKind{1}] = [&](cluster::Position ticket, std::string_view) {
+  options.handlers[cluster::HandlerKind{1}] = [&](cluster::HandlerTicket ticket, std::string_view) {
     note("begin", ticket);
     std::this_thread::sleep_for(20ms);
     if (access("broken", F_OK) == 0) throw std::runtime_error("the destination refuses");
     note("end", ticket);
   };
-  options.handlers[cluster::HandlerKind{2}] = [&](cluster::Position ticket, std::string_view) {
+  options.handlers[cluster::HandlerKind{2}] = [&](cluster::HandlerTicket ticket, std::string_view) {
     note("begin", ticket);
     while (access("slow", F_OK) == 0) std::this_thread::sleep_for(10ms);
     gracetree::Processor self(domain, "handler");

@@ -131,7 +131,7 @@ int main(int count, char** words) try {
           std::ofstream("tickets", std::ios::app) << to_string(ticket) << '\n';
         if (kind == 1 && access("broken", F_OK) == 0)
           usleep(20000), throw std::runtime_error("the destination refuses");
-        dprintf(calls, "%u %lu %s\n", kind, static_cast<unsigned long>(ticket.position), name.c_str());
+        dprintf(calls, "%u %lu %s\n", kind, std::stoul(to_string(ticket)), name.c_str());
         while (access("linger", F_OK) == 0) usleep(10000);
       };
     }

@@ -30,6 +30,6 @@ int main(int count, char** words) {
   }
   const auto replica = classifier::make_replica(domain);
   cluster::AgentOptions options;
-  if (count > 3) options.handlers[cluster::HandlerKind{1}] = [](cluster::Position, std::string_view) {};
+  if (count > 3) options.handlers[cluster::HandlerKind{1}] = [](cluster::HandlerTicket, std::string_view) {};
   cluster::Agent(config, member, domain, *replica, options).run();
 }

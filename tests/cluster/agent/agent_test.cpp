@@ -32,7 +32,7 @@ TEST(Cluster, AStalledReaderHoldsEveryHostsFreesAndIsNamedAtTheRoot) {
   Rig rig(5);
   rig.config.retired_limit_bytes = 1000;
   std::atomic<int> handled{0};
-  rig.handlers[HandlerKind{1}] = [&](Position, std::string_view) { ++handled; };
+  rig.handlers[HandlerKind{1}] = [&](HandlerTicket, std::string_view) { ++handled; };
   rig.start_all();
   Client client(rig.config, rig.host(0));
   std::optional<StalledReader> reader(std::in_place, *rig[rig.host(4)].domain, "cpu \"17\"");
@@ -67,10 +67,10 @@ TEST(Cluster, AHandlerRunsOnOneHostAndIsTriedAgainIfItThrows) {
   std::mutex mutex;
   std::multimap<Position, std::string> ran;
   std::atomic<bool> fail{true};
-  rig.handlers[HandlerKind{7}] = [&](Position ticket, std::string_view payload) {
+  rig.handlers[HandlerKind{7}] = [&](HandlerTicket ticket, std::string_view payload) {
     if (fail.exchange(false)) throw Error("not now");
     const std::lock_guard lock(mutex);
-    ran.emplace(ticket, payload);
+    ran.emplace(Position{std::stoull(to_string(ticket))}, payload);
   };
   rig.start_all();
   Client client(rig.config, rig.host(1));
@@ -93,7 +93,7 @@ TEST(Cluster, AHandlerIsToldWhenItMayHaveRunBefore) {
   std::mutex mutex;
   std::map<std::string, std::vector<bool>> calls;
   std::atomic<bool> failing{true};
-  rig.handlers[HandlerKind{7}] = [&](Position, std::string_view payload, bool maybe_ran) {
+  rig.handlers[HandlerKind{7}] = [&](HandlerTicket, std::string_view payload, bool maybe_ran) {
     const std::lock_guard lock(mutex);
     calls[std::string(payload)].push_back(maybe_ran);
     if (payload == "throws" ? !maybe_ran : payload == "inherited" && failing) throw Error("not now");
@@ -178,8 +178,8 @@ TEST(Cluster, StuckHandlersAreNamedAndDelayNoOther) {
   Rig rig(1, 1);
   std::atomic<bool> released{false};
   std::atomic<int> attempts{0};
-  rig.handlers[HandlerKind{1}] = [&](Position, std::string_view) { released.wait(false); };
-  rig.handlers[HandlerKind{2}] = [&](Position, std::string_view) {
+  rig.handlers[HandlerKind{1}] = [&](HandlerTicket, std::string_view) { released.wait(false); };
+  rig.handlers[HandlerKind{2}] = [&](HandlerTicket, std::string_view) {
     if (++attempts == 1) throw 1;
   };
   rig.start_all();

@@ -13,7 +13,7 @@ constexpr HandlerKind kKind{7};
 class Calls {
  public:
   Handler handler() {
-    return [this](Position, std::string_view payload) {
+    return [this](HandlerTicket, std::string_view payload) {
       const std::lock_guard lock(mutex_);
       payloads_.emplace_back(payload);
     };
@@ -78,7 +78,7 @@ TEST(Handlers, AnHeirThatRestoredACheckpointKnowsWhichRecordsWereRejected) {
 
 TEST(Handlers, OneThatKeepsThrowingIsNamedLetsItsHostLeaveAndCanBeDropped) {
   Rig rig(2, 3);
-  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("no such file"); };
+  rig.handlers[kKind] = [](HandlerTicket, std::string_view) { throw Error("no such file"); };
   rig.start_all();
   Client leaver(rig.config, rig.host(1));
   const auto ticket = leaver.submit({.handler = kKind}).position;
@@ -138,7 +138,7 @@ using HandlersCommands = Commands;
 
 TEST_F(HandlersCommands, ListAndDropWhatWaits) {
   Rig rig(1, 1);
-  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };
+  rig.handlers[kKind] = [](HandlerTicket, std::string_view) { throw Error("not yet"); };
   rig.start_all();
   const std::string file = rig.folder.path() / "cluster.toml";
   rig.config.save(file);
@@ -175,7 +175,7 @@ TEST_F(HandlersOfProcesses, AKindThatNoMemberRunsIsRefusedWhenItIsResent) {
 
 TEST(Handlers, AKindThatNoMemberRunsIsRefusedOrElseNamed) {
   Rig rig(1, 1);
-  rig.handlers[kKind] = [](Position, std::string_view) { throw Error("not yet"); };
+  rig.handlers[kKind] = [](HandlerTicket, std::string_view) { throw Error("not yet"); };
   rig.start_all();
   Client client(rig.config, rig.host(0));
   EXPECT_EQ(client.submit({.handler = HandlerKind{99}}).outcome, Outcome::kNoHandler);

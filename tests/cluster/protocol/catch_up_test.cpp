@@ -287,7 +287,7 @@ void fork_a_replica(Duration away) {
 
 TEST(ProtocolScenario, AHostThatLeftInALongerHistoryRestoresNoCheckpointBehindItsGate) {
   sim::Setup setup = with_small_log();
-  setup.handler_share = 0;  // A handler's ticket would take the log far ahead.
+  setup.handler_share = 0;
   World world(setup);
   world.start();
   Machine& host = world.host(6);

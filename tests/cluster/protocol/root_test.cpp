@@ -18,22 +18,24 @@ TEST_P(ProtocolTickets, AreNotUsedAgainAfterTheStoreIsPutBack) {
   const auto ticket = [this] {
     submit(1, {.handler_kind = 7});
     run_for(100ms);
-    return ledger.last_record();
+    return std::pair(ledger.last_record(), ledger.handlers().at(ledger.last_record()).history);
   };
   start();
   join(1);
-  const Position pending = ticket();
+  const Position pending = ticket().first;
   EXPECT_FALSE(ledger.handlers().at(pending).maybe_ran);
   const std::pair backup(content, ledger);
-  std::set<Position> tickets;
+  const Time copied_at = now;
+  std::set<std::pair<Position, std::uint64_t>> tickets;
   for (int restore = 0; restore < 3; ++restore) {
     for (int i = 0; i < 40; ++i) EXPECT_TRUE(tickets.insert(ticket()).second);
     const std::pair lost(ledger.history(), ledger.last_record());
     std::tie(content, ledger) = backup;
+    clock_at_start = std::chrono::seconds(GetParam()) - (now - copied_at);
     start();
-    const Position fresh = ticket();
+    const auto fresh = ticket();
     EXPECT_TRUE(tickets.insert(fresh).second);
-    EXPECT_FALSE(ledger.handlers().at(fresh).maybe_ran);
+    EXPECT_FALSE(ledger.handlers().at(fresh.first).maybe_ran);
     EXPECT_TRUE(ledger.handlers().at(pending).maybe_ran) << "it may have run in the part that was lost";
     EXPECT_FALSE(ledger.includes(lost.first, lost.second));
   }
@@ -286,31 +288,6 @@ TEST_F(ProtocolRoot, AReplicaThatTheLogKnowsNothingOfIsALostCopyUntilAnotherTake
   answering = {1};
   run_for(1s);
   EXPECT_THAT(status().lost_copies, IsEmpty());
-}
-
-TEST_F(ProtocolRoot, ARootWhoseClockIsBehindSkipsTheTicketsThatAHostsCacheShows) {
-  start();
-  join(1);
-  const Content copy = content;
-  const Ledger ledger_of_copy = ledger;
-  const Time copied_at = now;
-  const auto next_ticket = [&] {
-    submit(1, {.handler_kind = 7});
-    run_for(100ms);
-    return ledger.handlers().rbegin()->first;
-  };
-  run_for(1s);
-  const Position lost = next_ticket();
-  const LogPoint cached = ledger.point();
-
-  content = copy;
-  ledger = ledger_of_copy;
-  clock_at_start -= now - copied_at;
-  start();
-  tell(2, Attach{.link = {1}, .name = "host2", .incarnation = {2}, .have = cached, .cached = true});
-  run_for(200ms);
-  start();
-  EXPECT_GT(next_ticket(), lost);
 }
 
 TEST_F(ProtocolRoot, ALaterRootKnowsWhichHostsTheProgramHasPoweredOff) {

@@ -21,8 +21,9 @@ std::string name_of(std::uint32_t kind) { return fmt::format("handler {}", kind)
 }  // namespace
 
 std::string to_string(const HandlerTicket& ticket) {
-  const auto position = static_cast<std::uint64_t>(ticket.position);
-  return ticket.history == 0 ? fmt::to_string(position) : fmt::format("{}-{:016x}", position, ticket.history);
+  const auto position = static_cast<std::uint64_t>(ticket.position_);
+  if (ticket.history_ == 0) return fmt::to_string(position);
+  return fmt::format("{}-{:016x}", position, ticket.history_);
 }
 
 Handlers::~Handlers() {

@@ -1,14 +1,6 @@
 #include "cluster/protocol/coordinator/loss_watch.hpp"
 
 namespace gracetree::protocol {
-namespace {
-
-/// The lost log may have gone on past the end of the longest copy.
-constexpr std::uint64_t kUnseenPositions = std::uint64_t{1} << 22;
-/// No clock takes a log this far, and a batch can skip twice as many.
-constexpr Position kFurthestPosition{std::uint64_t{1} << 59};
-
-}  // namespace
 
 LossWatch::LossWatch(RootState& root, MemberWatch& members)
     : root_(root), members_(members), losses_(root.store.head().losses) {
@@ -30,11 +22,6 @@ void LossWatch::note_copy(Address from, const LostCopy& copy, Time now) {
   if (known != losses_.copies.end() && known->second == copy) return;
   losses_.copies[from] = copy;
   report(copy);
-}
-
-void LossWatch::note_position(Position position) {
-  if (position <= root_.ledger.point().position || position > kFurthestPosition) return;
-  losses_.used_through = std::max(losses_.used_through, Position{position.value + kUnseenPositions});
 }
 
 const Member* LossWatch::successor(Address address, const LostCopy& copy) const {

@@ -18,8 +18,6 @@ class LossWatch {
 
   /// The machine at `from` has been refused for what its replica has applied.
   void note_copy(Address from, const LostCopy& copy, Time now);
-  /// Some machine's replica or cache ends here, in this log or in another.
-  void note_position(Position position);
   void poll();
 
   [[nodiscard]] bool log_lost() const { return !losses_.copies.empty(); }

@@ -72,7 +72,6 @@ bool Reception::is_confirmed_since_asked(Address from, Time now) {
 std::optional<Refuse> Reception::check_history(Address from, const Attach& attach, Time now) {
   const Ledger& ledger = root_.ledger;
   const LogPoint& have = attach.have;
-  losses_.note_position(have.position);
   // A replica in memory guards itself, below. A cache or an empty host would give way to the new log.
   if ((attach.cached || have.batches == 0) && !attach.may_follow(ledger.lineage())) {
     if (!is_confirmed_since_asked(from, now)) return Refuse{.reason = Reason::kBusy};

@@ -5,13 +5,6 @@
 namespace gracetree::protocol {
 namespace {
 
-/// Tickets follow the wall clock from 2026 on, at more positions a second than any log takes.
-constexpr Duration kTicketClockStart = std::chrono::seconds(1'767'225'600);
-constexpr std::uint64_t kTicketsPerMicrosecond = 4;
-/// A clock that is wrong by more than a century is not followed.
-constexpr Duration kTicketClockSpan = std::chrono::hours(100 * 365 * 24);
-constexpr std::uint64_t kRandomSkip = std::uint64_t{1} << 40;
-
 /// About what a member, and the link to it, spend on a batch of any size.
 constexpr Duration kBatchCostPerMember = std::chrono::microseconds(100);
 constexpr Duration kLongestBatchInterval = std::chrono::milliseconds(8);
@@ -287,23 +280,6 @@ bool Root::standby_missing(Time now) const {
   return false;
 }
 
-// No root can tell whether the store was put back to an older copy, whose lost end gave out the same
-// positions as tickets. So before its first handler each root skips ahead: to the clock, or else by a random
-// distance. It also skips what any machine is known to have had of a lost log, in case the clock is behind.
-void Root::skip_used_tickets(BatchBody& body) {
-  const auto has_handler = [](const Run& run) { return run.load().handlers > 0; };
-  const Position used = losses_.losses().used_through;
-  if (tickets_fresh_ && used <= body.previous.position) return;
-  if (std::none_of(body.runs.begin(), body.runs.end(), has_handler)) return;
-  tickets_fresh_ = true;
-  const Duration age = driver.wall_clock() - kTicketClockStart;
-  const bool plausible = age > Duration(0) && age < kTicketClockSpan;
-  const std::uint64_t target =
-      std::max(used.value, plausible ? static_cast<std::uint64_t>(age.count()) * kTicketsPerMicrosecond : 0);
-  const std::uint64_t end = body.previous.position.value;
-  body.skipped = target > end ? target - end : history_.value % kRandomSkip;
-}
-
 std::optional<BatchBody> Root::next_batch(Time now) {
   BatchBody body{ledger.point(), store.head().epoch, complete_};
   const Stage* stage = losses_.log_lost() ? nullptr : load_.due();
@@ -324,7 +300,6 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   if (lag_.healthy() > complete_) body.healthy_through = lag_.healthy();
   const Position reclaimed = config.reclaims_by_host ? lag_.current() : ledger.reclaimed_through();
   if (reclaimed > complete_) body.reclaimed_through = reclaimed;
-  skip_used_tickets(body);
   body.time_ms = std::chrono::floor<Config::Milliseconds>(std::max(driver.wall_clock(), Duration(0))).count();
   for (Control& control : body.controls) {
     if (auto* staged = std::get_if<Stage>(&control)) staged->time_ms = body.time_ms;

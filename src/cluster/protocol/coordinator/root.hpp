@@ -65,7 +65,6 @@ class Root : private RootState {
   void poll_files(PollClock& clock);
   void poll_commit(PollClock& clock);
   std::optional<BatchBody> next_batch(Time now);
-  void skip_used_tickets(BatchBody& body);
   [[nodiscard]] std::uint64_t room() const;
   bool batch_due(PollClock& clock);
   [[nodiscard]] Duration batch_interval() const;
@@ -90,7 +89,6 @@ class Root : private RootState {
   Waves waves_;
 
   const History history_;
-  bool tickets_fresh_ = false;  ///< This root has skipped the positions that a lost log may have used.
   Position complete_;
   std::shared_ptr<const Batch> committing_;
   Time batch_at_ = kLongAgo;

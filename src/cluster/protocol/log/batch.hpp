@@ -234,7 +234,7 @@ struct BatchBody {
   Position freed_through;
   std::vector<Run> runs;
   std::vector<Control> controls;
-  /// Positions that are left unused, so that tickets differ from any in a part of the log that was lost.
+  /// Positions that are left unused. Only roots of release 0.7.0 and earlier leave any.
   std::uint64_t skipped = 0;
   /// Makes the batch a Switch. It has one record, which the root made of the header.
   std::optional<Stage> switches_to;

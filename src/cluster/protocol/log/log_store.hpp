@@ -15,7 +15,7 @@ namespace gracetree::protocol {
 /// replicas that took it from following the newer disks, if those are found.
 struct Losses {
   std::map<Address, LostCopy> copies;
-  Position used_through;  ///< The lost batches may have given out tickets up to here.
+  Position used_through;  ///< Only roots of release 0.7.0 and earlier set and use it.
 
   friend bool operator==(const Losses&, const Losses&) = default;
   static void fields(auto& self, auto& visit) { visit(self.copies, self.used_through); }
