@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(gracetree VERSION 0.7.0 DESCRIPTION "Hierarchical RCU grace period tracker" LANGUAGES C CXX)
+project(gracetree VERSION 0.8.0 DESCRIPTION "Hierarchical RCU grace period tracker" LANGUAGES C CXX)
 
 string(COMPARE NOTEQUAL ${CMAKE_SOURCE_DIR} ${PROJECT_SOURCE_DIR} is_subproject)
 option(GRACETREE_HOST_ONLY "Build only the host library, which needs only hwloc" ${is_subproject})

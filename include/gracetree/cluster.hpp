@@ -50,6 +50,8 @@ struct StagedFile {
   Part part = 0;
   /// When the root logged the load, which is before any member builds it.
   LogTime time{};
+  /// The same as Record::feature_level of the switch.
+  FeatureLevel feature_level = kNewestFeatureLevel;
 };
 
 enum class Readiness : std::uint8_t { kReady, kShortOfRoom };
@@ -80,6 +82,10 @@ struct Record {
   /// How far frees could run when the record was logged. It is the same on every member, so a verdict may
   /// depend on it.
   Position reclaimed{};
+  /// The cluster's level at this place in the log. It is the same on every member, and never falls. Below the
+  /// newest level, other members may run an earlier release, whose verdicts and snapshots this one must
+  /// match.
+  FeatureLevel feature_level = kNewestFeatureLevel;
 
   /// The position to hold what the record unlinks under. Every release() covers an unconfirmed record's.
   [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }

@@ -152,6 +152,10 @@ class Staleness {
   const std::atomic<std::int64_t>* current_at_;
 };
 
+/// The feature level that the replica in this domain has reached. It is the lowest until an agent has applied
+/// some of the log there. It needs no running agent.
+FeatureLevel applied_feature_level(const Domain& domain);
+
 /// The members whose agents answer on this machine, hosts first. Throws Error if the only agents in their
 /// folders are another cluster's.
 std::vector<MemberIndex> running_members(const Config& config);

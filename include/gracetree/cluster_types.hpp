@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gracetree/feature_level.hpp"
+
 namespace gracetree::cluster {
 
 /// A record's place in the log, from 1. Membership and other control records take positions too.
@@ -58,6 +60,9 @@ struct Submission {
   std::uint16_t steps = 0;
   /// Lets the update use the last sixteenth of the cap on retired bytes and of the log, which others may not.
   bool emergency = false;
+  /// The level from which every replica knows this kind of update. Until the writer's host has applied that
+  /// level, the submission is refused with kNeedsUpgrade.
+  FeatureLevel needs = FeatureLevel::k0_7;
 };
 
 /// What a replica made of a record. Every replica reaches the same verdict.
@@ -90,8 +95,9 @@ enum class Outcome : std::uint8_t {
   /// The record is in the log, but failed its conditions there. It had no effect, and its handler never runs.
   kRejected,
   // More refusals.
-  kNoHandler,  ///< No member runs the handler that the submission names.
-  kLogLost,    ///< The cluster has lost records that this Client knew of. The Client is of no more use.
+  kNoHandler,     ///< No member runs the handler that the submission names.
+  kLogLost,       ///< The cluster has lost records that this Client knew of. The Client is of no more use.
+  kNeedsUpgrade,  ///< The cluster's feature level is below Submission::needs.
 };
 
 /// A sentence for an operator.

@@ -22,7 +22,8 @@ void HostRole::publish() {
                     .incarnation = Incarnation{membership_.incarnation().value},
                     .history = ledger != nullptr ? ledger->history().value : 0,
                     .progress = progress(),
-                    .hosts = ledger != nullptr ? static_cast<std::uint32_t>(ledger->members().size()) : 0});
+                    .hosts = ledger != nullptr ? static_cast<std::uint32_t>(ledger->members().size()) : 0,
+                    .feature_level = resume_.feature_level});
 }
 
 Progress HostRole::progress() const {

@@ -137,6 +137,10 @@ std::string_view describe(Outcome outcome) {
     case Outcome::kLogLost:
       return "refused: the cluster has lost records that this client knew of; check its data, and start a "
              "new client";
+    case Outcome::kNeedsUpgrade:
+      return "refused: this needs a feature of release 0.8.0, which the cluster does not allow yet; upgrade "
+             "every "
+             "member, and then run `gracetree upgrade finish`";
     case Outcome::kUnknown:
       break;
   }

@@ -34,10 +34,13 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
     return wakes;
   }
   last_was_expedited_ = expedited;
-  if (gathered_.empty() || gathered_.back().sent_after || gathered_.back().bytes.size() >= kBundleBytes)
+  const FeatureLevel needs = request.submission.needs > allowed_ ? request.submission.needs : FeatureLevel{};
+  if (gathered_.empty() || gathered_.back().sent_after || gathered_.back().bytes.size() >= kBundleBytes ||
+      gathered_.back().needs != needs)
     begin_bundle();
   ++next_request_;
   Bundle& bundle = gathered_.back();
+  bundle.needs = needs;
   const std::size_t before = bundle.bytes.size();
   request.append_to(bundle.bytes);
   bundle.callbacks.push_back(std::move(done));
@@ -61,7 +64,7 @@ void ClientRequests::begin_bundle() {
 
 // A forked child has its parent's socket, and would use its numbers.
 bool ClientRequests::send_alone(Bundle& bundle) {
-  if (!route_ || ::getpid() != process_) return false;
+  if (!route_ || bundle.needs > route_->feature_level || ::getpid() != process_) return false;
   const RequestsHeader header{.incarnation = route_->to, .first = bundle.first};
   if (!route_->connection->send_now(code(Local::kRequests), header.encode(), bundle.bytes)) return false;
   bundle.sent_after = route_->log_end;
@@ -97,6 +100,9 @@ void ClientRequests::send(const Route& route) {
     if (bundle.unanswered == 0) continue;
     if (bundle.sent_after) {
       send_unanswered(bundle, connection, route.to);
+    } else if (bundle.needs > route.feature_level) {
+      settle(bundle,
+             {bundle.first, static_cast<std::uint32_t>(bundle.callbacks.size()), {Outcome::kNeedsUpgrade}});
     } else {
       bundle.sent_after = route.log_end;
       connection.send(
@@ -106,6 +112,7 @@ void ClientRequests::send(const Route& route) {
           bundle.bytes);
     }
   }
+  drop_answered();
   connection.flush();
   if (connection.queued_bytes() == 0) set_route(route);
 }
@@ -118,6 +125,7 @@ void ClientRequests::rewind() {
 
 void ClientRequests::set_route(std::optional<Route> route) {
   const std::lock_guard lock(mutex_);
+  if (route) allowed_ = route->feature_level;
   route_ = std::move(route);
 }
 

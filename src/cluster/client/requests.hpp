@@ -31,6 +31,7 @@ class ClientRequests {
     std::shared_ptr<Connection> connection;
     Incarnation to{};
     Position log_end{};  ///< As the client knows it.
+    FeatureLevel feature_level{};
   };
 
   explicit ClientRequests(const ClientOptions& options) : options_(options) {}
@@ -60,6 +61,8 @@ class ClientRequests {
     std::uint64_t first = 0;
     std::size_t unanswered = 0;
     std::optional<Position> sent_after;  // Set once it has been sent.
+    // What each of its requests needs, or the lowest level if the cluster was known to allow them all.
+    FeatureLevel needs{};
   };
 
   // For these three, the caller holds mutex_.
@@ -84,6 +87,7 @@ class ClientRequests {
   std::optional<Route> route_;   // Set only while no request is queued in the connection.
   std::vector<Bundle> spare_;    // Empty, for their buffers.
   std::uint64_t next_request_ = 1;
+  FeatureLevel allowed_{};         // The level of the last route.
   bool watched_ = false;           // The client's thread is going to call collect().
   bool hurried_ = false;           // It has been woken for an expedited request.
   std::size_t window_ = SIZE_MAX;  // In a flood, no record is taken while this many are unanswered.

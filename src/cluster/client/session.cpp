@@ -114,7 +114,8 @@ void Session::send_requests() {
   if (is_stopped()) return requests_.give_up(Clock::time_point::max(), Outcome::kNoQuorum);
   if (view_.membership == Membership::State::left)
     return requests_.give_up(Clock::time_point::max(), Outcome::kNotMember);
-  if (view_.takes_records) requests_.send({connection_, trusted_incarnation_, view_.progress.accepted});
+  if (view_.takes_records && agent_)
+    requests_.send({connection_, trusted_incarnation_, view_.progress.accepted, agent_->feature_level});
 }
 
 void Session::when(Mark mark, Position position, Client::Done done) {

@@ -22,4 +22,9 @@ std::optional<std::chrono::microseconds> Staleness::get() const noexcept {
   return age.count() >= 0 ? std::optional(age) : std::nullopt;  // A copy of a segment may be of another boot.
 }
 
+FeatureLevel applied_feature_level(const Domain& domain) {
+  const ResumeState* agent = ResumeState::find(domain);
+  return agent != nullptr ? agent->feature_level.load() : FeatureLevel::k0_7;
+}
+
 }  // namespace gracetree::cluster

@@ -146,6 +146,7 @@ struct AgentState {
   Progress progress;
   /// How many hosts the cluster has, or zero if the agent does not say.
   std::uint32_t hosts = 0;
+  FeatureLevel feature_level{};  ///< As its replica has applied it. Release 0.7.0 does not say.
 
   friend bool operator==(const AgentState&, const AgentState&) = default;
   [[nodiscard]] bool same_but_for_progress(AgentState other) const {
@@ -154,7 +155,8 @@ struct AgentState {
   }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
-                progress.applied, progress.in_force, progress.freed, progress.healthy, hosts, kWireVersion);
+                progress.applied, progress.in_force, progress.freed, progress.healthy, hosts, kWireVersion,
+                feature_level);
   }
   static AgentState decode(std::string_view in) {
     AgentState state{take<Membership::State>(in),
@@ -166,6 +168,7 @@ struct AgentState {
                      in.empty() ? 0 : take<std::uint32_t>(in)};
     // An earlier release would log a record of this one and reject it, and a later replay would apply it.
     if (in.empty() || take<std::uint32_t>(in) < kWireVersion) state.takes_records = false;
+    if (!in.empty()) state.feature_level = take<FeatureLevel>(in);
     return state;
   }
 };

@@ -25,6 +25,7 @@ struct CheckpointHeader {
   protocol::LogPoint point;  ///< Its hash names the history.
   LastLoads last_loads;
   protocol::Blob verdicts;
+  protocol::FeatureLevel feature_level{};  ///< At `point`.
 
   void write(std::ostream& out) const;
   /// Leaves `in` at the snapshot. Throws Error.
@@ -32,6 +33,7 @@ struct CheckpointHeader {
   static CheckpointHeader read(const fs::path& path);
   static void fields(auto& self, auto& visit) {
     visit(self.cluster, self.application, self.point, self.last_loads, self.verdicts);
+    protocol::visit_vital(visit, self.feature_level);
   }
 };
 

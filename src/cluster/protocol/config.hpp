@@ -31,6 +31,9 @@ struct Config {
   /// The hosts that this machine knows of without the log. It may ask the root through them.
   std::vector<Address> hosts;
 
+  /// The level of a log that this coordinator begins. Only tests start lower, as an earlier release would.
+  FeatureLevel first_feature_level = kNewestFeatureLevel;
+
   /// Children of each relay.
   std::uint32_t fanout = 10;
   /// Each site's tree has shape_for() its hosts in the roster, and `fanout` only limits guests.

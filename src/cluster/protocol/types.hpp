@@ -9,7 +9,12 @@
 #include <string>
 #include <vector>
 
+#include "gracetree/feature_level.hpp"
+
 namespace gracetree::protocol {
+
+using cluster::FeatureLevel;
+using cluster::kNewestFeatureLevel;
 
 /// A 64-bit number that cannot be mixed up with one of another kind. Zero means "none".
 template <class Tag>

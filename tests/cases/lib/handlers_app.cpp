@@ -75,7 +75,7 @@ struct Table final : cluster::Replica {
 
 const char* const kNames[] = {"kOk",       "kRetiredLimit", "kStoreFull", "kNoQuorum",
                               "kBusy",     "kTooLarge",     "kNotMember", "kUnknown",
-                              "kRejected", "kNoHandler",    "kLogLost"};
+                              "kRejected", "kNoHandler",    "kLogLost",   "kNeedsUpgrade"};
 
 int main(int count, char** words) try {
   const auto config = cluster::Config::load(std::getenv("GRACETREE_CLUSTER"));

@@ -49,6 +49,38 @@ TEST_F(PlayedAgent, IsAskedWhetherItsLogHoldsTheLastReceipt) {
   EXPECT_EQ(await(second, Local::kCheckLog), pack(kHistory, Position{9}));
 }
 
+TEST_F(PlayedAgent, IsSentNoRecordOfALevelThatItHasNotApplied) {
+  Client client(config_, kHost);
+  const auto submit = [&](std::string_view update, FeatureLevel needs) {
+    const auto promise = std::make_shared<std::promise<Outcome>>();
+    client.submit({.update = update, .needs = needs},
+                  [promise](Receipt got) { promise->set_value(got.outcome); });
+    return promise->get_future();
+  };
+  const auto next_update = [](Socket& socket) {
+    const std::string requests = await(socket, Local::kRequests);
+    std::string_view in = requests;
+    const std::uint64_t number = RequestsHeader::take_from(in).first;
+    send(socket, Local::kReceipts, Receipts{number, 1, {Outcome::kOk, Position{9}}}.encode());
+    return std::string(Request::take_from(in).submission.update);
+  };
+  auto before_the_greeting = submit("new", FeatureLevel::k0_8);
+  submit("old", FeatureLevel::k0_7);
+  Socket socket = greet_as(Incarnation{1}, Position{5});
+  EXPECT_EQ(next_update(socket), "old");
+  EXPECT_EQ(before_the_greeting.get(), Outcome::kNeedsUpgrade);
+  EXPECT_EQ(submit("new", FeatureLevel::k0_8).get(), Outcome::kNeedsUpgrade);
+  EXPECT_NE(describe(Outcome::kNeedsUpgrade).find("`gracetree upgrade finish`"), std::string::npos);
+
+  AgentState raised{Membership::State::joined, true, Incarnation{1}, kHistory, {.in_force = Position{20}}};
+  raised.feature_level = FeatureLevel::k0_8;
+  send(socket, Local::kState, raised.encode());
+  ASSERT_TRUE(client.wait_in_force(Position{20}));
+  auto allowed = submit("new", FeatureLevel::k0_8);
+  EXPECT_EQ(next_update(socket), "new");
+  EXPECT_EQ(allowed.get(), Outcome::kOk);
+}
+
 TEST_F(PlayedAgent, IsNotAskedToFenceASiteWithNoName) {
   Client client(config_, kHost);
   try {

@@ -6,6 +6,7 @@ target_link_libraries(protocol_fuzz_targets PUBLIC gracetree_protocol)
 gracetree_add_test(protocol_test SOURCES campaign_test.cpp catch_up_test.cpp codec_test.cpp ledger_test.cpp
                                          load_test.cpp pacing_test.cpp root_test.cpp scenario_test.cpp takeover_test.cpp
                                          away_test.cpp guards_test.cpp roster_test.cpp later_release_test.cpp
+                                         feature_level_test.cpp
                                          large_batch_test.cpp return_test.cpp limits_test.cpp slow_store_test.cpp
                                          detour_test.cpp starvation_test.cpp
                    LIBRARIES protocol_sim protocol_fuzz_targets LABELS no-tsan)

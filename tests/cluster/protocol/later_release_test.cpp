@@ -37,7 +37,7 @@ Frame with_more(const auto& message, const std::string& fields) {
 
 constexpr Tag kControlsOfBatch = 5;
 const std::string kNewField = field(100, "news");
-const std::string kVitalField = field(kFirstVitalTag, "news");
+const std::string kVitalField = field(kFirstVitalTag + 100, "news");
 
 class ProtocolLaterRelease : public testing::Test, private HostDriver {
  protected:

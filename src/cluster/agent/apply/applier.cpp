@@ -203,7 +203,10 @@ void Applier::apply_now(const protocol::Delivery& batch) {
     pass_what_precedes(point);
     throw;
   }
-  if (point.batches > resume_.point().batches) resume_.set_point(point);
+  if (point.batches > resume_.point().batches) {
+    resume_.feature_level = batch.batch()->feature_level;
+    resume_.set_point(point);
+  }
   if (point.batches == resume_.point().batches && point != resume_.point())
     throw Error("the replica was restored from a checkpoint of another history");
   emit(context_.options.events.applied, to_public(point.position));
@@ -266,7 +269,8 @@ bool Applier::apply_records(const protocol::Delivery& batch, bool unconfirmed) {
                         .unconfirmed = unconfirmed,
                         .time = time,
                         .origin = record.member,
-                        .reclaimed = reclaimed});
+                        .reclaimed = reclaimed,
+                        .feature_level = batch.batch()->feature_level});
     with_handler_.push_back(record.handler_kind != 0);
   });
   for (const protocol::Position ticket : batch.handled()) context_.verdicts.forget_handler(ticket);

@@ -181,6 +181,7 @@ void Applier::write_checkpoint(std::function<void(protocol::Duration)> finished)
         throw Error("an earlier agent left a batch or a restore unfinished");
       forget_deleted_parts();
       CheckpointHeader header = checkpoints_.header_at(resume_.point(), last_loads());
+      header.feature_level = resume_.feature_level;
       Checkpoints::Snapshot frozen = replica_.freeze();
       if (!frozen) return checkpoints_.write(header, [this](std::ostream& out) { replica_.snapshot(out); });
       checkpoint_writer_ = start_thread<std::jthread>(
@@ -312,6 +313,7 @@ void Applier::replay() {
           [&](const protocol::LoggedRecord& record) { held_bytes += record.retired_bytes; });
     }
     apply_records(batch, !confirmed);
+    resume_.feature_level = batch.batch()->feature_level;
     emit(context_.options.events.applied, to_public(batch.point().position));
   });
   call_ = nullptr;
@@ -400,6 +402,7 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
     } else {
       replica_.restore(snapshot);
     }
+    resume_.feature_level = header.feature_level;
     context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
     for (const LastLoad& load : loads_.last_loads()) loads_.set({.part = load.part});

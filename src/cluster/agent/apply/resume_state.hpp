@@ -51,6 +51,8 @@ struct ResumeState {
   /// On a coordinator: see known_checkpoints.hpp. Written by the event loop.
   std::atomic<std::uint64_t> lists_checkpoints;
   std::array<std::atomic<std::uint64_t>, 8> checkpoint_hashes;
+  /// The level at point(). The applier writes it just before it moves the point.
+  std::atomic<FeatureLevel> feature_level;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

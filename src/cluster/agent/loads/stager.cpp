@@ -44,7 +44,8 @@ StagedFile Stager::describe(const protocol::Stage& stage) {
           header.rolls_back != protocol::Position{},
           {},
           stage.part,
-          LogTime(std::chrono::milliseconds(stage.time_ms))};
+          LogTime(std::chrono::milliseconds(stage.time_ms)),
+          stage.feature_level};
 }
 
 void Stager::want(std::optional<protocol::Stage> stage) { wanted_ = std::move(stage); }

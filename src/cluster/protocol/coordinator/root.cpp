@@ -1,6 +1,7 @@
 #include "cluster/protocol/coordinator/root.hpp"
 
 #include "cluster/protocol/coordinator/coverage.hpp"
+#include "cluster/protocol/coordinator/feature_gate.hpp"
 
 namespace gracetree::protocol {
 namespace {
@@ -112,6 +113,8 @@ void Root::note_commit(const Batch& batch, Time now) {
   log.append(batch);
   children.stream(now);
   ledger.apply(batch);
+  ensure(ledger.feature_level() == batch.feature_level,
+         "a batch has the feature level of the log through it");
   if (!batch.controls.empty()) config.adopt(ledger.effective_settings());
   intake_.note_commit();
   slowdown_.note_commit(batch, now - batch_at_, intake_.overflowed(), now);
@@ -307,6 +310,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   body.credit =
       writers_.next_credit((intake_.overflowed() || pacer_.fills_the_store()) && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
+  set_feature_level(body, ledger, config);
   return body;
 }
 

@@ -223,9 +223,18 @@ struct Standing {
   static void fields(auto& self, auto& visit) { visit(self.incarnation, self.behind, self.slow); }
 };
 
+/// Raises the cluster's feature level, from the start of its batch. See feature_gate.hpp.
+struct Raise {
+  FeatureLevel level{};
+  /// Ledger::members_changed_at() when the members were asked whether they know that level.
+  Position members_at;
+
+  static void fields(auto& self, auto& visit) { visit(self.level, self.members_at); }
+};
+
 /// The order is part of the format.
 using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
-                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds>;
+                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds, Raise>;
 
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {
@@ -247,11 +256,13 @@ struct BatchBody {
   Position healthy_through;
   /// Each host may free its own copies through this, once its own readers have passed it.
   Position reclaimed_through;
+  FeatureLevel feature_level{};  ///< The level at which its records are judged.
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
     if (visit.version() >= 2) visit(self.skipped, self.switches_to, self.credit);
     if (visit.version() >= 4) visit(self.time_ms, self.healthy_through, self.reclaimed_through);
+    visit_vital(visit, self.feature_level);
   }
   void after_decode() const;
 };

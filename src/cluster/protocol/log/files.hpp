@@ -39,14 +39,15 @@ struct Stage {
   Session session;
   std::uint64_t loads_before = 0;  ///< FileLedger::loads_ended(), which bars a late repeat.
   FileId file;
-  Blob header;                ///< The update of the Switch record.
-  std::uint64_t time_ms = 0;  ///< That of the batch in which the root logs the Stage.
-  std::uint32_t part = 0;     ///< Of the application's data.
+  Blob header;                   ///< The update of the Switch record.
+  std::uint64_t time_ms = 0;     ///< That of the batch in which the root logs the Stage.
+  std::uint32_t part = 0;        ///< Of the application's data.
+  FeatureLevel feature_level{};  ///< That of the same batch, and so of the Switch.
 
   static void fields(auto& self, auto& visit) {
     visit(self.load, self.origin, self.session, self.loads_before, self.file, self.header);
     if (visit.version() >= 4) visit(self.time_ms);
-    if (visit.version() >= 4) visit(self.part);
+    if (visit.version() >= 4) visit(self.part, self.feature_level);
   }
   void after_decode() const { require(header.bytes.size() <= kMaxStageHeaderBytes, "a header is too large"); }
 };

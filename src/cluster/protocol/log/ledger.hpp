@@ -45,6 +45,7 @@ class Ledger {
   [[nodiscard]] Position reclaimed_through() const { return std::max(freed_through_, reclaimed_by_host_); }
   /// The furthest that reclaimed_through() has been while it was ahead of freed_through().
   [[nodiscard]] Position reclaimed_by_host() const { return reclaimed_by_host_; }
+  [[nodiscard]] FeatureLevel feature_level() const { return feature_level_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
   /// The same, with the cap on retired bytes lowered to a quarter of the smallest heap.
   [[nodiscard]] Settings effective_settings() const;
@@ -124,6 +125,7 @@ class Ledger {
       visit(self.lineage_, self.roster_, self.settings_, self.sets_, self.standings_,
             self.standings_changed_at_, self.healthy_through_, self.reclaimed_by_host_);
     }
+    visit_vital(visit, self.feature_level_);
   }
   void after_decode();
 
@@ -164,6 +166,10 @@ class Ledger {
   [[nodiscard]] bool changes(const Unlist& unlist) const;
   [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
   [[nodiscard]] bool changes(const Set& set) const { return set.sets_before == sets_; }
+  /// A staged file is switched to at the level at which it was built.
+  [[nodiscard]] bool changes(const Raise& raise) const {
+    return raise.level > feature_level_ && raise.members_at == members_changed_at_ && !files_.staged();
+  }
   [[nodiscard]] bool changes(const Standing& next) const {
     return find(next.incarnation) != nullptr && standing(next.incarnation) != next;
   }
@@ -184,6 +190,7 @@ class Ledger {
   void enact(const Withdraw& withdraw);
   void enact(const Set& set);
   void enact(const Standing& next);
+  void enact(const Raise& raise) { feature_level_ = raise.level; }
   void enact(const Abort& abort) { files_.abort(abort.cause); }
   void enact(const Stage& stage) { files_.stage(stage); }
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
@@ -220,6 +227,7 @@ class Ledger {
   Position standings_changed_at_;
   Position healthy_through_;
   Position reclaimed_by_host_;
+  FeatureLevel feature_level_{};
 
   Position before_;  ///< Where the log ended before the batch that is being applied.
 

@@ -87,7 +87,7 @@ void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
   StoreRequest request;
   if (config_.coordinators > 1) request.erase = pieces_of(head_.point.batches + 1);
   write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
-         head_.losses},
+         head_.losses, head_.feature_level},
         std::move(request), now);
   // The first commit saves the ledger, so that one takeover after another does not replay ever more.
   unsaved_cost_ = kMinCostBetweenSaves;
@@ -151,6 +151,7 @@ void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t u
   if (batch != nullptr && !unfinished_) {
     deposit_.reset();
     head.point = batch->point;
+    head.feature_level = batch->feature_level;
     unsaved_cost_ += batch->frame->size() + kReplayCostPerBatch;
   }
   write(head, std::move(request), now);

@@ -32,12 +32,15 @@ struct Head {
   std::uint64_t saved = 0;   ///< Batches that the stored ledger includes.
   std::uint64_t erased = 0;  ///< Batches that are gone.
   Losses losses;
+  /// At `point`. It keeps a coordinator of an earlier release from taking over.
+  FeatureLevel feature_level{};
 
   friend bool operator==(const Head&, const Head&) = default;
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.epoch, self.owner, self.nonce, self.writes, self.sure, self.point, self.saved,
           self.erased);
     if (visit.version() >= 3) visit(self.losses);
+    visit_vital(visit, self.feature_level);
   }
 };
 

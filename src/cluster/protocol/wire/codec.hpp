@@ -4,7 +4,8 @@
 // - Append to `fields`, a variant or an enum, and never remove or reorder. An absent field reads as zero.
 // - In a struct that formats 1 to 3 stored, visit a new field only `if (visit.version() >= 4)`.
 // - An earlier release skips a new field, and drops it if it encodes the value again. Where that would be
-//   wrong, add an alternative or an enumerator, or a field from kFirstVitalTag on. It refuses each of those.
+//   wrong, add an alternative or an enumerator, or a field in visit_vital(). It refuses each of those, so
+//   write them only at a FeatureLevel that it lacks.
 #pragma once
 
 #include "cluster/protocol/long_bytes.hpp"

@@ -40,6 +40,7 @@ class TaggedEncoder {
   void operator()(const T&... values) {
     (put_field(++tag_, values), ...);
   }
+  void skip_to_vital() { tag_ = kFirstVitalTag - 1; }
   [[nodiscard]] static constexpr std::uint8_t version() { return kFormatVersion; }
 
   /// Writes a message of exactly one field: a variant's alternative, or else the value.
@@ -137,6 +138,13 @@ class TaggedDecoder {
   template <class... T>
   void operator()(T&... values) {
     (get_field(++tag_, values), ...);
+  }
+  void skip_to_vital() {
+    for (; next_ != kEnd && next_ < kFirstVitalTag; advance()) {
+      require(next_ > tag_, "a field is repeated or out of order");
+      in_.skip();
+    }
+    tag_ = kFirstVitalTag - 1;
   }
   [[nodiscard]] static constexpr std::uint8_t version() { return kFormatVersion; }
 
@@ -269,5 +277,14 @@ class TaggedDecoder {
   Tag tag_ = 0;      ///< Of the last field that was asked for.
   Tag next_ = kEnd;  ///< Of the field that `in_` is at.
 };
+
+/// The last call in `fields`, for the fields that a release which lacks them must refuse, unless they are
+/// zero. The packed formats have none.
+void visit_vital(auto& visit, auto&... values) {
+  if constexpr (requires { visit.skip_to_vital(); }) {
+    visit.skip_to_vital();
+    visit(values...);
+  }
+}
 
 }  // namespace gracetree::protocol
