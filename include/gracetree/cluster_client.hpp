@@ -121,8 +121,11 @@ class Client {
   /// able to release its earlier incarnations. It waits for the handlers that are running here.
   void leave(LeaveUntil until = LeaveUntil::kJoin);
   /// Declares that the machine which ran this incarnation is off, and bars it for good. With no incarnation,
-  /// fences the host's only silent one. Returns the one fenced.
+  /// it calls fence_silent(). Returns the last one that it fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
+  /// Fences every silent incarnation of the host, and never one that answers. Returns those that it fenced,
+  /// and throws if there is none within 3 s.
+  std::vector<Incarnation> fence_silent(std::string_view host);
   /// Fences each incarnation of that site which is silent, or becomes so within 3 s. Returns all of the
   /// site's.
   std::vector<HostStatus> fence_site(std::string_view site);

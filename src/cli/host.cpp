@@ -63,8 +63,9 @@ void leave_until_boot(const Arguments& arguments) {
 }
 
 void note_fence(const Arguments& arguments, const cluster::Config& config, const std::string& name,
-                cluster::Incarnation incarnation) {
-  fmt::print("fenced incarnation {:016x} of {}\n", static_cast<std::uint64_t>(incarnation), name);
+                const std::vector<cluster::Incarnation>& fenced) {
+  for (const cluster::Incarnation each : fenced)
+    fmt::print("fenced incarnation {:016x} of {}\n", static_cast<std::uint64_t>(each), name);
   if (!arguments.revoke) return;
   revoke_host(config, arguments.cluster, name, std::chrono::seconds(arguments.timeout_s));
   fmt::print("revoked the certificates of {}\n", name);
@@ -79,7 +80,7 @@ void fence_site(const Arguments& arguments) {
     throw cluster::Error(fmt::format("every host of site {} is answering", arguments.site));
   for (const auto& host : hosts) {
     if (host.silent) {
-      note_fence(arguments, config, host.name, host.incarnation);
+      note_fence(arguments, config, host.name, {host.incarnation});
     } else {
       fmt::print("{} is answering, and is not fenced\n", host.name);
     }
@@ -102,7 +103,8 @@ void fence(const Arguments& arguments) {
   const auto& name = arguments.name;  // The log may hold a host that the file no longer lists.
   const auto through = arguments.cluster.member(config);
   cluster::Client client(config, through, arguments.client());
-  note_fence(arguments, config, name, client.fence(name, incarnation));
+  note_fence(arguments, config, name,
+             incarnation ? std::vector{client.fence(name, incarnation)} : client.fence_silent(name));
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -131,7 +133,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
   command->add_option_function<std::string>(
       "--incarnation", [arguments](const std::string& text) { arguments->incarnation = text; },
-      "Which life of the host; by default its silent one");
+      "Which life of the host; by default every silent one");
   command->add_flag("--revoke", arguments->revoke,
                     "Also have every member refuse the host's present certificates");
   command->add_option("--site", arguments->site, "Fence every silent host of this site")

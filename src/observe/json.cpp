@@ -1,5 +1,7 @@
 #include "observe/json.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "observe/latency.hpp"
@@ -89,11 +91,17 @@ Json domain_json(const DomainSample& domain) {
       {"tree", array_of(snapshot.nodes, tree_node_json)}};
 }
 
+// As `host fence --incarnation` takes it. Many readers of JSON, such as jq, round a 64-bit number.
+std::string hexadecimal(cluster::Incarnation incarnation) {
+  return fmt::format("{:016x}", number(incarnation));
+}
+
 Json member_json(const cluster::NodeStatus& member) {
   return {{"name", member.name},
           {"state", member.state},
           {"detail", member.detail},
           {"incarnation", number(member.incarnation)},
+          {"incarnation_hex", hexadecimal(member.incarnation)},
           {"accepted", number(member.progress.accepted)},
           {"applied", number(member.progress.applied)},
           {"in_force", number(member.progress.in_force)},
@@ -116,6 +124,7 @@ Json member_json(const cluster::NodeStatus& member) {
 Json host_json(const cluster::HostStatus& host) {
   return {{"name", host.name},
           {"incarnation", number(host.incarnation)},
+          {"incarnation_hex", hexadecimal(host.incarnation)},
           {"silent", host.silent},
           {"site", host.site.empty() ? Json() : Json(host.site)},
           {"slow", host.slow},
@@ -124,7 +133,9 @@ Json host_json(const cluster::HostStatus& host) {
 }
 
 Json lost_copy_json(const cluster::HostStatus& copy) {
-  return {{"name", copy.name}, {"incarnation", number(copy.incarnation)}};
+  return {{"name", copy.name},
+          {"incarnation", number(copy.incarnation)},
+          {"incarnation_hex", hexadecimal(copy.incarnation)}};
 }
 
 Json host_holder_json(const cluster::Holder& holder) {

@@ -50,37 +50,40 @@ void catch_up(Client& client, Session& session, Clock::time_point deadline) {
   }
 }
 
-Incarnation choose_incarnation(Client& client, std::string_view host, std::optional<Incarnation> named,
-                               Clock::time_point deadline) {
+/// The host's incarnations that hold up the cluster, in the order of their seats.
+std::vector<HostStatus> incarnations_of(const Status& status, std::string_view host) {
+  std::vector<HostStatus> all = status.hosts;
+  // A copy of a lost log holds up writers, though that log may know nothing of its incarnation.
+  for (const auto& copy : status.log_lost) {
+    if (copy.incarnation != Incarnation{} && !lists(all, copy.incarnation)) all.push_back(copy);
+  }
+  std::erase_if(all, [host](const HostStatus& each) { return each.name != host; });
+  if (all.empty()) throw Error(fmt::format("{:?} is not a member, so it holds nothing up", host));
+  return all;
+}
+
+std::vector<Incarnation> await_silent(Client& client, std::string_view host, Clock::time_point deadline) {
   for (const auto patience = Clock::now() + kSilenceWait;; host::sleep_for(kPoll)) {
-    std::vector<std::uint64_t> all;
-    std::vector<std::uint64_t> silent;
-    auto status = status_of_root(client, deadline);
-    // A copy of a lost log holds up writers, though that log may know nothing of its incarnation.
-    for (const auto& copy : status.log_lost) {
-      if (copy.incarnation != Incarnation{} && !lists(status.hosts, copy.incarnation))
-        status.hosts.push_back(copy);
+    const Status status = status_of_root(client, deadline);
+    const std::vector<HostStatus> all = incarnations_of(status, host);
+    std::vector<Incarnation> silent;
+    for (const HostStatus& each : all) {
+      if (each.silent) silent.push_back(each.incarnation);
     }
-    for (const auto& member : status.hosts) {
-      if (member.name != host) continue;
-      if (member.incarnation == named) return member.incarnation;
-      all.push_back(static_cast<std::uint64_t>(member.incarnation));
-      if (member.silent) silent.push_back(all.back());
-    }
-    if (all.empty()) throw Error(fmt::format("{:?} is not a member, so it holds nothing up", host));
-    if (!named && silent.size() == 1) return Incarnation{silent.front()};
-    if (!named && std::ranges::count(status.log_lost, host, &HostStatus::name) > 0) {
+    const auto lost = std::ranges::find(status.log_lost, host, &HostStatus::name);
+    if (silent.empty() && lost != status.log_lost.end()) {
+      const Incarnation copy =
+          lost->incarnation != Incarnation{} ? lost->incarnation : all.back().incarnation;
       throw Error(
           fmt::format("{} has applied changes that the log has lost; to give them up, name the incarnation "
                       "to fence: {:016x}",
-                      host, fmt::join(all, ", ")));
+                      host, static_cast<std::uint64_t>(copy)));
     }
-    if (!named && silent.empty() && Clock::now() < patience) continue;
-    throw Error(fmt::format("{} {}; name the incarnation to fence: {:016x}", host,
-                            named            ? "has no such incarnation"
-                            : silent.empty() ? "is answering"
-                                             : "has several silent incarnations",
-                            fmt::join(all, ", ")));
+    // A host runs one incarnation at a time, so any other that is not silent yet is about to be named.
+    const bool is_settled = !silent.empty() && all.size() - silent.size() <= 1;
+    if (!is_settled && Clock::now() < patience) continue;
+    if (silent.empty()) throw Error(fmt::format("{} is answering, and has no silent incarnation", host));
+    return silent;
   }
 }
 
@@ -242,10 +245,19 @@ void Client::leave(LeaveUntil until) {
 }
 
 Incarnation Client::fence(std::string_view host, std::optional<Incarnation> incarnation) {
+  if (!incarnation) return fence_silent(host).back();
   const auto deadline = Clock::now() + session_->options().timeout;
-  const auto chosen = choose_incarnation(*this, host, incarnation, deadline);
-  commit_fences(*this, *session_, {chosen}, deadline);
-  return chosen;
+  if (!lists(incarnations_of(status_of_root(*this, deadline), host), *incarnation))
+    throw Error(fmt::format("{} has no such incarnation; `gracetree status` lists the silent ones", host));
+  commit_fences(*this, *session_, {*incarnation}, deadline);
+  return *incarnation;
+}
+
+std::vector<Incarnation> Client::fence_silent(std::string_view host) {
+  const auto deadline = Clock::now() + session_->options().timeout;
+  std::vector<Incarnation> silent = await_silent(*this, host, deadline);
+  commit_fences(*this, *session_, silent, deadline);
+  return silent;
 }
 
 std::vector<HostStatus> Client::fence_site(std::string_view site) {
