@@ -34,7 +34,9 @@ std::vector<std::string> etcd_command(const cluster::Config& config, MemberIndex
     peers.push_back(other.name + "=" + url(other, other.etcd_peer_port));
   }
   const cluster::Member& self = config.members[member];
-  const std::string bind = "http://" + cluster::listen_address(self.address).to_string() + ":";
+  const auto listen = cluster::listen_address(self.address);
+  const std::string bind =
+      "http://" + (listen.is_v6() ? "[" + listen.to_string() + "]" : listen.to_string()) + ":";
   return {cluster::find_program(config.etcd_program),
           "--name=" + self.name,
           "--data-dir=" + (config.directory_of(member) / "etcd-watch").string(),

@@ -35,9 +35,8 @@ void start_link(tcp::socket socket, const cluster::TlsContext* tls, Side side, c
 
 Listener::Listener(asio::io_context& io, const Address& address, const cluster::TlsContext* tls,
                    LinkHandlers handlers)
-    : acceptor_(io, tcp::endpoint(cluster::listen_address(address.host), address.port)),
-      tls_(tls),
-      handlers_(std::move(handlers)) {
+    : acceptor_(io), tls_(tls), handlers_(std::move(handlers)) {
+  cluster::listen_at(acceptor_, tcp::endpoint(cluster::listen_address(address.host), address.port));
   ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
   accept();
 }

@@ -2,8 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <asio/ip/v6_only.hpp>
-
 #include "cluster/io/address.hpp"
 #include "gracetree/classifier/details.hpp"
 #include "host/os/clock.hpp"
@@ -46,11 +44,8 @@ Listener::Listener(const std::string& address, Sockets& sockets, Take take)
 
 bool Listener::listen_at(tcp::endpoint endpoint) try {
   if (port_ != 0) endpoint.port(port_);
-  tcp::acceptor acceptor(io_, endpoint.protocol());
-  acceptor.set_option(tcp::acceptor::reuse_address(true));
-  if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
-  acceptor.bind(endpoint);
-  acceptor.listen();
+  tcp::acceptor acceptor(io_);
+  cluster::listen_at(acceptor, endpoint);
   port_ = acceptor.local_endpoint().port();
   accept(acceptors_.emplace_back(std::move(acceptor)));
   return true;

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <asio/ip/v6_only.hpp>
 #include <optional>
 #include <string>
 
@@ -26,11 +27,28 @@ inline bool is_misspelt_ipv4(const std::string& address) {
 }
 
 /// Off loopback this is every interface, since a machine often knows its own name by another address than
-/// its peers do. Config::validate makes sure that such a member uses TLS.
+/// its peers do. Config::validate makes sure that such a member uses TLS. Peers may resolve a name to either
+/// family, so a name gets IPv6's wildcard, which listen_at() opens to both, if the kernel has IPv6.
 inline asio::ip::address listen_address(const std::string& address) {
   if (const auto loopback = loopback_address(address)) return *loopback;
   if (is_ipv6(address)) return asio::ip::address_v6::any();
+  asio::error_code is_name;
+  asio::error_code lacks_ipv6;
+  asio::ip::make_address_v4(address, is_name);
+  asio::io_context io;
+  if (is_name && !asio::ip::tcp::socket(io).open(asio::ip::tcp::v6(), lacks_ipv6))
+    return asio::ip::address_v6::any();
   return asio::ip::address_v4::any();
+}
+
+/// Opens `acceptor` and listens. IPv6's wildcard takes IPv4 too, whatever the machine's default is. Throws
+/// std::system_error.
+void listen_at(auto& acceptor, const auto& endpoint) {
+  acceptor.open(endpoint.protocol());
+  acceptor.set_option(asio::socket_base::reuse_address(true));
+  if (endpoint.protocol().family() == AF_INET6) acceptor.set_option(asio::ip::v6_only(false));
+  acceptor.bind(endpoint);
+  acceptor.listen();
 }
 
 }  // namespace gracetree::cluster

@@ -9,6 +9,8 @@
 #include <asio/steady_timer.hpp>
 #include <functional>
 
+#include "cluster/io/address.hpp"
+
 namespace gracetree::cluster {
 
 class Listener {
@@ -23,7 +25,8 @@ class Listener {
 
   /// Throws std::system_error.
   Listener(asio::io_context& io, const Protocol::endpoint& endpoint, Handlers handlers)
-      : acceptor_(io, endpoint), pause_(io), handlers_(std::move(handlers)) {
+      : acceptor_(io), pause_(io), handlers_(std::move(handlers)) {
+    listen_at(acceptor_, endpoint);
     ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     accept();
   }

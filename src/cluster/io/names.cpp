@@ -50,8 +50,11 @@ void look_up(const std::string& name, Entry& entry) {
   try {
     asio::io_context io;
     KnownAddresses found;
-    for (const auto& each : tcp::resolver(io).resolve(tcp::v4(), name, "0", tcp::resolver::numeric_service))
+    for (const auto& each : tcp::resolver(io).resolve(name, "0", tcp::resolver::numeric_service))
       found.addresses.push_back(each.endpoint().address());
+    // IPv4 comes first, since a member of release 0.7.0 that has a name listens on nothing else.
+    std::stable_partition(found.addresses.begin(), found.addresses.end(),
+                          [](const auto& each) { return each.is_v4(); });
     const std::lock_guard lock(cache().mutex);
     entry = {std::move(found), Clock::now() + kFreshFor};
   } catch (const std::system_error& error) {

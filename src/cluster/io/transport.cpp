@@ -68,6 +68,8 @@ std::optional<asio::ip::address> peer_address(Connection::Socket& socket) {
   auto size = static_cast<socklen_t>(peer.capacity());
   if (::getpeername(socket.native_handle(), peer.data(), &size) != 0 || peer.data()->sa_family == AF_UNIX)
     return std::nullopt;
+  if (peer.address().is_v6() && peer.address().to_v6().is_v4_mapped())
+    return make_address_v4(asio::ip::v4_mapped, peer.address().to_v6());
   return peer.address();
 }
 
