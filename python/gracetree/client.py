@@ -37,17 +37,28 @@ def is_pipe(source: Any) -> bool:
         return False
 
 
+def was_split_inside_a_line(source: Any, lines: Sequence[str]) -> bool:
+    """Python ends a line at any carriage return. The rule is that of the commands, in docs/rules.md."""
+    seen = getattr(source, "newlines", None) or ()
+    ends = {seen} if isinstance(seen, str) else set(seen)
+    ends |= {line[-1:] for line in lines} if not ends else set()
+    if "\r" in ends and ends & {"\n", "\r\n"}:
+        return True
+    return seen == "\r" and any(line.startswith((" ", "\t")) and line.strip()[:1] not in "#" for line in lines[1:])
+
+
 def whole_lines(source: Iterable[T]) -> list[T]:
-    """A pipe whose writer died may end inside a line, and what is left of that may mean something else."""
-    if not hasattr(source, "readline"):
-        return list(source)
+    """Half a line may mean something else than the whole. A pipe whose writer died may end inside one, too."""
     lines = []
     for line in source:
         lines.append(line)
-        if not isinstance(line, str) or line.endswith("\n") or line.splitlines() != [line]:
+        if not hasattr(source, "readline") or not isinstance(line, str) or line.endswith(("\n", "\r")):
             continue
         if line.strip() and not COMMENTED.match(line) and is_pipe(source):
             raise Error("the pipe ended inside its last line, which may be cut short; end the last line too")
+    if was_split_inside_a_line(source, [line for line in lines if isinstance(line, str)]):
+        raise Error("a carriage return stands inside a line, as when a script builds lines from a file with CRLF ends; "
+                    "remove it, or end every line in the same way")
     return lines
 
 
@@ -105,7 +116,7 @@ class Client:
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
         """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
         lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in whole_lines(rules))
-        text = "\n".join(lines).encode() + b"\n"
+        text = "\n".join(lines).encode() or b"\n"
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
         return self._switch(lambda scope: [
             {"piece": {"text": text[start:start + PIECE_BYTES], "last": start + PIECE_BYTES >= len(text),

@@ -164,7 +164,8 @@ void for_each_change(LineBlocks& blocks, const std::function<void(const Streamed
   std::uint64_t lines = 0;
   for (std::string block; !(block = blocks.next([&] { grouper.await_keyword(blocks); })).empty();) {
     // No longer line begins with "commit", so that one is whole without its end.
-    const bool cut_short = blocks.ended_in_line() && !is_keyword(block, "commit");
+    const bool cut_short =
+        blocks.ended_in_line() && !is_keyword(block.substr(block.rfind('\n') + 1), "commit");
     Records records(block, cut_short);
     for (;;) {
       std::optional<std::string_view> record;

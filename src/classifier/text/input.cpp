@@ -58,8 +58,6 @@ Opened open_file(const std::filesystem::path& path) {
 
 constexpr std::size_t kLeastBlock = 512 * 1024;
 
-bool ends_line(std::string_view text) { return text.ends_with('\n') || text.ends_with('\r'); }
-
 // The rules of one block, as far as its first bad line.
 struct ParsedBlock {
   std::vector<RuleLine> rules;
@@ -143,7 +141,7 @@ std::vector<RuleLine> read_rule_file(const std::filesystem::path& file, std::uin
   for (std::string block; !(block = text.blocks().next()).empty();) {
     // A pipe gives too little at a time to be worth a thread.
     for (std::string more;
-         block.size() < kLeastBlock && ends_line(block) && !(more = text.blocks().next()).empty();)
+         block.size() < kLeastBlock && block.ends_with('\n') && !(more = text.blocks().next()).empty();)
       block += more;
     parsers.add([block = std::move(block), cut_short = text.blocks().ended_in_line()] {
       return parse_block(block, cut_short);

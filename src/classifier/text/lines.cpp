@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "classifier/text/grammar.hpp"
+#include "cluster/config/line_ends.hpp"
 #include "cluster/config/spreadsheet.hpp"
 
 namespace gracetree::classifier {
@@ -64,37 +65,42 @@ bool is_pipe_or_socket(int descriptor, const std::string& name) {
 std::string LineBlocks::next(const std::function<void()>& before_read) {
   std::string block = std::exchange(rest_, {});
   for (;;) {
+    has_line_feed_ = has_line_feed_ || block.find('\n') != std::string::npos;
+    // No line is long enough to reach from these to a line feed that is yet to come.
+    if (!has_line_feed_ && block.size() > kLongestLine)
+      cluster::end_lines_at_carriage_returns(block, block.size() - kLongestLine);
     if (in_long_line_) {
-      const std::size_t end = block.find_first_of("\r\n");
+      const std::size_t end = block.find('\n');
       in_long_line_ = end == std::string::npos;
-      after_cr_ = !in_long_line_ && block[end] == '\r';
-      block.erase(0, in_long_line_ ? end : end + 1);
+      block.erase(0, in_long_line_ ? block.size() - std::min(block.size(), kLongestLine) : end + 1);
     }
-    if (after_cr_ && !block.empty()) {
-      after_cr_ = false;
-      if (block.front() == '\n') block.erase(0, 1);
-    }
-    if (const std::size_t last = block.find_last_of("\r\n"); last != std::string::npos) {
+    if (const std::size_t last = block.rfind('\n'); last != std::string::npos) {
       rest_ = block.substr(last + 1);
       block.resize(last + 1);
-      after_cr_ = block.back() == '\r';
       return block;
     }
-    in_long_line_ = in_long_line_ || block.size() > kLongestLine;
-    if (block.size() > kLongestLine) return block;  // Records refuses it.
+    if (!in_long_line_ && block.size() > 2 * kLongestLine) {
+      in_long_line_ = true;
+      rest_ = block.substr(block.size() - kLongestLine);
+      return block;  // Records refuses it.
+    }
     if (before_read) before_read();
     buffer_.resize(kBlockBytes);
     const ssize_t got = ::read(descriptor_, buffer_.data(), buffer_.size());
-    if (got == 0) {
-      if (!block.empty()) ended_in_line_ = is_pipe_or_socket(descriptor_, name_);
-      return block;
-    }
+    if (got == 0) return last_block(std::move(block));
     if (got > 0) {
       block.append(buffer_.data(), static_cast<std::size_t>(got));
     } else if (errno != EINTR) {
       throw InputError(fmt::format("{}: {}", name_, std::generic_category().message(errno)));
     }
   }
+}
+
+std::string LineBlocks::last_block(std::string block) {
+  if (!has_line_feed_) cluster::end_lines_at_carriage_returns(block);
+  if (std::exchange(in_long_line_, false)) block.erase(0, std::min(block.find('\n'), block.size() - 1) + 1);
+  if (!block.empty() && !block.ends_with('\n')) ended_in_line_ = is_pipe_or_socket(descriptor_, name_);
+  return block;
 }
 
 bool LineBlocks::goes_on_by(std::chrono::steady_clock::time_point deadline) const {
@@ -119,21 +125,24 @@ std::optional<std::string_view> Records::next() {
 
 std::optional<std::string_view> Records::next_line() {
   if (rest_.empty()) return std::nullopt;
-  std::string_view line = rest_.substr(0, kLongestLine + 1);
-  line = line.substr(0, line.find('\n'));
-  if (has_cr_) line = line.substr(0, line.find('\r'));
-  const bool too_long = line.size() > kLongestLine;
-  rest_.remove_prefix(too_long ? std::min(rest_.find_first_of("\r\n"), rest_.size()) : line.size());
-  const bool ended = !rest_.empty();
-  rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(rest_.size(), 1));
+  std::string_view line = rest_.substr(0, rest_.find('\n'));
+  const bool ended = line.size() < rest_.size();
+  rest_.remove_prefix(line.size() + (ended ? 1 : 0));
   ++lines_;
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  const bool too_long = line.size() > kLongestLine;
+  line = line.substr(0, kLongestLine + 1);
   if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
+  const auto sole_part = has_cr_ ? cluster::without_carriage_returns(line) : line;
+  line = sole_part.value_or(line);
   text_ = line.substr(0, start_of_comment(line));
   comment_ = line.substr(text_.size());
   if (line.find('\0') != std::string_view::npos) {
     throw InputError("found a NUL byte: the file is binary, compressed or UTF-16, not UTF-8 text");
   }
+  if (!sole_part) throw InputError(cluster::kStrayCarriageReturn);
   if (too_long) throw InputError(fmt::format("the line is over {} bytes long", kLongestLine));
+  if (!comment_.empty() && cluster::hides_line(comment_)) throw InputError(cluster::kRemarkHidesLine);
   if (!comment_.empty() && cluster::is_spreadsheet_error(line, text_.size(), begins_with_column_or_term))
     throw InputError(cluster::kSpreadsheetError);
   if (!comment_.empty() && has_bare_note(text_))

@@ -18,7 +18,9 @@ inline constexpr std::size_t kLongestLine = 4096;
 inline constexpr std::string_view kListBegins = "# gracetree's list of rules begins";
 inline constexpr std::string_view kListEnds = "# gracetree's list of rules ends";
 
-// Reads a file or a pipe in blocks of whole lines. It gives what has arrived, and waits for no more.
+// Reads a file or a pipe in blocks of whole lines. It gives the lines that have arrived, and waits for no
+// more. Lines that end in a carriage return alone are given with line feeds, once it is clear that no line
+// feed follows.
 class LineBlocks {
  public:
   // `start` has been read from the descriptor already. `name` is for error messages.
@@ -35,13 +37,14 @@ class LineBlocks {
   bool ended_in_line() const { return ended_in_line_; }
 
  private:
+  std::string last_block(std::string block);
+
   int descriptor_;
   std::string name_;
   std::string buffer_;
-  std::string rest_;       // the start of a line that has not ended
-  bool after_cr_ = false;  // the last block ended in what may be half of a CRLF
-  bool in_long_line_ =
-      false;  // the last block was the start of a line that is too long, whose rest is dropped
+  std::string rest_;            // the start of a line that has not ended
+  bool has_line_feed_ = false;  // one has been read, so no carriage return ends a line any more
+  bool in_long_line_ = false;   // the last block began a line that is too long, whose rest is dropped
   bool ended_in_line_ = false;
 };
 

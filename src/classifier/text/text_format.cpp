@@ -101,6 +101,9 @@ bool ends_in_begin(std::string_view text) {
 
 bool resembles_edit(std::string_view record) {
   if (ends_in_begin(record)) return false;
+  for (std::size_t end = 0; (end = record.find('\r', end + 1)) != std::string_view::npos;) {
+    if (ends_in_begin(record.substr(0, end))) return false;
+  }
   Fields fields(record);
   if (fields.skip_word("insert") || fields.skip_word("replace") || fields.skip_word("delete")) return true;
   // Any other word may be a misspelt keyword, even with a number after it.

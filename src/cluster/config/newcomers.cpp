@@ -12,6 +12,7 @@
 #include "cluster/config/certificates.hpp"
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/keys.hpp"
+#include "cluster/config/line_ends.hpp"
 #include "cluster/config/ports.hpp"
 #include "cluster/config/spreadsheet.hpp"
 #include "cluster/io/address.hpp"
@@ -71,14 +72,19 @@ std::vector<Member> parse_newcomers(std::string_view text) {
   if (text.find('\0') != text.npos) throw Error("this is not UTF-8 text; was it saved as UTF-16?");
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   std::vector<Member> hosts;
-  for (std::size_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-    text.remove_prefix(line.size());
-    text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
-    const std::size_t comment = line.find('#');
-    std::istringstream in{std::string(line.substr(0, comment))};
-    const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
+  std::string ended(text);
+  if (text.find('\n') == text.npos) end_lines_at_carriage_returns(ended);
+  std::istringstream lines(ended);
+  std::size_t number = 1;
+  for (std::string whole; std::getline(lines, whole); ++number) {
     try {
+      const auto sole_part = without_carriage_returns(whole);
+      if (!sole_part) throw Error(kStrayCarriageReturn);
+      const std::string_view line = *sole_part;
+      const std::size_t comment = line.find('#');
+      if (comment != line.npos && hides_line(line.substr(comment))) throw Error(kRemarkHidesLine);
+      std::istringstream in{std::string(line.substr(0, comment))};
+      const std::vector<std::string> words(std::istream_iterator<std::string>(in), {});
       if (comment != line.npos && is_spreadsheet_error(line, comment, begins_with_hosts_cell))
         throw Error(kSpreadsheetError);
       if (!words.empty()) hosts.push_back(parse_line(words));

@@ -48,8 +48,37 @@ TEST(Numbers, AreReadAsTheLibraryReadsThemWhateverFollows) {
 TEST(Rules, LineEndsMarksCommentsAndBlankLinesAreOrdinary) {
   const Folder folder;
   const auto file =
-      folder.write("r", "\xEF\xBB\xBF" + kRule + "\r\n\r\n  # note\n \t\n" + kRule + " # why\r" + kRule);
+      folder.write("r", "\xEF\xBB\xBF" + kRule + "\r\n\r\n  # note\n \t\n" + kRule + " # why\n" + kRule);
   EXPECT_THAT(read_rules(file), testing::ElementsAre(kMatch, kMatch, kMatch));
+}
+
+TEST(Rules, ACarriageReturnEndsALineOnlyInTextWithNoLineFeed) {
+  const Folder folder;
+  for (const char* end : {"\r", "\r\r\n", "\n\r", "\r # why\n", " # why\r", "\r \r"}) {
+    for (const std::size_t count : {1, 3, 40000}) {
+      std::string text;
+      for (std::size_t line = 0; line < count; ++line) text += kRule + end;
+      EXPECT_EQ(read_rules(folder.write("r", text)), std::vector(count, kMatch));
+    }
+  }
+  for (const char* text : {"src 10.0.0.1\r action 9\n", "src 10.0.0.1\r\taction 9", "src 10.0.0.1\r/32\r\n",
+                           "src 10.0.0.1\rdport 22\n", "# from 10.0.0.1\r dport 22\n"}) {
+    EXPECT_THAT([&] { read_rule_file(folder.write("r", text)); },
+                ThrowsMessage<InputError>(HasSubstr("r:1: a carriage return stands inside")));
+  }
+  EXPECT_THAT([&] { read_rule_file(folder.write("r", "# a\nsrc 10.0.0.1\rdport 22")); },
+              ThrowsMessage<InputError>(HasSubstr("r:2: a carriage return stands inside")));
+}
+
+TEST(Rules, OtherLineEndsNeitherSplitARuleNorHideOne) {
+  const Folder folder;
+  for (const std::string end : {"\v", "\f", "\xC2\x85", "\xE2\x80\xA8", "\xE2\x80\xA9"}) {
+    EXPECT_THROW(read_rule_file(folder.write("r", "src 10.0.0.1" + end + " action 9\n")), InputError);
+    const std::string remarked = "proto udp # why" + end;
+    EXPECT_THAT([&] { read_rule_file(folder.write("r", remarked + "dport 22\n")); },
+                ThrowsMessage<InputError>(HasSubstr("r:1: this remark goes on")));
+    EXPECT_EQ(read_rule_file(folder.write("r", remarked + "\n")).size(), 1);
+  }
 }
 
 TEST(Rules, ABadLineGetsItsFileLineAndCause) {
@@ -176,13 +205,15 @@ TEST(Rules, ALargeFileKeepsItsOrderAndItsLineNumbers) {
               ThrowsMessage<InputError>(HasSubstr("r:60001: ")));
 }
 
-TEST(Lines, APipeGivesEachLineAsItArrivesAndASplitLineEndCountsOnce) {
+TEST(Lines, APipeGivesEachLineAsItArrivesButNotWhatPrecedesACarriageReturn) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);
   LineBlocks blocks(ends[0], "pipe");
   ASSERT_EQ(write(ends[1], "a\r", 2), 2);
-  EXPECT_EQ(blocks.next(), "a\r");
-  ASSERT_EQ(write(ends[1], "\nb\nc", 4), 4);
+  int reads = 0;
+  const auto write_the_rest = [&] { ASSERT_TRUE(++reads != 2 || write(ends[1], " z\n", 3) == 3); };
+  EXPECT_EQ(blocks.next(write_the_rest), "a\r z\n");
+  ASSERT_EQ(write(ends[1], "b\nc", 3), 3);
   EXPECT_EQ(blocks.next(), "b\n");
   close(ends[1]);
   EXPECT_EQ(blocks.next(), "c");

@@ -14,6 +14,13 @@ namespace {
 using testing::ElementsAre;
 using testing::ThrowsMessage;
 
+TEST(Newcomers, ACarriageReturnEndsALineOnlyInTextWithNoLineFeed) {
+  EXPECT_EQ(parse_newcomers("a 10.0.0.1\rb 10.0.0.2\r").size(), 2);
+  EXPECT_EQ(parse_newcomers("a 10.0.0.1\r # from a list\r\r\n").size(), 1);
+  for (const char* text : {"a 10.0.0.1\r 7000 west\n", "a 10.0.0.1\r 7000 west", "a x # c\xC2\x85 b y\n"})
+    EXPECT_THROW(parse_newcomers(text), Error) << text;
+}
+
 TEST(Newcomers, AreReadAsPeopleSaveThem) {
   const auto hosts =
       parse_newcomers("\xEF\xBB\xBF# new\r\na 10.0.0.1\r\n\r\nb\tb.example 99 # rack 2\r\nc ::1 7 west");
