@@ -7,6 +7,7 @@
 #include "classifier/table/layout.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/inherited_settings.hpp"
 #include "cli/readiness.hpp"
 #include "cli/stop_signals.hpp"
 #include "cluster/agent/identity/ownership.hpp"
@@ -116,6 +117,7 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
 
 /// Only a wrong file or name is bad input, after which systemd does not try again.
 void run_agent(const std::string& file, const std::string& name) {
+  become_service();
   std::set_terminate(die_of_exception);
   int failure = kExitBadInput;
   try {

@@ -1,6 +1,4 @@
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <iostream>
@@ -9,6 +7,7 @@
 #include <vector>
 
 #include "cli/command.hpp"
+#include "cli/inherited_settings.hpp"
 
 namespace gracetree::cli {
 namespace {
@@ -78,16 +77,6 @@ std::string explain(const CLI::App* command, const CLI::Error& error) {
       fmt::join(names, ", "));
 }
 
-// Otherwise the next file to be opened, such as a table's segment, would stand in for a closed stream, and
-// messages would be written into it. Input and output still fail as closed ones do, and messages are dropped.
-void occupy_closed_streams() {
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (fcntl(stream, F_GETFD) < 0 &&
-        open("/dev/null", stream == STDOUT_FILENO ? O_RDONLY : O_WRONLY) != stream)
-      std::_Exit(kExitBadInput);
-  }
-}
-
 }  // namespace
 
 CLI::Validator decimal(bool has_unit) {
@@ -108,7 +97,7 @@ CommandRegistration::CommandRegistration(Add add) { commands().push_back(add); }
 
 int main(int argc, char** argv) {
   using namespace gracetree::cli;
-  occupy_closed_streams();
+  if (!mend_inherited_settings()) return kExitBadInput;
   CLI::App app{"Hierarchical RCU grace period tracker", "gracetree"};
   app.set_version_flag("--version", GRACETREE_VERSION);
   app.require_subcommand(1);

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "cli/command.hpp"
+#include "cli/inherited_settings.hpp"
 #include "cli/status_target.hpp"
 #include "cli/stop_signals.hpp"
 
@@ -29,6 +30,7 @@ void metrics(const std::shared_ptr<MetricsArguments>& arguments) {
     prometheus::TextSerializer().Serialize(std::cout, arguments->Collect());
     return;
   }
+  become_service();
   const StopSignals stop;
   const std::string endpoint = arguments->address + ':' + std::to_string(*arguments->port);
   std::optional<prometheus::Exposer> exposer;

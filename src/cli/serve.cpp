@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/command.hpp"
+#include "cli/inherited_settings.hpp"
 #include "cli/readiness.hpp"
 #include "cli/rules_session.hpp"
 #include "cli/stop_signals.hpp"
@@ -13,6 +14,7 @@ void serve(const RulesOptions& options, const std::string& listen) {
   const RemoteApi api = remote_api();
   const cluster::Config config = options.cluster.config();
   const std::string& host = config.members[choose_host(options, config)].name;
+  become_service();
   const StopSignals stop;
   api.serve({options.cluster.file, host, listen, [&](int port) {
                std::cout << "serving on " << listen.substr(0, listen.rfind(':')) << ':' << port

@@ -57,6 +57,10 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
   const auto isolate = [lifetime] {
     if (lifetime != Lifetime::kBound) ::setsid();
     ::closefrom(STDERR_FILENO + 1);
+    // An ignored signal stays so across exec(). SIGHUP must, or this would undo `nohup`.
+    for (int signal = 1; signal < NSIG; ++signal) {
+      if (signal != SIGHUP) ::signal(signal, SIG_DFL);
+    }
   };
   try {
     pid_ = Launch(program, std::move(arguments),
