@@ -28,7 +28,7 @@ function(plant name file original altered program expected)
 
   set(target planted_${name})
   add_executable(${target} ${copy})
-  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_compile_options(${target} PRIVATE -O1 -w)
   target_link_libraries(${target} PRIVATE ${program})
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted
