@@ -424,7 +424,15 @@ Duration Machine::store_allowance() { return world_.store().allowance; }
 
 void Machine::store(StoreRequest request) {
   world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {
-    perform(life, [this, reply = std::move(reply)] { coordinator_->store_replied(reply, clock()); });
+    perform(life, [this, reply = std::move(reply)] {
+      coordinator_->store_replied(reply, clock());
+      // Hosts are powered off on the strength of that confirmation.
+      if (const std::optional<Time> deposed_at = world_.store().deposed_at(address_)) {
+        const ClusterStatus status = cluster_status();
+        expect(!status.is_root || world_.now() - status.confirmed_ago <= *deposed_at,
+               "a root was confirmed after it had been replaced");
+      }
+    });
   });
 }
 

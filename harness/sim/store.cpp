@@ -1,5 +1,6 @@
 #include "harness/sim/store.hpp"
 
+#include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/log/pieces.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 #include "harness/sim/machine.hpp"
@@ -51,7 +52,8 @@ Duration Store::charge(const StoreRequest& request) {
 
 void Store::request(Address from, StoreRequest request, std::function<void(StoreReply)> answer) {
   Events& events = world_.events;
-  const Duration usual = request.if_head ? world_.setup.commit_time : world_.setup.commit_time / 4;
+  const bool is_logged = request.if_head || request.ordered;
+  const Duration usual = is_logged ? world_.setup.commit_time : world_.setup.commit_time / 4;
   const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
   const Duration wait = charge(request);
   events.after(wait + delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
@@ -61,12 +63,25 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
     const bool available = !leaderless_ && world_.now() >= elected_at_ &&
                            world_.passes(from, leader_, true) && world_.passes(leader_, from, true);
     StoreReply reply = available ? execute(request) : StoreReply{.id = request.id, .error = "no leader"};
+    if (!reply.error) reply.head = head_shown(from, request, std::move(reply.head));
     if (request.deposit) reply = {.id = request.id, .reference = deposit(from, *request.deposit)};
     if (chance.chance(flakiness)) reply = {.id = request.id, .error = "timed out"};
     if (chance.chance(available ? flakiness : 0.5)) return;
     const Duration back = chance.chance(flakiness) ? chance.between(0s, 3s) : usual / 4;
     chance.after(back, [answer, reply = std::move(reply)] { answer(reply); });
   });
+}
+
+std::string Store::head_shown(Address member, const StoreRequest& request, std::string current) {
+  const bool may_be_stale = !request.if_head && !request.ordered && !request.read && shown_.contains(member);
+  if (!may_be_stale || flakiness == 0 || !world_.events.chance(10 * flakiness))
+    shown_[member] = std::move(current);
+  return shown_[member];
+}
+
+std::optional<Time> Store::deposed_at(Address coordinator) const {
+  const auto found = deposed_at_.find(coordinator);
+  return found == deposed_at_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Frame Store::deposit(Address from, const Batch& batch) {
@@ -81,6 +96,11 @@ void Store::put(const std::string& key, const Frame& value) {
   bytes_ += value->size() - (place ? place->size() : 0);
   peak_bytes_ = std::max(peak_bytes_, bytes_);
   place = value;
+  if (key == kHeadKey) {
+    if (owner_) deposed_at_[*owner_] = world_.now();
+    owner_ = decode_stored<Head>(*value).owner;
+    deposed_at_.erase(*owner_);
+  }
   if (doomed || !key.starts_with("log/") || is_continued(*value)) return;
   const std::string of_batch = key.substr(0, key.find('/', std::string_view("log/").size()));
   const std::vector<Frame> whole = read({of_batch, of_batch + "~"});
@@ -121,8 +141,15 @@ std::vector<Frame> Store::read(const KeyRange& range) const {
   return join_pieces(values);
 }
 
-void Store::roll_back(Content content) {
+void Store::put_back(Content content) {
   content_ = std::move(content);
+  shown_.clear();
+  owner_.reset();
+  deposed_at_.clear();
+}
+
+void Store::roll_back(Content content) {
+  put_back(std::move(content));
   world_.oracle.store_rolled_back();
 }
 

@@ -1,5 +1,4 @@
-// A model of the coordinators' store: linearizable, but slow, silent or in doubt whenever a real one could
-// be.
+// A model of the coordinators' store: slow, silent, stale or in doubt whenever a real one could be.
 #pragma once
 
 #include "harness/sim/world.hpp"
@@ -25,15 +24,18 @@ class Store {
   void roll_back(Content content);
   /// As roll_back(), to the content from when `doomed` was set. The oracle goes on checking the new history.
   void lose_doomed_writes(Content content) {
-    content_ = std::move(content);
+    put_back(std::move(content));
     doomed = false;
   }
+  /// When another coordinator claimed the head from that one. Empty while it has the head.
+  [[nodiscard]] std::optional<Time> deposed_at(Address coordinator) const;
 
   bool doomed = false;  ///< Writes will be lost, so the oracle is not told of them.
   bool full = false;
   bool takes_deposits = false;  ///< Otherwise a large batch is written in pieces.
   std::set<Address> mute;       ///< Members that vote, but refuse their own coordinator at once.
-  /// The share of requests that are lost, fail after taking effect, or take effect seconds late.
+  /// The share of requests that are lost, fail after taking effect, or take effect seconds late. Ten times
+  /// as many of the reads that may be stale are.
   double flakiness = 0;
   Duration allowance{};  ///< What the coordinators make of their disks' flush times.
 
@@ -47,10 +49,16 @@ class Store {
   StoreReply execute(const StoreRequest& request);
   [[nodiscard]] std::vector<Frame> read(const KeyRange& range) const;
   void put(const std::string& key, const Frame& value);
+  void put_back(Content content);
+  /// The head that a member gives, if the store's is `current`.
+  std::string head_shown(Address member, const StoreRequest& request, std::string current);
 
   World& world_;
   Content content_;
   Content deposits_;  ///< By their references.
+  std::map<Address, std::string> shown_;  ///< The last head that each member gave.
+  std::optional<Address> owner_;
+  std::map<Address, Time> deposed_at_;
   Address leader_ = 0;
   bool leaderless_ = false;
   Time elected_at_;

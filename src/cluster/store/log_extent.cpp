@@ -30,7 +30,7 @@ bool has_entries(const fs::path& home, std::uint64_t entries) {
 
 std::optional<LogExtent> LogExtent::ask(const Config& config, MemberIndex coordinator) try {
   etcd::Client client(config, coordinator, coordinator);
-  const auto head = protocol::decode_stored<protocol::Head>(client.transact({}).head);
+  const auto head = protocol::decode_stored<protocol::Head>(client.transact({.ordered = true}).head);
   return LogExtent{head.erased, last_evicted(client, head.point), head.point.batches,
                    client.status().applied};
 } catch (const std::runtime_error&) {

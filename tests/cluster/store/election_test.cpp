@@ -2,6 +2,7 @@
 #include "cluster/store/etcd/election.hpp"
 
 #include <fstream>
+#include <future>
 
 #include "cluster/store/etcd/backlog.hpp"
 #include "cluster/store/etcd/fields.hpp"
@@ -97,6 +98,31 @@ TEST_F(Elections, AMemberThatCannotWinDoesNotStand) {
   std::this_thread::sleep_for(2s);
   for (const pid_t each : {others[1], others[0]}) ::kill(each, SIGCONT);
   EXPECT_EQ(settled_term(), term);
+}
+
+// etcd repeats a late read's question under the same name. If that repeat and a late answer to the first one
+// reach a leader, it releases every read that waits, though no member has heard of those.
+TEST_F(Elections, AnOrderedReadIsNotAnsweredWithoutAQuorum) {
+  const std::uint64_t term = settled_term();
+  const MemberIndex alone = leader();
+  const MemberId follower = identity((alone + 1) % 3);
+  PeerPort port(config_, alone, alone, Deadline::clock::now() + 60s);
+  for (const int step : {1, 2}) ::kill(supervisors_[(alone + step) % 3]->health().pid, SIGSTOP);
+  const auto is_answered = [&](bool ordered) {
+    auto answered = std::async(std::launch::async, [&] {
+      return succeeds([&] { Client(config_, alone, alone).transact({.ordered = ordered}); });
+    });
+    while (answered.wait_for(50ms) != std::future_status::ready) {
+      port.deliver(raftpb::MessageType::kMsgReadIndex, follower, port.voter(),
+                   field(raftpb::Message::kEntries, field(raftpb::Entry::kData, "repeated")));
+      port.deliver(raftpb::MessageType::kMsgHeartbeatResp, follower, port.voter(),
+                   field(raftpb::Message::kTerm, term) + field(raftpb::Message::kContext, "repeated"));
+    }
+    return answered.get();
+  };
+  // Releases of etcd before March 2026 answer this one.
+  RecordProperty("plain_read_was_answered", is_answered(false) ? "yes" : "no");
+  EXPECT_FALSE(is_answered(true));
 }
 
 TEST(EtcdBacklog, SlowsWritesMoreAndMoreAndThenRefusesThem) {

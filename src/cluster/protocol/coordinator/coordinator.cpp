@@ -123,11 +123,11 @@ class CoordinatorMachine final : public Coordinator {
 
   void store_replied(StoreReply reply, Time now) override {
     try {
-      const Time confirmed_before = store_.confirmed_at();
+      const Time seen_before = store_.seen_at();
       const LogStore::News news = store_.receive(std::move(reply), now);
       if (news.head == LogStore::HeadChange::kForeign) {
         if (leading()) step_down("another coordinator has taken over", now);
-        observe(confirmed_before, now);
+        observe(seen_before, now);
       } else if (root_) {
         root_->receive(news, now);
       } else if (news.head == LogStore::HeadChange::kWritten) {
@@ -237,10 +237,10 @@ class CoordinatorMachine final : public Coordinator {
 
   /// The head has changed. That is a sign of life, unless it may date from before the silence, or comes from
   /// a root that no standby answers.
-  void observe(Time confirmed_before, Time now) {
+  void observe(Time seen_before, Time now) {
     const Head& head = store_.head();
     if (head.epoch == Epoch{}) return;
-    const bool first_sight = confirmed_before == kLongAgo;
+    const bool first_sight = seen_before == kLongAgo;
     if (head.owner == self_) {
       // An earlier life or epoch of this coordinator, which is known to be over.
       leader_ = self_;
@@ -250,7 +250,7 @@ class CoordinatorMachine final : public Coordinator {
     } else if (first_sight && !leader_) {
       // The head may be of any age, and no root has been heard since this coordinator started.
       follow(head.owner, head.epoch, quiet_since_);
-    } else if (head.epoch != leader_epoch_ || (head.sure && confirmed_before > quiet_since_)) {
+    } else if (head.epoch != leader_epoch_ || (head.sure && seen_before > quiet_since_)) {
       const bool is_claim = head.epoch != leader_epoch_;
       follow(head.owner, head.epoch, now);
       awaits_claimant_ = is_claim;
@@ -270,11 +270,11 @@ class CoordinatorMachine final : public Coordinator {
   void stand_by(PollClock& clock) {
     const Duration doubt_after = 2 * config_.heartbeat + driver_.allowance(leader_.value_or(self_)) / 2;
     if (config_.coordinators > 1 && !clock.due(quiet_since_ + doubt_after)) return;
-    const bool head_is_fresh = store_.confirmed_at() >= quiet_since_;
+    const bool head_is_fresh = store_.seen_at() >= quiet_since_;
     if (!store_.writing() && head_is_fresh && clock.due(quiet_since_ + patience())) {
       store_.claim(self_, nonce_, clock.now());
     }
-    store_.poll(clock, config_.heartbeat);
+    store_.poll(clock, config_.heartbeat, false);
   }
 
   void start_loading(Time now) {
@@ -320,7 +320,7 @@ class CoordinatorMachine final : public Coordinator {
   void lead(PollClock& clock) {
     const Time now = clock.now();
     if (root_) root_->poll(clock);
-    store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat);
+    store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat, true);
     if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
     const bool confirmed =
         now - std::max(store_.answered_at(), claimed_at_) < config_.link_timeout + store_.allowance();

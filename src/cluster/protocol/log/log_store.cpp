@@ -56,7 +56,10 @@ bool LogStore::Pending::includes(std::uint64_t id) const {
 
 std::uint64_t LogStore::issue(StoreRequest request, Time now) {
   const std::uint64_t id = request.id = next_id_++;
-  issued_at_ = issued_[id] = now;
+  const bool is_linearizable = request.if_head || request.ordered;
+  issued_[id] = {now, is_linearizable};
+  issued_at_ = now;
+  if (is_linearizable) proof_asked_at_ = now;
   probe_at_ = Time::max();
   if (issued_.size() > kMaxOpenRequests) issued_.erase(issued_.begin());
   driver_.store(std::move(request));
@@ -217,8 +220,10 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     }
   }
   if (reply.head == head_bytes_) {
-    confirmed_at_ = std::max(confirmed_at_, issued.mapped());
-    answered_at_ = std::max(answered_at_, std::min(now, issued.mapped() + allowance_));
+    const Issued& asked = issued.mapped();
+    if (asked.is_linearizable) confirmed_at_ = std::max(confirmed_at_, asked.at);
+    seen_at_ = std::max(seen_at_, asked.at);
+    answered_at_ = std::max(answered_at_, std::min(now, asked.at + allowance_));
   }
   if (news.head != HeadChange::kNone) error_.clear();
   if (read_ && read_->includes(reply.id)) {
@@ -231,7 +236,7 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
   return news;
 }
 
-void LogStore::poll(PollClock& clock, Duration probe_interval) {
+void LogStore::poll(PollClock& clock, Duration probe_interval, bool needs_proof) {
   if (deposit_ && deposit_->awaited_until && clock.due(*deposit_->awaited_until))
     deposit_->awaited_until.reset();
   for (std::optional<Pending>* each : {&write_, &read_}) {
@@ -241,10 +246,14 @@ void LogStore::poll(PollClock& clock, Duration probe_interval) {
     clock.wake_by(pending->retry_at);
   }
   // Probes that wait for a slow store must not take all the driver's threads.
-  if (confirmed_at_ < issued_at_) probe_interval = std::max(probe_interval, allowance_ / kProbesPerAllowance);
+  if (seen_at_ < issued_at_) probe_interval = std::max(probe_interval, allowance_ / kProbesPerAllowance);
   const Duration slack = std::min(config_.heartbeat_slack(), probe_interval / 2);
-  if (clock.due(probe_at_) || clock.due(issued_at_ + probe_interval - slack, slack)) issue({}, clock.now());
-  clock.wake_by(issued_at_ + probe_interval);
+  // A pending write brings its own proof, and should not wait for the flush of another.
+  const bool ordered = needs_proof && !write_;
+  const Time& asked_at = ordered ? proof_asked_at_ : issued_at_;
+  if (clock.due(probe_at_) || clock.due(asked_at + probe_interval - slack, slack))
+    issue({.ordered = ordered}, clock.now());
+  clock.wake_by(asked_at + probe_interval);
 }
 
 }  // namespace gracetree::protocol

@@ -95,13 +95,16 @@ class LogStore {
 
   /// Throws Malformed if the head cannot be read, or is another cluster's.
   News receive(StoreReply reply, Time now);
-  /// Retries what is pending, and reads the head if nothing has been asked for `probe_interval`.
-  void poll(PollClock& clock, Duration probe_interval);
+  /// Retries what is pending, and reads the head if nothing has been asked for `probe_interval`. A root
+  /// `needs_proof`, so its reads are ordered with the writes and advance confirmed_at().
+  void poll(PollClock& clock, Duration probe_interval, bool needs_proof);
 
   [[nodiscard]] const Head& head() const { return head_; }
   /// The head was current at some moment after this.
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }
-  /// confirmed_at(), but without the part of that request's time which was allowed for.
+  /// As confirmed_at(), but by a read that may have been stale. It serves only to choose who tries.
+  [[nodiscard]] Time seen_at() const { return seen_at_; }
+  /// seen_at(), but without the part of that request's time which was allowed for.
   [[nodiscard]] Time answered_at() const { return answered_at_; }
   [[nodiscard]] Duration allowance() const { return allowance_; }
   [[nodiscard]] bool writing() const { return write_ || (deposit_ && deposit_->awaited_until); }
@@ -118,6 +121,11 @@ class LogStore {
     std::vector<std::uint64_t> attempts;
 
     [[nodiscard]] bool includes(std::uint64_t id) const;
+  };
+
+  struct Issued {
+    Time at;
+    bool is_linearizable = false;
   };
 
   /// A batch whose last piece has yet to be written.
@@ -151,14 +159,16 @@ class LogStore {
   std::string head_bytes_;
   std::uint64_t head_known_from_ = 0;  ///< Replies to requests before this may show an older head.
   Time confirmed_at_ = kLongAgo;
+  Time seen_at_ = kLongAgo;
   Time answered_at_ = kLongAgo;
   Duration allowance_{};
   Time allowed_at_ = kLongAgo;
   std::string error_;
 
   std::uint64_t next_id_ = 1;
-  std::map<std::uint64_t, Time> issued_;
+  std::map<std::uint64_t, Issued> issued_;
   Time issued_at_ = kLongAgo;
+  Time proof_asked_at_ = kLongAgo;  ///< Of the last request that was linearizable.
   Time probe_at_ = Time::max();  ///< Soon after a failure, unless something else is asked first.
   std::optional<Pending> write_;
   std::optional<Pending> read_;

@@ -1,4 +1,4 @@
-// What a coordinator needs from its replicated key-value store: one kind of linearizable transaction.
+// What a coordinator needs from its replicated key-value store: one kind of transaction.
 #pragma once
 
 #include <optional>
@@ -21,6 +21,9 @@ struct KeyRange {
 
 /// Atomically: if the condition holds, do `puts` and `erase`; either way, then read kHeadKey and `read`.
 /// A request with no condition writes nothing. One request holds at most 3 puts and kMaxFrameBytes * 2 bytes.
+///
+/// Writes are linearizable, and so is a read that is `ordered`. Any other read may be stale, as etcd's can be
+/// after a pause, though it never shows less than this coordinator's store has shown before.
 struct StoreRequest {
   std::uint64_t id = 0;
   std::optional<std::string> if_head;  ///< kHeadKey has exactly this value; empty means that it is absent.
@@ -29,6 +32,7 @@ struct StoreRequest {
   std::optional<KeyRange> read;  ///< Never more than 64 batches.
   /// If set, this is no transaction. The store may put this batch on two disks by a quicker way than a write.
   std::shared_ptr<const Batch> deposit;
+  bool ordered = false;  ///< It takes a place among the writes, which costs a flush.
 };
 
 struct StoreReply {

@@ -53,6 +53,8 @@ std::string transaction(const protocol::StoreRequest& request) {
                request.erase->end);
     add_reads(TxnRequest::kFailure);
   }
+  // etcd logs a transaction that has any step but reads. No key has this name.
+  if (request.ordered) add_step(writer, TxnRequest::kSuccess, RequestOp::kRequestDeleteRange, "-", {});
   add_reads(TxnRequest::kSuccess);
   return out;
 }
