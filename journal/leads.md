@@ -12,7 +12,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Host | The probe of an exit does not read what AVX and SVE add to the registers, and its Arm code has not been compiled |
 | Host | `mlockall` may fill a split segment past 256 handles, without `/proc`, or while `malloc` fails |
 | DPDK | If another process registers an online id, and the worker dies before its next call, tokens wait until the id is used or unregistered |
-| Protocol | A load that is aborted after the log went back to between its stage and its switch is called refused, though a lost copy may hold the switch. A setting was once confirmed during `log-lost` |
 | Protocol | A load waits without end if its own host's replica hangs in a call after the switch is logged. A slow coordinator or relay may set the pace of every load |
 | Stores | A lone voter removes its learner after one unanswered question. In the simulator, with 1% of answers lost, slow joins then took over 120 s |
 | Stores | A host that restores may take a slow standby's checkpoint. While a standby is paused, each load seems to take 1.5 s longer |

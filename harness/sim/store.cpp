@@ -63,7 +63,8 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
     const bool available = !leaderless_ && world_.now() >= elected_at_ &&
                            world_.passes(from, leader_, true) && world_.passes(leader_, from, true);
     StoreReply reply = available ? execute(request) : StoreReply{.id = request.id, .error = "no leader"};
-    if (!reply.error) reply.head = head_shown(from, request, std::move(reply.head));
+    if (is_stale(from, request)) reply = {.id = request.id, .head = shown_[from]};
+    if (!reply.error) shown_[from] = reply.head;
     if (request.deposit) reply = {.id = request.id, .reference = deposit(from, *request.deposit)};
     if (chance.chance(flakiness)) reply = {.id = request.id, .error = "timed out"};
     if (chance.chance(available ? flakiness : 0.5)) return;
@@ -72,11 +73,9 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
   });
 }
 
-std::string Store::head_shown(Address member, const StoreRequest& request, std::string current) {
-  const bool may_be_stale = !request.if_head && !request.ordered && !request.read && shown_.contains(member);
-  if (!may_be_stale || flakiness == 0 || !world_.events.chance(10 * flakiness))
-    shown_[member] = std::move(current);
-  return shown_[member];
+bool Store::is_stale(Address member, const StoreRequest& request) {
+  return !request.if_head && !request.ordered && !request.read && shown_.contains(member) && flakiness > 0 &&
+         world_.events.chance(10 * flakiness);
 }
 
 std::optional<Time> Store::deposed_at(Address coordinator) const {

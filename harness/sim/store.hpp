@@ -50,12 +50,12 @@ class Store {
   [[nodiscard]] std::vector<Frame> read(const KeyRange& range) const;
   void put(const std::string& key, const Frame& value);
   void put_back(Content content);
-  /// The head that a member gives, if the store's is `current`.
-  std::string head_shown(Address member, const StoreRequest& request, std::string current);
+  /// Draws whether the member answers from what it last knew, with or without a quorum.
+  bool is_stale(Address member, const StoreRequest& request);
 
   World& world_;
   Content content_;
-  Content deposits_;  ///< By their references.
+  Content deposits_;                      ///< By their references.
   std::map<Address, std::string> shown_;  ///< The last head that each member gave.
   std::optional<Address> owner_;
   std::map<Address, Time> deposed_at_;

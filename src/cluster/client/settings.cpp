@@ -38,6 +38,10 @@ SetOutcome set_at_version(Session& session, std::string_view key, std::string_vi
   const std::uint64_t wanted = parse_setting(key, value);
   for (bool sent = false;; sent = true, host::sleep_for(kCommitPoll)) {
     const Status root = confirmed_status(session, deadline);
+    if (!root.log_lost.empty()) {
+      throw Error(std::string(sent ? "the setting may have been made" : "no setting can be changed") +
+                  ": the log has lost changes; `gracetree status` says who has them");
+    }
     protocol::Settings settings = settings_of({});
     for (auto& [name, number] : settings) number = parse_setting(name, root.settings.at(name));
     if (root.settings_version != version) {

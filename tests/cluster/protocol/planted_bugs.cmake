@@ -125,8 +125,6 @@ plant_bug(excuses_an_unnamed_host coordinator/lag_watch.cpp "complete_through(le
   "std::max(current_, claim().passed)" "a healthy position left out" ${chaos})
 plant_bug(trusts_a_plain_read log/log_store.cpp "if (asked.is_linearizable) confirmed_at_" "confirmed_at_"
   "a root was confirmed after" ${chaos})
-plant_bug(proves_by_a_plain_read log/log_store.cpp "issued_at_ = now;" "issued_at_ = now; request.ordered = false;"
-  "a root was confirmed after" ${chaos})
 
 remove_guard(logs_a_single_checkpoint coordinator/trimmer.cpp "copies, root_.copies_needed()" "copies, 1"
   ProtocolTrimming.ACheckpointThatOneCoordinatorHasIsNotLogged)

@@ -276,6 +276,29 @@ TEST_F(ProtocolRoot, ALostLogOutlastsItsHostsSilenceAndTheRootAndAddsNoBatch) {
   EXPECT_THAT(status().lost_copies, IsEmpty());
 }
 
+TEST_F(ProtocolRoot, NoLoadIsAbortedAndNoSettingMadeWhileTheLogIsLost) {
+  start();
+  join(1);
+  join(2);
+  answering = {2};
+  request(Stage{.load = {5}, .origin = {2}, .session = {1}});
+  ASSERT_TRUE(ledger.files().staged());
+  const LogPoint end = ledger.point();
+  Attach attach{.link = {1}, .name = "host1", .incarnation = {1}, .have = end};
+  ++attach.have.hash;
+  tell(1, attach);
+  request(Abort{{5}, "its loader has gone"});
+  request(Set{ledger.sets(), {{"fanout", 3}}});
+  request(Withdraw{{2}, {1}, {}});
+  coordinator->propose(Enlist{{"host3", "10.0.0.3", 7410, ""}});
+  run_for(20s);
+  EXPECT_EQ(ledger.point(), end);
+
+  coordinator->fence({1}, FencedBy::kOperator);
+  run_for(1s);
+  EXPECT_FALSE(ledger.files().staged());
+}
+
 TEST_F(ProtocolRoot, AReplicaThatTheLogKnowsNothingOfIsALostCopyUntilAnotherTakesItsPlace) {
   start();
   for (int i = 0; i < 2; ++i) {

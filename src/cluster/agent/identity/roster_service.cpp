@@ -41,6 +41,11 @@ const json& bounded(const json& hosts) {
   return hosts;
 }
 
+void require_whole_log(const Coordinator& coordinator) {
+  if (!coordinator.status(now()).lost_copies.empty())
+    throw Error("the log has lost changes; `gracetree status` says who has them");
+}
+
 /// Null until every host is listed.
 json add_hosts(const Context& context, Coordinator& coordinator, const json& hosts, protocol::SkipIds known) {
   const protocol::Roster& roster = coordinator.ledger()->roster();
@@ -68,6 +73,7 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
     listed.push_back({{"id", id}, {"port", other.port}});
   }
   if (missing.empty()) return listed;
+  require_whole_log(coordinator);
   if (context.config.coordinator_count() == 1) throw Error("a cluster with one coordinator has one host");
   if (context.config.coordinator_count() + roster.hosts().size() + missing.size() > kMaxMembers)
     throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
@@ -109,6 +115,7 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
   // The directory may be a moment behind.
   if (const auto* listed = roster.rival_of({.name = name})) id = listed->first;
   if (id) {
+    require_whole_log(coordinator);
     coordinator.propose(protocol::Unlist{*id, name, time});
     return nullptr;
   }

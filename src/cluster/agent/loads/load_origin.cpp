@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr auto kRepeatAfter = 200ms;
 /// Fewer than protocol::FileLedger::end_of() knows of.
 constexpr std::uint64_t kEndsSurelyRemembered = 16;
+constexpr const char* kLogIsLost = "the log has lost changes; `gracetree status` says who has them";
 
 std::string question_of_state() { return pack(FileQuestion::kCheckpointerState, std::uint64_t{0}); }
 
@@ -59,8 +60,7 @@ void LoadOrigin::poll() {
       advance(load, *host, is_next);
       if (!can_switch) {
         load->advanced_at = before;
-        load->obstacle = status.rooted ? "the log has lost changes; `gracetree status` says who has them"
-                                       : "no root can be reached";
+        load->obstacle = status.rooted ? kLogIsLost : "no root can be reached";
       }
       is_next = is_next && !load->file;
     }
@@ -163,7 +163,10 @@ void LoadOrigin::stage(Load& load, protocol::Host& host) {
 }
 
 void LoadOrigin::conclude(const LoadPointer& load, const protocol::Host& host, const protocol::LoadEnd& end) {
-  if (end.switched_at == protocol::Position{}) return refuse(*load->request, end.cause);
+  if (end.switched_at == protocol::Position{}) {
+    if (!host.status().log_lost) return refuse(*load->request, end.cause);
+    return load->request->finish({.reason = kLogIsLost, .refusal = Outcome::kNoQuorum});
+  }
   load->switched_at = end.switched_at;
   load->advanced_at = now();
   await_verdict(*load, host);

@@ -1,6 +1,7 @@
 // Takes this host's loads through the log, one after another, and gives each loader its receipt.
 //
-// - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted.
+// - A load is called refused only if its Stage was never sent, can no longer be logged, or was aborted
+//   while the log was not known to be lost.
 // - The log's Stage of a load whose loader has gone is aborted.
 // - A load times out only while it cannot advance: with no root, a lost log, or this host's replica at a
 //   standstill. A lost log may have held the load's switch, so that is no ground for a refusal.

@@ -24,6 +24,11 @@ void LossWatch::note_copy(Address from, const LostCopy& copy, Time now) {
   report(copy);
 }
 
+bool LossWatch::allows(const Control& control) const {
+  return !log_lost() || std::holds_alternative<Join>(control) || std::holds_alternative<Remove>(control) ||
+         std::holds_alternative<Resize>(control) || std::holds_alternative<Handled>(control);
+}
+
 const Member* LossWatch::successor(Address address, const LostCopy& copy) const {
   for (const Member& member : root_.ledger.members()) {
     if (member.identity.address == address && member.identity.incarnation != copy.incarnation &&

@@ -1,5 +1,5 @@
-// The replicas that hold what the store has lost. While there is one, the root takes no record and trims
-// nothing.
+// The replicas that hold what the store has lost. While there is one, the root takes no record, trims
+// nothing, and logs nothing that an operator or a loader would be told is final.
 //
 // Such a replica may be the last copy of confirmed changes, so neither its silence nor a change of root ends
 // that. It ends when the incarnation is removed or fenced, or when another replica at that address follows
@@ -21,6 +21,9 @@ class LossWatch {
   void poll();
 
   [[nodiscard]] bool log_lost() const { return !losses_.copies.empty(); }
+  /// Whether the root may log this now. The lost batches may yet be put back in place of the log, so it then
+  /// logs only what members need in order to come and go.
+  [[nodiscard]] bool allows(const Control& control) const;
   /// For the store's head.
   [[nodiscard]] const Losses& losses() const { return losses_; }
 

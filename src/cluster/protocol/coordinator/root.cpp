@@ -83,7 +83,7 @@ void Root::take_control(Control control, Time now) {
       std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control) ||
       std::holds_alternative<Resize>(control) || std::holds_alternative<Withdraw>(control) ||
       std::holds_alternative<Set>(control))
-    intake_.add(std::move(control));
+    propose(std::move(control));
 }
 
 void Root::take_removal(Remove remove, Time now) {
@@ -211,12 +211,11 @@ void Root::poll_standings(Time now) {
 void Root::poll_files(PollClock& clock) {
   const Time now = clock.now();
   if (const std::optional<Stage>& stage = ledger.files().staged()) {
-    if (intake_.is_superseded(stage->origin))
-      intake_.add(Abort{stage->load, "the loader's host started anew"});
+    if (intake_.is_superseded(stage->origin)) propose(Abort{stage->load, "the loader's host started anew"});
     const auto is_behind = [](const auto& each) { return each.second.behind; };
     const auto behind = static_cast<std::size_t>(std::ranges::count_if(ledger.standings(), is_behind));
     const std::size_t away = config.reclaims_by_host ? behind : watch_.count_silent();
-    if (std::optional<Abort> abort = load_.poll(away, clock)) intake_.add(std::move(*abort));
+    if (std::optional<Abort> abort = load_.poll(away, clock)) propose(std::move(*abort));
   }
   // The next batch may be a large one, and a trim that missed it would wait for all its pieces.
   const bool is_urgent = !committing_ && ledger.load().log > config.log_limit / 2;

@@ -38,7 +38,9 @@ class Root : private RootState {
         .incarnation = incarnation, .why = Departure::kFenced, .powered_off = by == FencedBy::kProgram});
   }
   bool propose(const Record& record) { return intake_.add_own(record, store.head().owner); }
-  void propose(Control control) { intake_.add(std::move(control)); }
+  void propose(Control control) {
+    if (losses_.allows(control)) intake_.add(std::move(control));
+  }
   [[nodiscard]] const Ledger& committed() const { return ledger; }
   void save_sightings() { watch_.save_sightings(); }
   void resign();

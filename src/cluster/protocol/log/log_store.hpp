@@ -169,7 +169,7 @@ class LogStore {
   std::map<std::uint64_t, Issued> issued_;
   Time issued_at_ = kLongAgo;
   Time proof_asked_at_ = kLongAgo;  ///< Of the last request that was linearizable.
-  Time probe_at_ = Time::max();  ///< Soon after a failure, unless something else is asked first.
+  Time probe_at_ = Time::max();     ///< Soon after a failure, unless something else is asked first.
   std::optional<Pending> write_;
   std::optional<Pending> read_;
   std::optional<Deposit> deposit_;
