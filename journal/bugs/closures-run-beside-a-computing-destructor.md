@@ -12,3 +12,5 @@
 
 **Cost.** Such a thread gets 128 `SIGURG` every 15 s. A spinning wait that counts in a register gets its closures after 90 s, not 15.
 [Some exits still let closures run](closures-run-in-an-exit-that-waits-15-s.md).
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

@@ -11,3 +11,5 @@
 **Test.** The case of this name, with `double` and `long double`. The Arm code has not been compiled or run.
 
 **Cost.** A spinning wait that counts in floating point gets its closures after 90 s, not 15.
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

@@ -16,3 +16,5 @@ stack. Any other wait is taken for stuck after 15 s, and any exit after 90 s.
 
 **Cost.** Some waits take 15 s, where 0.6.0 took 2. Up to six sleeps of a looping destructor are cut short by `SIGURG`.
 [A long wait for something else](closures-run-in-an-exit-that-waits-15-s.md) also lets closures run.
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

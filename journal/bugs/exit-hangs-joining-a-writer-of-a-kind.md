@@ -11,3 +11,5 @@
 **Test.** `tests/cases/host/exit-hangs-joining-a-writer-of-a-kind`.
 
 **Cost.** Such an exit takes 2 s more, and a handler may begin up to 0.1 ms after that wait has ended. A process that has changed its user cannot read its threads' system calls, so it waits 15 s unless it calls `barrier()`.
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

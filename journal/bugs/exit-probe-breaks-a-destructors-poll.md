@@ -11,3 +11,5 @@
 **Test.** `tests/cases/host/exit-probe-breaks-a-destructors-poll`.
 
 **Cost.** Such a loop waits 15 s for its closures.
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

@@ -11,3 +11,5 @@
 **Test.** `tests/cases/host/false-deadlock-runs-closures-after-destructors`.
 
 **Cost.** None.
+
+**Later.** 0.8.0 [deleted this detector](../closures-at-exit.md). The case now checks that closures run only for a barrier.

@@ -10,7 +10,6 @@ namespace {
 
 // A claimed heap free has taken effect. The wait for its observer ends if the claimant stays paused.
 constexpr Duration kObserverPatience = 1s;
-constexpr Duration kLongWait = 100ms;
 // During exit(), handlers run only while a barrier waits, and their thread must have time to see one that
 // polls.
 constexpr Duration kShortestInExit = 20ms;
@@ -30,8 +29,6 @@ class Barrier {
       const Instant time = now();
       const Duration waited = time - begin_;
       if (waited >= limit_) return false;
-      if (waited >= kLongWait)
-        tracker_.segment.holdings.header->awaited_until.store(time + kLongWait, kRelaxed);
       Sections::tend_in_wait(tracker_);
       if (first) tracker_.header.reaping.summon_now(time);
       tracker_.header.reaping.summon(time);

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <string_view>
 
 #include "host/os/exit_gate.hpp"
 #include "host/os/race_detector.hpp"
@@ -52,16 +51,6 @@ bool exit_excuses_cap() noexcept {
   static constinit std::atomic<Instant> next{};
   Instant due = next.load();
   return exit_is_slow() && now() >= due && next.compare_exchange_strong(due, now() + kExcusedEvery);
-}
-
-// The exiting thread may hold the lock of stderr.
-void explain_slow_exit() noexcept {
-  static constinit std::atomic<bool> explained{false};
-  constexpr std::string_view kText =
-      "gracetree: closures are pending at exit; a destructor that waits for them should call barrier() or "
-      "rcu_barrier()\n";
-  if (exit_is_slow() && !explained.exchange(true))
-    std::ignore = write(STDERR_FILENO, kText.data(), kText.size());
 }
 
 }  // namespace
@@ -279,7 +268,7 @@ Duration Closures::run_some(int thread) noexcept {
   const ExitPass pass;
   if (!pass.admits([&] { return tally_.barriers.load() != 0 && running.round < tally_.awaited.load(); })) {
     lock.unlock();
-    if (tracker_.options.log_reports) explain_slow_exit();
+    explain_slow_exit();
     return kExitingNap;
   }
   if (!try_allocating([&] { running_.push_back(&running); })) return kShortageNap;

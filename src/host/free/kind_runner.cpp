@@ -60,7 +60,10 @@ bool KindRunner::run_front(Queue& queue, Freer& freer) noexcept {
   const KindHandler* handler = handlers_[static_cast<std::size_t>(entry->free_kind())].load();
   if (handler == nullptr) return false;
   const ExitPass pass;
-  if (!tracker_.segment.may_run_handlers(pass)) return false;
+  if (!tracker_.segment.may_run_handlers(pass)) {
+    explain_slow_exit();
+    return false;
+  }
   freer.run(queue, position, *entry, *handler);
   return true;
 }

@@ -4,15 +4,17 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "host/os/clock.hpp"
-#include "host/os/exit_watch.hpp"
 
 namespace gracetree::host {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kSlowAfter = 2s;
 
 // Each side changes its own word and then reads the other's, so at least one sees the other.
 constinit std::atomic<bool> closed{false};
@@ -20,25 +22,11 @@ constinit std::atomic<Instant> slow_from{Instant::max()};
 constinit std::atomic<int> passes{0};
 constinit thread_local int own_passes = 0;
 
-// Never destroyed, since the watch is used until the process has ended.
-constinit union Lasting {
-  std::optional<ExitWatch> watch;
-
-  constexpr Lasting() : watch() {}
-  Lasting(const Lasting&) = delete;
-  Lasting& operator=(const Lasting&) = delete;
-  ~Lasting() {}  // NOLINT(modernize-use-equals-default)
-} lasting;
-constinit std::atomic<bool> watch_in_use{false};
-
 void close_gate() noexcept {
   if (closed.exchange(true)) return;
   for (const Instant begin = now(); passes > own_passes && now() - begin < kPatience;)
     back_off(now() - begin, kPatience);
-  while (watch_in_use.exchange(true)) sleep_for(1ms);
-  lasting.watch.emplace();
-  watch_in_use = false;
-  slow_from = now() + kExitIsSlowAfter;
+  slow_from = now() + kSlowAfter;
 }
 
 void open_gate() noexcept {
@@ -58,7 +46,6 @@ struct Sentinel {
   pthread_atfork(nullptr, nullptr, [] {
     open_gate();
     passes = own_passes;
-    watch_in_use = false;
   });
   watch_first_thread();
 }
@@ -84,18 +71,20 @@ void watch_exit() noexcept {
 bool exit_has_begun() noexcept { return closed; }
 bool exit_is_slow() noexcept { return closed && now() > slow_from.load(); }
 
+// The exiting thread may hold the lock of stderr.
+void explain_slow_exit() noexcept {
+  static constinit std::atomic<bool> explained{false};
+  constexpr std::string_view kText =
+      "gracetree: the exit has lasted 2 s while closures or frees are pending. They now run only for a "
+      "barrier, so a destructor that waits for them must call barrier() or rcu_barrier()\n";
+  if (exit_is_slow() && !explained.exchange(true))
+    std::ignore = write(STDERR_FILENO, kText.data(), kText.size());
+}
+
 ExitPass::ExitPass() noexcept {
   ++own_passes;
   ++passes;
   valid_ = !closed;
-}
-
-// One at a time, since the first may end the deadlock.
-bool ExitPass::ends_deadlock(bool children_are_blocked) const noexcept {
-  if (slow_from.load() == Instant::max() || passes != own_passes || watch_in_use.exchange(true)) return false;
-  const bool stuck = lasting.watch && lasting.watch->is_stuck(children_are_blocked);
-  watch_in_use = false;
-  return stuck;
 }
 
 ExitPass::~ExitPass() {

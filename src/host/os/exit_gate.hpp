@@ -3,7 +3,8 @@
 // The gate closes as exit() begins, and that waits up to 1 s for those who are through it. If another thread
 // than the first calls exit(), the gate closes later: after the destructors of what was made since
 // watch_exit().
-// The code still runs for a barrier, or if the exit is stuck without it: see exit_watch.hpp.
+// From then on the code runs only for a barrier in this process. Nothing tells an exit that waits for the
+// code in another way from one that is only slow, so both are reported and neither opens the gate.
 #pragma once
 
 namespace gracetree::host {
@@ -16,6 +17,8 @@ void watch_first_thread() noexcept;
 bool exit_has_begun() noexcept;
 // Whether it began over 2 s ago, and so may be waiting for what the gate holds back.
 bool exit_is_slow() noexcept;
+// For a thread whose work the gate holds back. Says so on standard error, once, if the exit is slow.
+void explain_slow_exit() noexcept;
 
 // One thread's passage, for as long as it lives.
 class ExitPass {
@@ -26,17 +29,9 @@ class ExitPass {
   ExitPass& operator=(const ExitPass&) = delete;
 
   // `is_awaited` tells whether a barrier waits for the code, and is called only if the gate had closed.
-  // Another process's barrier counts only while the program waits for a child.
-  bool admits(const auto& is_awaited, const auto& is_awaited_elsewhere) const noexcept {
-    return valid_ || is_awaited() || ends_deadlock(is_awaited_elsewhere());
-  }
-  bool admits(const auto& is_awaited) const noexcept {
-    return admits(is_awaited, [] { return false; });
-  }
+  bool admits(const auto& is_awaited) const noexcept { return valid_ || is_awaited(); }
 
  private:
-  bool ends_deadlock(bool children_are_blocked) const noexcept;
-
   bool valid_;
 };
 

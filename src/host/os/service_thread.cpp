@@ -13,7 +13,6 @@
 #include "gracetree/types.hpp"
 #include "host/os/bulk_work.hpp"
 #include "host/os/clock.hpp"
-#include "host/os/deadlock.hpp"
 #include "host/os/os.hpp"
 #include "host/os/threads.hpp"
 
@@ -130,7 +129,6 @@ OwnThread start_service(const char* name, const std::vector<unsigned>& cores, st
   const bool may_have_long_slice = (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_BATCH;
   return start_placed(cores, true, [name, may_have_long_slice, body = std::move(body)] {
     is_service = true;
-    const LibraryThreadMark marked;
     if (may_have_long_slice) take_usual_slice();
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), beginnings().nice);
     prctl(PR_SET_NAME, name);

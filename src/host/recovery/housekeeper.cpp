@@ -127,7 +127,9 @@ class Housekeeper::Shift {
 
   // During exit(), frees that Options::on_free would see are left to other processes.
   bool may_free(const ExitPass& pass) const noexcept {
-    return !tracker_.options.on_free || tracker_.segment.may_run_handlers(pass);
+    if (!tracker_.options.on_free || tracker_.segment.may_run_handlers(pass)) return true;
+    if (frees_waiting(tracker_)) explain_slow_exit();
+    return false;
   }
 
   void leave_place() {

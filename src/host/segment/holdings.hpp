@@ -58,8 +58,8 @@ struct HoldingsHeader {
 
   // Since version 5.
   Home home;
-  Word open_tripwire_tests;            // see copies.cpp
-  std::atomic<Instant> awaited_until;  // advice: some barrier has been waiting for long
+  Word open_tripwire_tests;  // see copies.cpp
+  Word old_awaited_until;
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep

@@ -124,13 +124,12 @@ std::optional<FileId> Segment::rely_on_home() const noexcept {
 }
 
 bool Segment::may_run_handlers(const ExitPass& pass) const noexcept {
-  const auto has_barrier = [&] {
+  return pass.admits([&] {
     std::uint64_t count = barriers().load();
     if (record_)
       record_->for_each_other([&](const ClosureTally& other) { count += other.own_barriers.load(); });
     return count != 0;
-  };
-  return pass.admits(has_barrier, [&] { return now() < holdings.header->awaited_until.load(kRelaxed); });
+  });
 }
 
 void Segment::admit_processor() const {

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "host/os/deadlock.hpp"
 #include "host/write/intent.hpp"
 #include "host/write/series.hpp"
 
@@ -74,7 +73,6 @@ Status Writer::held_at_cap(Call& call, Try attempt) noexcept {
 
 // False if the caller has waited long enough, or would hold up a grace period by waiting.
 [[gnu::noinline]] bool Writer::wait_at_cap(std::optional<Instant>& since) noexcept {
-  if (exit_has_begun()) note_held_at_cap();
   const Duration limit = Sections::may_wait(tracker_) ? tracker_.options.hold_limit : 0ns;
   const Instant time = now();
   const Duration waited = time - since.emplace(since.value_or(time));

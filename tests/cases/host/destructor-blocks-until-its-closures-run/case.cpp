@@ -1,5 +1,4 @@
-// A static destructor blocks with no barrier. Its deleters must run if nothing else can end that, and not
-// otherwise.
+// A static destructor blocks. Its deleters must run if the waiter has called a barrier, and not otherwise.
 #include "case.hpp"
 
 #include <condition_variable>
@@ -11,6 +10,7 @@ constexpr int kObjects = 100;
 
 struct Pool {
   std::string way;
+  bool with_barrier = false;
   std::mutex mutex;
   std::condition_variable returned;
   int out = kObjects;
@@ -23,6 +23,7 @@ struct Pool {
   }
 
   void wait() {
+    if (with_barrier) rcu_barrier();
     std::unique_lock lock(mutex);
     returned.wait(lock, [this] { return out == 0; });
   }
@@ -36,9 +37,10 @@ struct Pool {
   }
 };
 
-int main(int, char** words) {
+int main(int count, char** words) {
   static Pool pool;
   pool.way = words[1];
+  pool.with_barrier = count > 2;
   rcu_default_domain().lock();
   for (int i = 0; i < kObjects; ++i) rcu_retire(new int, [](int* object) { pool.take_back(object); });
 }

@@ -1,4 +1,4 @@
-// A static destructor takes long, with deleters pending. They must run if it waits for them, and not
+// A static destructor takes long, with deleters pending. They must run if it calls a barrier, and not
 // otherwise.
 #include "case.hpp"
 
@@ -11,6 +11,7 @@ constexpr int kObjects = 100;
 
 struct Pool {
   std::string way;
+  bool with_barrier = false;
   std::atomic<int> out{kObjects};
   std::atomic<bool> flushed{false};
   std::mutex mutex;
@@ -40,6 +41,7 @@ struct Pool {
 
   ~Pool() {
     rcu_default_domain().unlock();
+    if (with_barrier) rcu_barrier();
     const auto end = std::chrono::steady_clock::now() + 4s;
     if (way.starts_with("polls")) poll();
     if (way == "counts")
@@ -56,13 +58,14 @@ struct Pool {
     if (way == "computes-long-doubles") compute<long double>(20, 1);
     if (way == "sleeps") std::this_thread::sleep_for(17s);
     std::printf("%s: %d deleters ran\n", way.c_str(), kObjects - out);
-    finish(out != (way.starts_with("polls") ? 0 : kObjects));
+    finish(out != (with_barrier ? 0 : kObjects));
   }
 };
 
-int main(int, char** words) {
+int main(int count, char** words) {
   static Pool pool;
   pool.way = words[1];
+  pool.with_barrier = count > 2;
   if (pool.way == "polls-as-another-user" && setuid(65534) != 0) set_up_failed("setuid");
   if (pool.way.ends_with("beside-a-timer")) std::thread([] { sleep(1000); }).detach();
   rcu_default_domain().lock();

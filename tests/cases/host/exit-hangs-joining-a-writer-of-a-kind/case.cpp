@@ -2,45 +2,52 @@
 using namespace gracetree;
 struct Service {
   Domain domain;
+  bool with_barrier;
   Kind kind = domain.register_kind("k", {.run = [](const Free&) {}});
-  std::function<void()> stop;
+  std::function<void()> begin_stop;
+  std::function<bool()> has_stopped;
   ~Service() {
-    if (stop) stop();
+    begin_stop();
+    while (!has_stopped()) {
+      if (with_barrier) std::ignore = domain.barrier();
+      usleep(1000);
+    }
   }
 };
-static void write(const Domain& domain, Kind kind, int count) {
+// Takes over three times the cap.
+static void write(const Domain& domain, Kind kind) {
   Processor self(domain, "writer");
   Slot& slot = domain.root("slot");
-  for (int i = 0; i < count; ++i)
+  for (int i = 0; i < 50'000; ++i)
     while (self.replace(slot, self.make<int>(i), {.disposal = {kind}}) == Status::over_limit) continue;
 }
-int main(int, char** words) {
-  const std::string way = words[1];
-  int ends[2];
-  if (pipe(ends)) return 2;
-  const pid_t child = way == "child" ? fork() : 1;
-  if (child == 0) {  // a worker, which flushes with barrier() when told to end
-    close(ends[1]);
-    Kind kind;
-    char end;
-    if (read(ends[0], &kind, sizeof kind) <= 0 || read(ends[0], &end, 1) != 0) _exit(2);
-    const Domain domain = Domain::open(way);
-    write(domain, kind, 100);
-    _exit(domain.barrier() != Status::ok);
-  }
-  static Service service{Domain::open(way, {.retired_limit = 1 << 20})};
-  if (way == "child") {
-    if (::write(ends[1], &service.kind, sizeof(Kind)) < 0) return 2;
-    service.stop = [child, end = ends[1]] { close(end), waitpid(child, nullptr, 0); };
-  } else {
-    auto* thread = new std::jthread([](const std::stop_token& stop) {
-      while (!stop.stop_requested()) write(service.domain, service.kind, 50'000);
-    });
-    usleep(20'000);
-    service.stop = [thread] {
-      delete thread;
-      std::ignore = service.domain.barrier();
-    };
-  }
-  if (control()) std::exchange(service.stop, {})();
+int main(int count, char** words) {
+  const std::string way = words[1], name = std::to_string(getpid());
+  Options options{.retired_limit = 1 << 20};
+  if (way == "observed-writer") options.on_free = [](const Free&) {};
+  struct Steps {
+    std::atomic<bool> stopping, stopped;
+  };
+  Steps& steps = shared<Steps>();
+  const auto work = [&steps, name, options](const Domain* opened) {
+    while (!steps.stopping) usleep(1000);
+    const Domain domain = opened != nullptr ? *opened : Domain::open(name, options);
+    if (options.on_free) {  // Only the housekeeper can run the free of a processor that has left.
+      {
+        Processor self(domain, "writer");
+        const Guard section(self);
+        std::ignore = self.retire(self.keep(self.make<int>(1)));
+      }
+      while (domain.census().live_blocks != 0) usleep(1000);
+    } else {
+      write(domain, domain.kind("k"));
+    }
+    if (opened == nullptr) std::ignore = domain.barrier();
+    steps.stopped = true;
+  };
+  if (way == "child") spawn([&] { work(nullptr); });
+  static Service service{Domain::open(name, options), count > 2};
+  if (way != "child") std::thread(work, &service.domain).detach();
+  service.begin_stop = [&steps] { steps.stopping = true; };
+  service.has_stopped = [&steps] { return steps.stopped.load(); };
 }

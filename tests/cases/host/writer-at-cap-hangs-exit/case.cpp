@@ -2,8 +2,6 @@
 #include <cstdio>
 #include <future>
 #include <gracetree/gracetree.hpp>
-#include <gracetree/rcu.hpp>
-#include <string>
 #include <thread>
 using namespace gracetree;
 using namespace std::chrono_literals;
@@ -26,37 +24,13 @@ struct Service {
   }
   ~Service() { end(); }
 };
-// A static pool whose destructor waits until its objects have come back.
-struct Pool {
-  std::atomic<int> out{0};
-  struct Back {
-    Pool* pool;
-    void operator()(int* p) const {
-      delete p;
-      --pool->out;
-    }
-  };
-  void end() {
-    while (out != 0) std::this_thread::sleep_for(1ms);
-  }
-  ~Pool() { end(); }
-};
-int main(int, char** argv) {
+int main() {
   const bool control = std::getenv("CONTROL") && *std::getenv("CONTROL") == '1';
-  if (std::string(argv[1]) == "writer") {
-    static Service service;
-    static struct Slow {
-      ~Slow() { std::this_thread::sleep_for(20ms); }
-    } other;  // any other destructor
-    service.start();
-    std::this_thread::sleep_for(100ms);
-    if (control) service.end();
-  } else {
-    static Pool pool;
-    for (int i = 0; i < 100; ++i) {
-      ++pool.out;
-      rcu_retire(new int, Pool::Back{&pool});
-    }
-    if (control) pool.end();
-  }
+  static Service service;
+  static struct Slow {
+    ~Slow() { std::this_thread::sleep_for(20ms); }
+  } other;  // any other destructor
+  service.start();
+  std::this_thread::sleep_for(100ms);
+  if (control) service.end();
 }
