@@ -28,7 +28,8 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Avoiding preemption inside sections](preemption.md)
 - [Proofs of death, rescuers, and reports that cannot be lost](proofs-and-reports.md)
 - [Seats: the tree holds places to sit, not processors](seats.md)
-- [Telling a copy from its segment](segment-copies.md)
+- [Telling a copy from its segment, up to 0.7.0](segment-copies.md)
+- [Exports in place of judging copies](segment-exports.md)
 - [Opening the last release's segment](segment-upgrade.md)
 - [The tail that preemption leaves: the kernel's tick](ticks.md)
 - [Turns by timetable](timetable.md)

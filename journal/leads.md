@@ -8,7 +8,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | DPDK | Processes that exit together may leave their segments in `/dev/shm` |
 | Stores | With a loader at 40 kbit/s and a coordinator at 20, a load was refused with "no member sends it the file". A coordinator's unreachable second address may slow a failover |
 | Remote | After a watch that was too old, Python once stayed on a server with no agent |
-| Host | An interrupted restore in place of a backup that 0.6.0 made is not noticed. A copier that reads ranges in parallel may evade the check for torn copies |
 | Host | The probe of an exit does not read what AVX and SVE add to the registers, and its Arm code has not been compiled |
 | Host | `mlockall` may fill a split segment past 256 handles, without `/proc`, or while `malloc` fails |
 | DPDK | If another process registers an online id, and the worker dies before its next call, tokens wait until the id is used or unregistered |

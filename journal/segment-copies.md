@@ -1,5 +1,7 @@
 # Telling a copy from its segment
 
+0.8.0 keeps only the signs of whose bytes they are, and [refuses every copy](segment-exports.md).
+
 A segment whose processes died must open, and a copy made in use must not. Up to 0.5.0 their bytes could be the same: use showed only in
 held places, and the kernel leaves a place unmarked after an exec by a second thread, past 2,048 mutexes, or after the OOM reaper. So that release
 looked outside the bytes: at a second file with a count of uses and twins of the places' mutexes, and at which holes were filled. Each had a way to be missing, and

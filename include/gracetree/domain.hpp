@@ -70,6 +70,9 @@ struct Options {
   // Gets each free that this process runs, on the thread that runs it. It must be quick, and must not
   // call into the domain. Each free is seen once, or again with `adopted` set.
   std::function<void(const Free&)> on_free;
+  // How much of the blocks, and as much of the regions, this process's core dump holds. A debugger shows
+  // false values for the rest.
+  std::uint64_t core_dump_bytes = std::uint64_t{256} << 20;
 };
 
 // The code of a kind of free. Neither function may throw, or wait for a grace period.
@@ -93,8 +96,20 @@ class Domain {
   // The same, but only if no process has the domain open or is opening it.
   static bool remove_if_abandoned(std::string_view name,
                                   const std::filesystem::path& directory = kDefaultDirectory);
-  // Gives the caller's word for a file that open() refuses as perhaps torn. An original keeps its id, and a
-  // copy gets a new one. If the word is false, live blocks may be handed out again.
+  // Writes a checksummed backup of a domain that no process has open. Openers wait meanwhile. An earlier
+  // export at `file` is replaced in one step, and any other file is refused.
+  static void export_to(std::string_view name, const std::filesystem::path& file,
+                        const Options& options = {});
+  // Makes a domain of an export, with a new id, also after a reboot or on another machine. The name must be
+  // free. A file that is damaged or cut short is refused, and leaves nothing behind.
+  static void import_from(const std::filesystem::path& file, std::string_view name,
+                          const Options& options = {});
+  // The same for a plain copy of a segment's file, on the caller's word that nothing changed the domain while
+  // it was copied. If the word is false, live blocks may be handed out again.
+  static void import_copy(const std::filesystem::path& file, std::string_view name,
+                          const Options& options = {});
+  // Gives the caller's word for a file that open() refuses. An original keeps its id, and a copy gets a new
+  // one.
   static void vouch(std::string_view name, Origin origin, const Options& options = {});
   // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
@@ -102,7 +117,7 @@ class Domain {
   // As they were given to open(). The name is empty for an anonymous domain.
   const std::string& name() const noexcept;
   const std::filesystem::path& directory() const noexcept;
-  // Tells this segment from one that was made again under its name, and from a copy of its file.
+  // Tells this segment from one that was made again under its name, and from an import of its data.
   DomainId id() const noexcept;
   // Whose the domain is, unless nobody has said.
   std::optional<Owner> owner() const;

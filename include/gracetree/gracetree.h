@@ -126,6 +126,7 @@ void gracetree_interrupt(gracetree_processor* processor, void (*body)(void* argu
 /* For the inlined calls alone. */
 void gracetree_pass_safe_point(gracetree_processor* processor);
 void gracetree_require_section(const gracetree_processor* processor);
+void gracetree_require_own_thread(const gracetree_processor* processor);
 void gracetree_finish_lock(gracetree_processor* processor, bool swapped);
 void gracetree_finish_unlock(gracetree_processor* processor);
 
@@ -140,11 +141,17 @@ GRACETREE_INLINE void gracetree_lock(gracetree_processor* processor) {
 
 /* Ends the innermost section. */
 GRACETREE_INLINE void gracetree_unlock(gracetree_processor* processor) {
+#ifdef GRACETREE_CHECKED
+  gracetree_require_own_thread(processor);
+#endif
   if (!gracetree_watch_leave(processor->watch)) gracetree_finish_unlock(processor);
 }
 
 /* A safe point. */
 GRACETREE_INLINE void gracetree_quiescent(gracetree_processor* processor) {
+#ifdef GRACETREE_CHECKED
+  gracetree_require_own_thread(processor);
+#endif
   if (gracetree_watch_due(processor->watch)) gracetree_pass_safe_point(processor);
 }
 
@@ -160,6 +167,15 @@ GRACETREE_INLINE const void* gracetree_read(const gracetree_processor* processor
 }
 
 /* NOLINTEND(misc-definitions-in-headers) */
+
+#ifdef GRACETREE_CHECKED
+static __inline__ gracetree_processor* gracetree_own(gracetree_processor* processor) {
+  gracetree_require_own_thread(processor);
+  return processor;
+}
+#define gracetree_idle(processor) gracetree_idle(gracetree_own(processor))
+#define gracetree_offline(processor) gracetree_offline(gracetree_own(processor))
+#endif
 
 /* For ordinary pointers to a process's own memory. The acquire pairs with the release in either store. */
 #define gracetree_dereference(pointer) __atomic_load_n(&(pointer), __ATOMIC_ACQUIRE)

@@ -8,7 +8,7 @@
 namespace gracetree {
 
 // A random number, made with a segment. A segment that is made again under the same name gets another, and so
-// does a copy of the file, when it is first opened. Zero is nobody's.
+// does one that is imported. Zero is nobody's.
 struct DomainId {
   std::array<std::uint64_t, 2> words{};
 

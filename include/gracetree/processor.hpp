@@ -159,7 +159,7 @@ struct SafePointWatch {
 //   - on a busy processor, until its next safe point: quiescent(), idle(), offline() or a call that waits;
 //   - under a Guard or an Interrupt, until that ends, whatever is called meanwhile.
 // Signal handlers may use Interrupt, guards inside one, the manual interrupt calls and read(), and nothing
-// else.
+// else. With GRACETREE_CHECKED defined, another thread that reads or ends a section ends the program.
 class Processor {
  public:
   // Throws Error if the domain is full or the name is longer than kMaxNameBytes.
@@ -177,13 +177,20 @@ class Processor {
   // The same, but gives up after `limit` with Status::timed_out, and stays as it was.
   [[nodiscard]] Status try_busy(std::chrono::nanoseconds limit = {}) noexcept;
   // Ends the last section. No grace period waits for an idle processor, or wakes it.
-  void idle() noexcept;
+  void idle() noexcept {
+    check_thread();
+    go_idle();
+  }
   // Idle for a long time: also hands back what the processor keeps for writing. busy() or idle() ends it.
-  void offline() noexcept;
+  void offline() noexcept {
+    check_thread();
+    go_offline();
+  }
   Mode mode() const noexcept;
 
   // A safe point. This is also where the processor sits out ticks and yields; see Sharing.
   void quiescent() noexcept {
+    check_thread();
     if (safe_point_due()) [[unlikely]]
       pass_safe_point();
   }
@@ -207,6 +214,7 @@ class Processor {
   // As try_busy(). Only Status::ok needs an unlock().
   [[nodiscard]] Status try_lock(std::chrono::nanoseconds limit = {}) noexcept;
   void unlock() noexcept {
+    check_thread();
     if (!watch_.leave()) [[unlikely]]
       finish_unlock();
   }
@@ -214,6 +222,7 @@ class Processor {
   // The parts of lock() and unlock() that are not inlined, for the C interface; not for programs.
   void finish_lock(bool swapped) noexcept;
   void finish_unlock() noexcept;
+  void require_own_thread() const noexcept;
 
   // For handlers that cannot use Interrupt. A miscount is reported, and repaired at the next safe point.
   [[nodiscard]] InterruptToken enter_interrupt() noexcept;
@@ -296,6 +305,13 @@ class Processor {
   friend class host::Series;
   std::uint64_t life_token() const noexcept;
   host::Writer& writer() noexcept;
+  void check_thread() const noexcept {
+#ifdef GRACETREE_CHECKED
+    require_own_thread();
+#endif
+  }
+  void go_idle() noexcept;
+  void go_offline() noexcept;
   void pass_safe_point() noexcept;
   void require_section() const noexcept;
 

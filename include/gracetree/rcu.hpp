@@ -44,6 +44,12 @@ void close_region() noexcept;
 // `object` is only prefetched, just before its deleter runs.
 void schedule(std::function<void()> deleter, std::size_t bytes, const void* object);
 
+// For GRACETREE_CHECKED. The last three end the program at a region that has passed to another thread.
+const void* this_thread() noexcept;
+void unlock_as(const void* thread) noexcept;
+void require_open_region() noexcept;
+void require_no_region_at_end() noexcept;
+
 // A deleter's code must outlast it, so a shared object that retires anything stays in place after dlclose().
 bool keep_loaded(const void* address) noexcept;
 template <class Unused = void>
@@ -64,7 +70,8 @@ const void* address_of(T* object) {
 
 }  // namespace compat
 
-// Meets Cpp17Lockable: use it with std::scoped_lock. Regions nest. Not for signal handlers.
+// Meets Cpp17Lockable: use it with std::scoped_lock. Regions nest. Not for signal handlers. The thread that
+// opens a region must end it, so hold none across co_await; GRACETREE_CHECKED checks that.
 class rcu_domain {
  public:
   rcu_domain(const rcu_domain&) = delete;
@@ -72,6 +79,9 @@ class rcu_domain {
 
   // Opens a region: nothing that is retired from now on is deleted until it ends. Never waits.
   void lock() noexcept {
+#ifdef GRACETREE_CHECKED
+    compat::require_no_region_at_end();
+#endif
     compat::ThreadRegions& own = compat::thread_regions;
     if (own.processor == nullptr) [[unlikely]]
       return compat::open_region();
@@ -87,6 +97,9 @@ class rcu_domain {
   }
   // Ends the calling thread's innermost region.
   void unlock() noexcept {
+#ifdef GRACETREE_CHECKED
+    compat::require_open_region();
+#endif
     compat::ThreadRegions& own = compat::thread_regions;
     if (own.processor == nullptr) [[unlikely]]
       return compat::close_region();
@@ -158,3 +171,7 @@ void rcu_retire(T* p, D d = D(), rcu_domain& /*dom*/ = rcu_default_domain()) {
 }
 
 }  // namespace gracetree
+
+#ifdef GRACETREE_CHECKED
+#include "gracetree/rcu_checked.hpp"
+#endif

@@ -1,4 +1,4 @@
-# A reader sees a restore under it before its process is aborted (open)
+# A reader sees a restore under it before its process is aborted
 
 **Found by** the author of [the fix that leaves it](restore-under-a-running-process.md).
 
@@ -6,9 +6,10 @@
 
 **Cause.** The restore writes the very pages that the reader has mapped.
 
-**Fix.** None is possible. A read is a plain load, and Linux cannot bar `write` to a named file that others must map for writing. Stop every process first.
+**Fix.** A restore is now [an import](../segment-exports.md), which never writes over a segment. A `dd` into the file is a write by a trusted user, which Linux cannot bar. The reader is now aborted at its
+next section or safe point, and the case checks that. A section that is open during the write can still see it.
 
-**Test.** `tests/cases/host/reader-sees-a-restore-before-it-is-aborted`, marked as open.
+**Test.** `tests/cases/host/reader-sees-a-restore-before-it-is-aborted`.
 
 **On the way.** These were tried on a mapped file of `/dev/shm` that a second handle had open. `dd` wrote the file after each.
 

@@ -172,8 +172,8 @@ gracetree_processor* gracetree_register(gracetree_domain* domain, const char* na
 void gracetree_unregister(gracetree_processor* processor) { delete static_cast<Handle*>(processor); }
 
 void gracetree_busy(gracetree_processor* processor) { unwrap(processor).busy(); }
-void gracetree_idle(gracetree_processor* processor) { unwrap(processor).idle(); }
-void gracetree_offline(gracetree_processor* processor) { unwrap(processor).offline(); }
+void(gracetree_idle)(gracetree_processor* processor) { unwrap(processor).idle(); }
+void(gracetree_offline)(gracetree_processor* processor) { unwrap(processor).offline(); }
 void gracetree_pass_safe_point(gracetree_processor* processor) { unwrap(processor).quiescent(); }
 
 // Takes back what the inlined half did, which is at most to open a section that has read nothing.
@@ -187,6 +187,10 @@ void gracetree_finish_lock(gracetree_processor* processor, bool swapped) {
 }
 
 void gracetree_finish_unlock(gracetree_processor* processor) { unwrap(processor).unlock(); }
+
+void gracetree_require_own_thread(const gracetree_processor* processor) {
+  static_cast<const Handle*>(processor)->processor.require_own_thread();
+}
 
 void gracetree_require_section(const gracetree_processor* processor) {
   static_cast<const Handle*>(processor)->processor.read<std::byte>(Slot{});

@@ -1,4 +1,4 @@
-// `gracetree segments`: lists domains' segments, removes abandoned ones, and vouches for one in doubt.
+// `gracetree segments`: lists, exports, imports and removes domains' segments, and vouches for one in doubt.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -19,7 +19,9 @@ namespace {
 struct SegmentsArguments {
   std::filesystem::path directory = kDefaultDirectory;
   std::vector<std::string> remove;
-  std::string vouch;
+  std::optional<std::pair<std::string, std::string>> exported;  // a name and a file
+  std::optional<std::pair<std::string, std::string>> imported;  // a file and a name
+  std::optional<std::string> vouch;
   std::string origin;
   bool remove_abandoned = false;
   bool group_access = false;
@@ -67,13 +69,29 @@ bool remove_named(const std::string& name, const std::filesystem::path& director
 }
 
 void segments(const SegmentsArguments& arguments) {
-  if (!arguments.origin.empty()) {
-    const bool original = arguments.origin == "original";
-    Domain::vouch(arguments.vouch, original ? Origin::original : Origin::copy,
-                  {.group_access = arguments.group_access, .directory = arguments.directory});
-    std::cout << arguments.vouch << " now opens, with " << (original ? "the id that it had\n" : "a new id\n");
+  const Options options{.group_access = arguments.group_access, .directory = arguments.directory};
+  const bool original = arguments.origin == "original";
+  if (arguments.imported && !original) {
+    const auto& [file, name] = *arguments.imported;
+    (arguments.origin.empty() ? Domain::import_from : Domain::import_copy)(file, name, options);
+    std::cout << "imported " << name << ", with a new id\n";
     return;
   }
+  if (arguments.vouch) {
+    Domain::vouch(*arguments.vouch, original ? Origin::original : Origin::copy, options);
+    std::cout << *arguments.vouch << " now opens, with "
+              << (original ? "the id that it had\n" : "a new id\n");
+    return;
+  }
+  if (!arguments.origin.empty()) throw CLI::ValidationError("--as needs --vouch, or is `copy` with --import");
+  if (arguments.exported) {
+    const auto& [name, file] = *arguments.exported;
+    Domain::export_to(name, file, options);
+    std::cout << "exported " << name << '\n';
+    return;
+  }
+  if (arguments.group_access)
+    throw CLI::ValidationError("--group-access needs --export, --import or --vouch");
   const auto all = Domain::list(arguments.directory);
   if (arguments.remove_abandoned) {
     for (const auto& segment : all) remove_if_abandoned(segment, arguments.directory);
@@ -90,7 +108,7 @@ void segments(const SegmentsArguments& arguments) {
 
 const CommandRegistration registration([](CLI::App& app) {
   auto arguments = std::make_shared<SegmentsArguments>();
-  auto* command = app.add_subcommand("segments", "List shared-memory segments, or remove abandoned ones");
+  auto* command = app.add_subcommand("segments", "List, export, import or remove shared-memory segments");
   command->add_option("--directory", arguments->directory, "Where the segments are")
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
@@ -102,17 +120,24 @@ const CommandRegistration registration([](CLI::App& app) {
                         ->add_flag("--remove-abandoned", arguments->remove_abandoned,
                                    "Remove every domain that no process has open")
                         ->excludes(json, named);
-  auto* vouch = command
-                    ->add_option("--vouch", arguments->vouch,
-                                 "Let this domain open, though it is refused as perhaps torn")
-                    ->excludes(json, named, abandoned);
-  vouch->needs(command
-                   ->add_option("--as", arguments->origin,
-                                "Your word: it was never restored, or nothing changed it while it was copied")
-                   ->check(CLI::IsMember({"original", "copy"}))
-                   ->needs(vouch));
-  command->add_flag("--group-access", arguments->group_access, "Vouch for a segment that a group shares")
-      ->needs(vouch);
+  auto* exported = command
+                       ->add_option("--export", arguments->exported,
+                                    "Write a checksummed backup of a domain that no process has open")
+                       ->type_name("NAME FILE")
+                       ->excludes(json, named, abandoned);
+  auto* imported = command->add_option("--import", arguments->imported, "Make a new domain of a backup")
+                       ->type_name("FILE NAME")
+                       ->excludes(json, named, abandoned, exported);
+  auto* origin =
+      command
+          ->add_option("--as", arguments->origin,
+                       "Your word: the file was never restored, or nothing changed it while it was copied")
+          ->check(CLI::IsMember({"original", "copy"}));
+  command
+      ->add_option("--vouch", arguments->vouch, "Let this domain open, though it is refused as perhaps torn")
+      ->excludes(json, named, abandoned, exported, imported)
+      ->needs(origin);
+  command->add_flag("--group-access", arguments->group_access, "The segment is shared with its group");
   command->callback([arguments] { segments(*arguments); });
 });
 

@@ -34,6 +34,21 @@ bool Domain::remove_if_abandoned(std::string_view name, const std::filesystem::p
   return host::Segment::remove_if_abandoned(host::Segment::path_of(name, directory));
 }
 
+void Domain::export_to(std::string_view name, const std::filesystem::path& file, const Options& options) {
+  const host::CancellationHeld held;
+  host::Segment::export_to(host::Segment::path_of(name, options.directory), file, options);
+}
+
+void Domain::import_from(const std::filesystem::path& file, std::string_view name, const Options& options) {
+  const host::CancellationHeld held;
+  host::Segment::import_from(file, host::Segment::path_of(name, options.directory), options, false);
+}
+
+void Domain::import_copy(const std::filesystem::path& file, std::string_view name, const Options& options) {
+  const host::CancellationHeld held;
+  host::Segment::import_from(file, host::Segment::path_of(name, options.directory), options, true);
+}
+
 void Domain::vouch(std::string_view name, Origin origin, const Options& options) {
   const host::CancellationHeld held;
   const host::Segment opened(host::Segment::path_of(name, options.directory), options,
@@ -81,11 +96,15 @@ Status Domain::back(std::span<std::byte> part) const noexcept {
 
 std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) const {
   host::Tracker& tracker = attachment_->usable().tracker;
-  return tracker.directory.region(name, bytes, tracker.roster);
+  const std::span<std::byte> found = tracker.directory.region(name, bytes, tracker.roster);
+  tracker.segment.show_in_core_dump();
+  return found;
 }
 
 std::span<std::byte> Domain::find_region(std::string_view name) const {
-  return attachment_->usable().tracker.directory.find_region(name);
+  const std::span<std::byte> found = attachment_->usable().tracker.directory.find_region(name);
+  attachment_->tracker.segment.show_in_core_dump();
+  return found;
 }
 
 Slot& Domain::root(std::string_view name) const { return attachment_->usable().tracker.directory.root(name); }

@@ -1,5 +1,6 @@
 #include "gracetree/processor.hpp"
 
+#include "host/read/exemption.hpp"
 #include "host/recovery/rescue.hpp"
 #include "host/segment/attachment.hpp"
 #include "host/write/writer.hpp"
@@ -41,6 +42,7 @@ class Member {
     tracker_.roster.leave(place_);
   }
 
+  bool may_use() const noexcept { return is_lent_ || thread_ == std::this_thread::get_id(); }
   std::uint64_t life_token() const noexcept { return place_.life.token(place_.id); }
 
   // Takes the processor out of its section for the length of a wait, which is thus a safe point.
@@ -59,6 +61,7 @@ class Member {
   Tracker& tracker_;
   Place place_;
   std::thread::id thread_ = std::this_thread::get_id();
+  bool is_lent_ = lends_processors();
 
  public:
   Sections sections;
@@ -89,23 +92,25 @@ Status Processor::try_busy(std::chrono::nanoseconds limit) noexcept {
   return Status::ok;
 }
 
-void Processor::idle() noexcept {
+void Processor::go_idle() noexcept {
   member_->sections.go_idle();
   member_->writer.offer_frees();
 }
 
-void Processor::offline() noexcept {
+void Processor::go_offline() noexcept {
   member_->sections.set_mode(Mode::offline);
   if (!domain_.inherited()) member_->writer.release_queues();
 }
 
 Mode Processor::mode() const noexcept { return member_->sections.mode(); }
 
-// The usual report touches nothing of the processor's but its watch.
+// The usual report touches nothing of the processor's but its watch. The newest number goes back if a copy is
+// written over the segment.
 void Processor::pass_safe_point() noexcept {
   const std::uint32_t detour = watch_.detour.load(host::kRelaxed);
   if (--watch_.countdown <= 0 || watch_.guards != SafePointWatch::kBusy ||
-      (detour & ~host::Sections::kUnclimbed) != host::Sections::kLeaveAtEnd || !*watch_.usable) [[unlikely]]
+      (detour & ~host::Sections::kUnclimbed) != host::Sections::kLeaveAtEnd || !*watch_.usable ||
+      Ticket{watch_.started->load(host::kRelaxed)} < Ticket{watch_.seen}) [[unlikely]]
     return member_->sections.pass_safe_point();
   host::report_newest(*tree_, watch_, detour & host::Sections::kUnclimbed);
 }
@@ -122,7 +127,13 @@ Status Processor::try_lock(std::chrono::nanoseconds limit) noexcept {
 void Processor::finish_unlock() noexcept { member_->sections.finish_exit(); }
 bool Processor::in_section() const noexcept { return member_->sections.in_section(); }
 
+void Processor::require_own_thread() const noexcept {
+  if (!member_->may_use())
+    host::die("a processor is being used by another thread than its own, as after a co_await");
+}
+
 void Processor::require_section() const noexcept {
+  require_own_thread();
   if (!in_section())
     host::die("a read outside every section: the processor is not busy, guarded or in an interrupt");
 }

@@ -96,8 +96,10 @@ Status Heap::grow(Request& request) noexcept {
 }
 
 bool Heap::move_frontier(Frontier before, Frontier after) noexcept {
-  return swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
-                 std::bit_cast<std::uint64_t>(after));
+  const bool moved = swap_if(segment_.header->frontier, std::bit_cast<std::uint64_t>(before),
+                             std::bit_cast<std::uint64_t>(after));
+  segment_.show_in_core_dump();
+  return moved;
 }
 
 bool Heap::reclaim(Request& request, Reach reach) noexcept {

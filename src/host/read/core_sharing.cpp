@@ -94,7 +94,9 @@ bool CoreSharing::blocks_signals() noexcept { return pauses_block_signals; }
 CoreSharing::CoreSharing(Tracker& tracker, ActorId id, std::int64_t& countdown, bool lent)
     : tracker_(tracker),
       countdown_(countdown),
-      policy_(tracker.options.sharing),
+      // Readers whose cores share a record would take each other for rivals.
+      policy_(tracker.segment.holdings.header->cores_share_records ? Sharing::never_yield
+                                                                   : tracker.options.sharing),
       id_(id),
       busy_count_(lent ? nullptr : &busy_in_thread) {}
 

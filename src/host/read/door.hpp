@@ -20,10 +20,11 @@ class Door {
            (membership.admits_readers() ? 0 : kClosed);
   }
 
-  Membership membership() const noexcept {
-    const std::uint64_t word = header_.membership.load();
+  static constexpr Membership decode(std::uint64_t word) {
     return {static_cast<Membership::State>(word % bit(kNoteShift) >> kStateShift), word >> kNoteShift};
   }
+
+  Membership membership() const noexcept { return decode(header_.membership.load()); }
   // Acquire: pairs with change(), so that an admitted reader sees all that was applied before the join.
   bool open() const noexcept { return (header_.membership.load(kAcquire) & kClosed) == 0; }
 

@@ -13,5 +13,6 @@ void block_signals_in_pauses() noexcept;
 // From now on, any one thread at a time may use a processor that the calling thread makes, in a domain with
 // Sharing::never_yield. The maker still destroys it, and only the maker's end counts as its death.
 void lend_this_threads_processors() noexcept;
+bool lends_processors() noexcept;
 
 }  // namespace gracetree::host

@@ -15,6 +15,7 @@ thread_local bool thread_lends = false;
 
 void exempt_this_thread() noexcept { thread_is_exempt = true; }
 void lend_this_threads_processors() noexcept { thread_lends = true; }
+bool lends_processors() noexcept { return thread_lends; }
 
 Sections::Sections(Tracker& tracker, ActorId id, Admission admission, SafePointWatch& watch)
     : tracker_(tracker),
@@ -91,6 +92,7 @@ bool Sections::resume() noexcept {
 
 // False if the door has closed, and the processor has left the tree.
 bool Sections::enter_tree(std::uint32_t level, Stay stay) noexcept {
+  tracker_.segment.end_if_overwritten();
   step("enter.changing");
   tracker_.tree.prefetch_entry(id_, entry_height_);
   if (stay == Stay::if_frequent) {
@@ -263,6 +265,7 @@ void Sections::pass_safe_point() noexcept {
   if (!usable() || in_scope()) return;
   repair();
   if (mode_ != Mode::busy) return;
+  tracker_.segment.end_if_overwritten();
   note_done();
   if (lingering_.spell_is_long(Ticket{watch_.started->load(kRelaxed)})) set_detour(kLeaveAtEnd, true);
   const std::uint32_t detour = watch_.detour.load(kRelaxed);

@@ -131,6 +131,7 @@ bool StallDetector::has_listener() {
 
 void StallDetector::patrol() {
   tracker_.segment.end_if_overwritten();
+  tracker_.segment.show_in_core_dump();
   const Instant time = now();
   find_stalls(time);
   try_allocating([&] { find_events(); });

@@ -1,36 +1,22 @@
-// Telling a copy of a segment from the segment, and a sound copy from a torn one.
+// Telling a segment from a copy of its file, which is refused.
 //
-// Was the domain open while it was copied? The bytes say. A file is copied from start to end, and starts with
-// the count of openings and then the sentinels. An opener takes a sentinel, raises that count, and then
-// raises its twin at the file's end, all before it changes anything. So if a handle was open as the copy
-// passed the sentinels, one is held, and if it opened later, the count at the end is ahead.
-// A copier such as `tar --sparse` takes the file's length and holes before it reads the first page. If a
-// handle opened after that, the copy is too short. If the last one closed after that, the copy lacks its
-// mark.
-//
-// Are the bytes this file's own? What no copy takes along says:
+// Nothing in a copy says whether it is whole, so none is judged. A backup is an export; see backup.cpp.
+// Whether the bytes are this file's own shows in what no copy takes along:
 //   - A new file has another stamp.
-//   - A restore that sets the file's length drops the tripwires. One lies at a place that the domain's id
-//     picks, and the other at a place that is common to all domains of the shape.
-//   - A restore that keeps the length leaves the file too long, since each opening adds a byte. If the backup
-//     is of another id, it leaves the common tripwire without that id's.
-// Such a restore is whole only if it wrote the backup's zeros too. A hole shows that it did not, and each
-// opener sees to it that there is one to fill, past the end of the mapping. Nothing shows that it did, since
-// an earlier restore or a large block may have filled that hole. So it needs the operator's word.
-// A restore over an earlier one that nobody has opened has none of these signs, but leaves that one's flecks,
-// or more data than the backup had; see closing.cpp.
-// A restore that was interrupted leaves two ends that do not belong together.
-//
-// Was a copy written under a running process? That erases its places, so nothing protects its readers. An
-// opener sees a lock of an opening that the bytes do not know. The process itself finds its sentinel's word
-// changed.
+//   - A copy that sets the file's length drops the tripwire.
+//   - A copy that keeps the length leaves the file too long, since each opening adds a byte. If there has
+//     been no opening since it began, its bytes differ only if a handle was open then. That handle's sentinel
+//     is still held in them, or the count of openings at the file's end is ahead of that at its start.
+//   - Another domain's copy that is cut short leaves its id at the file's start, and not at its end.
+//   - A copy under a running process erases its places. An opener then finds the lock of an opening that the
+//     bytes do not know, and the process finds its sentinel's word changed.
+// Releases 0.6.0 and 0.7.0 keep the same signs, and may share the segment.
 #include <sys/random.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 
-#include "host/segment/directory.hpp"
 #include "host/segment/tripwire.hpp"
 #include "host/segment/upgrade.hpp"
 
@@ -39,9 +25,22 @@ namespace {
 
 constexpr std::size_t kTripwirePlaces = 1024;
 
-// A value of HoldingsHeader::tripwire, as is Segment::tripwire_record(). Any other means that there is no
-// tripwire.
-constexpr std::uint64_t kBroken = 2;
+constexpr off_t kFirstOpeningLock = off_t{3} << 61;  // past the roster's locks, and short of an agent's
+constexpr unsigned kNumberBits = 40;
+constexpr unsigned kDomainBits = 20;
+constexpr off_t kOpeningLocksEnd = kFirstOpeningLock + (off_t{1} << (kDomainBits + kNumberBits));
+
+// Each handle locks this byte for its opening. They are numbered from 1.
+off_t lock_of_opening(const DomainId& id, std::uint64_t number) {
+  const std::uint64_t domain = id.words[0] >> (64 - kDomainBits);
+  return kFirstOpeningLock + static_cast<off_t>(domain << kNumberBits | number % bit(kNumberBits));
+}
+
+bool is_any_locked(const SegmentFile& file, off_t first, off_t end) {
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first, .l_len = end - first};
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) throw_errno("cannot examine the segment's locks", errno);
+  return lock.l_type == F_RDLCK && lock.l_len == 1;  // not a tool's lock on the whole file
+}
 
 }  // namespace
 
@@ -49,21 +48,17 @@ void refuse_copy(const std::filesystem::path& path, Doubt doubt) {
   const std::string vouch = "`gracetree segments --directory " + path.parent_path().string() + " --vouch " +
                             Segment::name_of(path) + " --as ";
   switch (doubt) {
-    case Doubt::copied_in_use:
-      throw Error(path.string() +
-                  " is a copy that was made while its domain was in use, so it may be torn; " +
-                  "remove it, or if every process was stopped meanwhile, run " + vouch + "copy`");
+    case Doubt::copy:
+      throw Error(path.string() + " is a copy of a segment's file, so it may be torn or out of date; " +
+                  "remove it and import an export, or if every byte was copied while nothing changed the "
+                  "domain, run " +
+                  vouch + "copy`");
     case Doubt::partly_overwritten:
       throw Error(path.string() + " has had a copy written over parts of it, so it may be torn; " +
-                  "remove it, and restore the copy again");
-    case Doubt::overwritten:
-      throw Error(path.string() +
-                  " has had a copy written over it without being emptied, so it may be torn; " +
-                  "remove it and restore the copy again, or if the copy's zeros were written too, run " +
-                  vouch + "copy`");
+                  "remove it, and import the backup");
     case Doubt::overwritten_in_use:
       throw Error(path.string() + " has had a copy written over it while its domain was in use; " +
-                  "stop every process that has it open, remove it, and restore the copy again");
+                  "stop every process that has it open, remove it, and import the backup");
     case Doubt::unrecorded_end:
       break;
   }
@@ -82,55 +77,45 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
   const std::uint64_t openings = front_->openings.fetch_add(1) + 1;
   raise(back_->openings, openings);
   holdings.header->open_tripwire_tests.store(0);
-  lock_opening(file_, {holdings.header->id, openings});
-  // Of several openers at once, the last to finish leaves the latest opening's flecks alone.
-  for (Opening shown; shown != latest_opening();) {
-    shown = latest_opening();
-    makes_holes_ = file_.lengthen(bytes_, length_after(shown.number));
-    if (!makes_holes_ || !early_flecks().erase() || shown != latest_opening()) continue;
-    early_flecks().scatter(shown);
-    flecks().scatter(shown);
-  }
-  finish_opening(openings);
-  lay_tripwires(path);
+  const struct flock lock = one_byte(lock_of_opening(holdings.header->id, openings), F_RDLCK);
+  if (fcntl(file_.get(), F_OFD_SETLK, &lock) != 0) throw_errno("cannot mark the segment as in use", errno);
+  file_.lengthen(bytes_, length_after(openings));
+  name_both_ends();
+  lay_tripwire(path);
 }
 
 // A kill between any two stores leaves ends that agree. An earlier release would not keep these words true.
-void Segment::finish_opening(std::uint64_t opening) const noexcept {
-  if (shape().version != kSegmentVersion) return;
-  raise(front_->finished_opening, opening);
+void Segment::name_both_ends() const noexcept {
   const std::uint64_t domain = holdings.header->id.words[0];
-  if (front_->domain.load() == domain) return;
+  if (shape().version != kSegmentVersion || front_->domain.load() == domain) return;
   front_->domain.store(0);
   back_->domain.store(domain);
   front_->domain.store(domain);
 }
 
-// Drops all that lies past the hole.
-void Segment::shorten() const {
-  front_->finished_opening.store(0);
-  file_.resize(length_after(0));
-}
-
-// Over the actors of version 1, ahead of all that is allocated, so a restore that was cut short has them too.
-Flecks Segment::early_flecks() const noexcept {
-  constexpr std::size_t kBytes = 768 << 10;
-  static_assert(kServiceActors * kOldActorBytes >= kBytes + kPageBytes);
-  return {file_, round_up(offset_of(old.actors.data()), kPageBytes), kBytes};
+bool Segment::has_ends_of_two_domains() const noexcept {
+  const std::uint64_t domain = front_->domain.load();
+  return domain != 0 && domain != back_->domain.load();
 }
 
 // An opener raises the count before it takes its lock.
 bool Segment::is_overwritten_in_use() const {
+  const auto latest = [this] {
+    return is_upgraded() ? std::pair{holdings.header->id, front_->openings.load()}
+                         : std::pair<DomainId, std::uint64_t>{};
+  };
   for (;;) {
-    const Opening latest = latest_opening();
-    if (!has_unknown_handle(file_, latest)) return false;
-    if (latest == latest_opening()) return true;
+    const auto [id, number] = latest();
+    if (!is_any_locked(file_, kFirstOpeningLock, lock_of_opening(id, 1)) &&
+        !is_any_locked(file_, lock_of_opening(id, number) + 1, kOpeningLocksEnd))
+      return false;
+    if (latest() == std::pair{id, number}) return true;
   }
 }
 
-// Gives a copy an identity of its own, or refuses it. Returns as upgrade() does. The usual opener takes no
-// lock, so that one that is paused here holds up no other.
-bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched) {
+// Returns as upgrade() does. The usual opener takes no lock, so that one that is paused here holds up no
+// other.
+bool Segment::admit_original(const std::filesystem::path& path, std::optional<Origin> vouched) {
   if (!vouched && !is_known_copy()) {
     const std::uint64_t openings = front_->openings.load();
     if (file_.in_use(path, Users::admitted)) return true;
@@ -142,71 +127,43 @@ bool Segment::adopt_copy(const std::filesystem::path& path, std::optional<Origin
   const short rival = file_.lock_alone(path);
   if (rival == F_RDLCK && vouched) throw Error(path.string() + " is in use, so it needs nobody's word");
   if (rival != F_UNLCK) return rival == F_RDLCK;
-  if (!commit_records()) throw_errno("cannot open " + path.string(), errno);
-  if (back_->openings.load() == 0) throw Error(path.string() + " is a copy that was not finished");
-
-  if (Sentinel::any_was_overwritten(sentinels_)) refuse_copy(path, Doubt::overwritten_in_use);
-
-  const bool is_copy = is_known_copy() || is_too_long(path) || overtaken();
-  if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
-  if (!vouched && (overtaken() || has_held_sentinel()))
-    refuse_copy(path, is_copy ? Doubt::copied_in_use : Doubt::unrecorded_end);
-  if (has_ends_of_two_copies()) refuse_copy(path, Doubt::partly_overwritten);
-  if (is_copy && !vouched && was_measured_in_use(path)) refuse_copy(path, Doubt::copied_in_use);
-  if (is_copy && was_overwritten(path)) {
-    if (file_.has_hole(path, length_after(0))) refuse_copy(path, Doubt::partly_overwritten);
-    if (!vouched) refuse_copy(path, Doubt::overwritten);
+  require_finished(path);
+  if (vouched == Origin::copy) {
+    // Each opener leaves a hole past the mapping, which a copy of every byte would have filled.
+    if (is_too_long(path) && file_.has_hole(path, length_after(0)))
+      refuse_copy(path, Doubt::partly_overwritten);
+    take_over(path);
+  } else if (is_known_copy() || is_too_long(path) || overtaken()) {
+    if (vouched) throw Error(path.string() + " is certainly a copy");
+    refuse_copy(path, Doubt::copy);
+  } else if (!vouched && has_held_sentinel()) {
+    refuse_copy(path, Doubt::unrecorded_end);
   }
-  if (is_copy && !vouched) {
-    // An earlier release's backup has no flecks, and may have old records in the early ones' place.
-    const unsigned openings = flecks().count_openings(path);
-    if (openings > 1 || (openings == 1 && early_flecks().count_openings(path) > 1) ||
-        has_more_data_than_at_close(path))
-      refuse_copy(path, Doubt::overwritten);
-  }
-  if (is_copy || vouched == Origin::copy) make_own(path);
   for (Futex& word : sentinels_) word.store(0, kRelaxed);
   return true;
 }
 
-// A process that is killed here leaves a known copy to the next.
-void Segment::make_own(const std::filesystem::path& path) {
-  holdings.header->tripwire.store(kBroken);
-  raise(front_->openings, back_->openings.load());
-  front_->closed_after.store(0);
-  shorten();
-  if (!commit_contents()) throw_errno("cannot open " + path.string(), errno);
-  take_identity();
-  Heap contents(*this);
-  Directory(*this, contents).reuse_locks_region();
+// Also commits the records, which a copy may have as holes.
+void Segment::require_finished(const std::filesystem::path& path) const {
+  if (!commit_records()) throw_errno("cannot take the memory for " + path.string(), errno);
+  if (back_->openings.load() == 0) throw Error(path.string() + " is a copy that was not finished");
+  if (Sentinel::any_was_overwritten(sentinels_)) refuse_copy(path, Doubt::overwritten_in_use);
+  if (has_ends_of_two_domains()) refuse_copy(path, Doubt::partly_overwritten);
 }
 
 bool Segment::is_known_copy() const {
-  return holdings.header->tripwire.load() == kBroken || holdings.header->stamp != stamp();
+  return holdings.header->tripwire.load() == kBrokenTripwire || holdings.header->stamp != stamp();
 }
 
-// The last test sees an adoption that has begun to remove the other signs.
+// The last test sees a take_over() that has begun to remove the other signs.
 bool Segment::is_suspect(const std::filesystem::path& path) const {
-  return has_held_sentinel() || overtaken() || has_ends_of_two_copies() || is_too_long(path) ||
+  return has_held_sentinel() || overtaken() || has_ends_of_two_domains() || is_too_long(path) ||
          is_known_copy();
 }
 
 bool Segment::has_held_sentinel() const noexcept {
   return std::ranges::any_of(sentinels_,
                              [](const Futex& word) { return Sentinel::is_held(word.load(kRelaxed)); });
-}
-
-// Reads the front first, since an opener stores these words there last.
-bool Segment::has_ends_of_two_copies() const noexcept {
-  const std::uint64_t opening = front_->finished_opening.load();
-  const std::uint64_t domain = front_->domain.load();
-  return opening > back_->openings.load() || (domain != 0 && domain != back_->domain.load());
-}
-
-bool Segment::was_measured_in_use(const std::filesystem::path& path) const {
-  const auto length = static_cast<std::size_t>(file_.examine(path).st_size);
-  return length < length_after(front_->finished_opening.load()) ||
-         (front_->closed_after.load() == front_->openings.load() && !flecks().has_closing_mark(path));
 }
 
 // These two read the first count last, since an opener raises it first.
@@ -220,44 +177,28 @@ bool Segment::is_too_long(const std::filesystem::path& path) const {
   return length > length_after(front_->openings.load());
 }
 
-// Whether a copy was written over a segment without emptying the file first.
-bool Segment::was_overwritten(const std::filesystem::path& path) const {
-  if (is_too_long(path)) return true;
-  const Tripwire common(file_, common_tripwire_offset());
-  if (!common.is_possible(path)) return false;
-  if (!common.is_missing(path, holdings.header->tripwire_tests++)) return true;
-  shorten();  // drops the piece that the test has made
-  return false;
-}
-
-// Keeps ahead of the file's end.
-std::size_t Segment::common_tripwire_offset() const noexcept {
-  return round_up(length_after(front_->openings.load()), kSpanBytes) + kSpanBytes;
-}
-
-std::size_t Segment::own_tripwire_offset(std::size_t common) const noexcept {
-  return common + (1 + holdings.header->id.words[0] % kTripwirePlaces) * Tripwire::kBytes;
-}
-
-std::uint64_t Segment::tripwire_record(std::size_t common) const noexcept {
-  return (holdings.header->id.words[1] ^ common) | 1;
+// It keeps ahead of the file's end, at a place that the id picks, so that another domain's does not stand in.
+Segment::TripwirePlace Segment::tripwire_place() const noexcept {
+  const std::size_t first = round_up(length_after(front_->openings.load()), kSpanBytes) + kSpanBytes;
+  const DomainId& id = holdings.header->id;
+  return {.offset = first + (1 + id.words[0] % kTripwirePlaces) * Tripwire::kBytes,
+          .record = (id.words[1] ^ first) | 1};
 }
 
 // What the test finds counts only if nobody has opened the domain meanwhile. False if earlier testers, who
 // have yet to say what they found, may have made every piece again.
 bool Segment::test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const {
-  const std::size_t common = common_tripwire_offset();
-  const std::uint64_t record = tripwire_record(common);
-  const Tripwire own(file_, own_tripwire_offset(common));
-  if (holdings.header->tripwire.load() != record || !own.is_possible(path)) return true;
+  const auto [offset, record] = tripwire_place();
+  const Tripwire tripwire(file_, offset);
+  if (holdings.header->tripwire.load() != record || !tripwire.is_possible(path)) return true;
   Word& tests = holdings.header->open_tripwire_tests;
   const std::uint64_t test = tests++;
   if (test >= Tripwire::kPieces) return false;
   try {
-    if (!own.is_missing(path, test)) {
+    if (!tripwire.is_missing(path, test)) {
       tests.store(0);
     } else if (front_->openings.load() == openings) {
-      swap_if(holdings.header->tripwire, record, kBroken);
+      swap_if(holdings.header->tripwire, record, kBrokenTripwire);
     }
   } catch (const Error&) {
     swap_if(tests, test + 1, test);
@@ -266,28 +207,13 @@ bool Segment::test_tripwire(const std::filesystem::path& path, std::uint64_t ope
   return true;
 }
 
-// A segment that cannot have its tripwires now gets them from a later opener.
-void Segment::lay_tripwires(const std::filesystem::path& path) const {
+// A segment that cannot have its tripwire now gets it from a later opener.
+void Segment::lay_tripwire(const std::filesystem::path& path) const {
   const std::uint64_t found = holdings.header->tripwire.load();
-  const std::size_t common = common_tripwire_offset();
-  const Tripwire own(file_, own_tripwire_offset(common));
-  if (found != tripwire_record(common) && found != kBroken && own.is_possible(path) && own.make() &&
-      Tripwire(file_, common).make())
-    swap_if(holdings.header->tripwire, found, tripwire_record(common));
-}
-
-// Copying may have turned pages of zeros into holes, or the reverse.
-bool Segment::commit_contents() {
-  Heap contents(*this);
-  const std::size_t owners = std::min<std::size_t>(holdings.header->owner_records_used, kOwnerRecords);
-  const std::size_t ready =
-      std::min(header->queues_used.load() + spare_queues(QueueUse::owning), queues.size());
-  const std::size_t unused = round_up(offset_of(queues.data() + ready), kPageBytes);
-  const std::size_t end = offset_of(block_states.data());
-  if (unused < end) std::ignore = give_back({base_ + unused, end - unused});
-  return commit(queues.data(), ready * sizeof(Queue)) &&
-         commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
-         Directory(*this, contents).commit_regions();
+  const auto [offset, record] = tripwire_place();
+  const Tripwire tripwire(file_, offset);
+  if (found != record && found != kBrokenTripwire && tripwire.is_possible(path) && tripwire.make())
+    swap_if(holdings.header->tripwire, found, record);
 }
 
 FileStamp Segment::stamp() const {

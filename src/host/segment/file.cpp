@@ -102,30 +102,20 @@ bool SegmentFile::in_use(const std::filesystem::path& path, Users users) const {
   return users == Users::any ? lock.l_type != F_UNLCK : lock.l_type == F_RDLCK;
 }
 
-bool SegmentFile::is_last_user() const noexcept try {
-  return examine({}).st_nlink != 0 && !in_use({});
-} catch (const std::exception&) {
-  return false;
-}
-
 void SegmentFile::resize(std::size_t length) const {
   require_reach(length);
   if (ftruncate(descriptor_, static_cast<off_t>(length)) != 0) throw_errno(cannot_reach(length), errno);
 }
 
-bool SegmentFile::make_hole(std::size_t offset, std::size_t bytes) const noexcept {
-  return TEMP_FAILURE_RETRY(fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                      static_cast<off_t>(offset), static_cast<off_t>(bytes))) == 0;
-}
-
 // The hole comes first: on a full file system it gives back the page that the write may need.
-bool SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
+void SegmentFile::lengthen(std::size_t hole, std::size_t length) const {
   require_reach(length);
   const auto last = static_cast<off_t>(length - 1);
-  const bool emptied = make_hole(hole, length - 1 - hole);
+  const bool emptied =
+      TEMP_FAILURE_RETRY(fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                   static_cast<off_t>(hole), last - static_cast<off_t>(hole))) == 0;
   if ((!emptied && errno != EOPNOTSUPP) || TEMP_FAILURE_RETRY(pwrite(descriptor_, "", 1, last)) != 1)
     throw_errno(cannot_reach(length), errno);
-  return emptied;
 }
 
 bool SegmentFile::has_hole(const std::filesystem::path& path, std::size_t before) const {

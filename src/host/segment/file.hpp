@@ -33,7 +33,7 @@ inline struct flock one_byte(off_t offset, short type) {
 std::size_t file_size_limit();
 
 enum class Users : std::uint8_t {
-  any,       // also a process that has the file locked, to upgrade, adopt or remove it
+  any,       // also a process that has the file locked, to upgrade, export or remove it
   admitted,  // only those that have found it sound
 };
 
@@ -67,15 +67,10 @@ class SegmentFile {
   short lock_alone(const std::filesystem::path& path) const;
   // Whether anybody else has the domain open.
   bool in_use(const std::filesystem::path& path, Users users = Users::any) const;
-  // Whether the file is known to have a name, and no other user.
-  bool is_last_user() const noexcept;
 
   void resize(std::size_t length) const;
   // Makes the file at least that long, even beside others that do the same, with a hole from `hole` on.
-  // False if the file system cannot make holes.
-  bool lengthen(std::size_t hole, std::size_t length) const;
-  // False, with errno set, if it cannot.
-  bool make_hole(std::size_t offset, std::size_t bytes) const noexcept;
+  void lengthen(std::size_t hole, std::size_t length) const;
   bool has_hole(const std::filesystem::path& path, std::size_t before) const;
 
  private:

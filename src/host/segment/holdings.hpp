@@ -64,7 +64,8 @@ struct HoldingsHeader {
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
   std::uint32_t overdraft_spans;      // of Shape::spans; see heap.hpp. Fixed at creation, since version 5
-  Word data_at_close;                 // see closing.cpp. Since version 5
+  bool cores_share_records;           // see Segment::rank_cores()
+  Word old_data_at_close;
   std::array<StructureRecord, kMaxStructures> structures;
 };
 

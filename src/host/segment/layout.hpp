@@ -234,10 +234,10 @@ struct Front {
   Shape shape;
   Word openings;  // 0 until the segment is made, or upgraded, in full
 
-  // Since version 5. Each is 0 if it says nothing.
-  Word finished_opening;  // which has reached Back::openings and the file's length
-  Word domain;            // stored after Back::domain
-  Word closed_after;      // the opening after which the last handle left its mark; see closing.cpp
+  // Since version 5. Each is 0 if it says nothing, and only release 0.7.0 uses the old ones.
+  Word old_finished_opening;
+  Word domain;  // stored after Back::domain
+  Word old_closed_after;
 };
 static_assert(sizeof(Front) <= 128);  // where an upgraded segment's old header had only padding
 

@@ -71,7 +71,7 @@ void remove_old_side_file(const fs::path& segment) {
 }
 
 // Comes before the file is lengthened over its tripwire, and leaves the verdict in the stamp.
-void Segment::notice_version_3_restore(const fs::path& path, std::optional<Origin> vouched) const {
+void Segment::notice_version_3_restore(const fs::path& path) const {
   HoldingsHeader& own = *holdings.header;
   const std::size_t length = offset_of(holdings.owners.data() + holdings.owners.size());
   const std::uint64_t laid = own.id.words[1] | 1;
@@ -84,7 +84,6 @@ void Segment::notice_version_3_restore(const fs::path& path, std::optional<Origi
   // That release made one page a hole again.
   if (went_back && !emptied && uncommitted_bytes({base_, offset_of(heap.data())}) > kPageBytes)
     refuse_copy(path, Doubt::partly_overwritten);
-  if (went_back && !emptied && !vouched) refuse_copy(path, Doubt::overwritten);
   if (went_back || emptied) own.stamp = {};
   own.tripwire.store(0);
   if (went_back) remove_old_side_file(path);
@@ -96,12 +95,11 @@ bool Segment::judge_old_segment(const fs::path& path, std::optional<Origin> vouc
   const bool overtaken = has_identity && old.uses_at_end->load() > old.header->old_uses.load();
   const bool is_copy = overtaken || (has_identity && holdings.header->stamp != stamp());
   if (is_copy && vouched == Origin::original) throw Error(path.string() + " is certainly a copy");
-  if (!vouched && (overtaken || (is_copy && std::ranges::any_of(presences, is_held))))
-    refuse_copy(path, Doubt::copied_in_use);
+  if (is_copy && !vouched) refuse_copy(path, Doubt::copy);
   if (!vouched && has_unrecorded_end(*this)) refuse_copy(path, Doubt::unrecorded_end);
   // For a copy that this upgrade overtakes.
   if (has_identity) raise(*old.uses_at_end, old.header->old_uses.fetch_add(1) + 1);
-  return !has_identity || is_copy || vouched == Origin::copy;
+  return !has_identity || vouched == Origin::copy;
 }
 
 }  // namespace gracetree::host

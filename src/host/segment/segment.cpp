@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "host/heap/heap.hpp"
 #include "host/os/threads.hpp"
 #include "host/os/unlocked.hpp"
 #include "host/segment/upgrade.hpp"
@@ -71,20 +72,25 @@ std::size_t actors_in(const Shape& shape) { return std::size_t{shape.processors}
 
 }  // namespace
 
-Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose,
-                 std::optional<Origin> vouched)
-    : directory_(path.parent_path()),
+Segment::Segment(std::filesystem::path directory, const Options& options, Unopened /*unused*/)
+    : directory_(std::move(directory)),
       service_cores_(host::service_cores(options.housekeeping_cores)),
       usable_(reserve(sizeof(bool), PROT_READ | PROT_WRITE)) {
   if (!usable_) throw_unmapped(sizeof(bool));
   if (madvise(usable_.get(), sizeof(bool), MADV_WIPEONFORK) != 0)
     throw_errno("cannot guard against fork", errno);
   *static_cast<bool*>(usable_.get()) = true;
+}
+
+Segment::Segment(const std::filesystem::path& path, const Options& options, Purpose purpose,
+                 std::optional<Origin> vouched)
+    : Segment(path.parent_path(), options, Unopened{}) {
   // Only processes that share a segment must agree on the time.
   if (!learn_clock_offset() && !path.empty()) throw_errno("cannot read the clock's offset", errno);
   if (path.empty()) {
     create(path, options, purpose);
     file_id_ = {0, reinterpret_cast<std::uintptr_t>(base_)};
+    begin_core_dump(options);
     return;
   }
   plug_closed_streams();
@@ -97,9 +103,9 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
     file_.reset(-1);
     if (found != Found::locked) continue;
     if (now() - begin > kLockPatience) {
-      throw Error("another process is still upgrading " + path.string() +
-                  ", or making a copy its own; if that process is stopped, continue or end it, and if there "
-                  "is none, see `gracetree segments --vouch`");
+      throw Error("another process is still upgrading or exporting " + path.string() +
+                  "; if that process is stopped, continue or end it, and if there is none, see `gracetree "
+                  "segments --vouch`");
     }
     sleep_for(kUpgradePoll);
   }
@@ -108,6 +114,19 @@ Segment::Segment(const std::filesystem::path& path, const Options& options, Purp
   unsigned others = 0;
   record_.emplace(file_id_, base_).for_each_other([&](const ClosureTally&) { ++others; });
   if (others >= kFewHandles) file_.renumber(kFirstDescriptors);
+  begin_core_dump(options);
+}
+
+void Segment::begin_core_dump(const Options& options) {
+  if (!heap.empty())
+    core_dump_.emplace(std::span(base_, bytes_), heap, options.core_dump_bytes, !anonymous());
+  show_in_core_dump();
+}
+
+void Segment::show_in_core_dump() const noexcept {
+  if (!core_dump_) return;
+  const auto used = std::bit_cast<Frontier>(header->frontier.load());
+  core_dump_->follow(std::uint64_t{used.spans} * kSpanBytes, used.region_units * Frontier::kUnitBytes);
 }
 
 std::optional<bool> Segment::is_locked(off_t offset) const noexcept {
@@ -134,6 +153,7 @@ bool Segment::may_run_handlers(const ExitPass& pass) const noexcept {
 
 void Segment::admit_processor() const {
   end_if_overwritten();
+  show_in_core_dump();
   if (locks_home_ || holdings.header->home.make_void()) return;
   throw Error(
       "a processor of this domain must lock the directory in which the domain was made, and " +
@@ -157,6 +177,11 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 (status.st_uid != geteuid() ? "; run this as the file's owner" : ""));
   }
   const Shape shape = read_shape(path);
+  if (shape.boot != boot_id() && vouched != Origin::copy) {
+    throw Error(path.string() +
+                " was made before this machine last started; remove it, or if it is a whole copy " +
+                "of a closed domain, see `gracetree segments --vouch`");
+  }
   map(shape);
   if (is_overwritten_in_use()) refuse_copy(path, Doubt::overwritten_in_use);
   // An observer that came between two runs of an old program would lock that program out for good.
@@ -169,7 +194,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 "such as `gracetree watch`");
   }
   const bool upgrades = !is_upgraded() || (shape.version != kSegmentVersion && may_upgrade);
-  if ((upgrades && !upgrade(path, vouched)) || !adopt_copy(path, vouched)) return Found::locked;
+  if ((upgrades && !upgrade(path, vouched)) || !admit_original(path, vouched)) return Found::locked;
   mark_in_use();
   begin_use(path, purpose);
   // The file may have been removed just before the mark or the lock on its home.
@@ -189,7 +214,8 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   }
   const auto size = static_cast<std::size_t>(file_.examine(path).st_size);
   bool sound = false;
-  if (shape.fanout >= 2 && shape.fanout <= 32 && shape.cores != 0) {
+  if (shape.fanout >= 2 && shape.fanout <= 32 && shape.cores != 0 && shape.processors != 0 &&
+      shape.processors <= kMaxProcessors) {
     sound = size >= lay_out(shape) + kHoleBytes;
     // An upgrade that was killed has left the size of a later version.
     for (std::uint32_t version = shape.version; version < kSegmentVersion; ++version)
@@ -198,9 +224,13 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   if (!sound) {
     throw Error(path.string() + " is damaged: its size does not match its header");
   }
-  if (shape.boot != boot_id())
-    throw Error(path.string() + " was made before this machine last started; remove it");
   return shape;
+}
+
+void Segment::make_unnamed(const std::filesystem::path& path, const Options& options) {
+  file_.reset(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0)
+    throw_errno("cannot create " + path.string(), errno);
 }
 
 // False if another process linked its segment into place first.
@@ -218,9 +248,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
-    file_.reset(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-    if (file_.get() < 0 || fchmod(file_.get(), options.group_access ? 0660 : 0600) != 0)
-      throw_errno(what, errno);
+    make_unnamed(path, options);
     file_.resize(lay_out(shape) + kHoleBytes);
   }
   map(shape);
@@ -338,7 +366,7 @@ void Segment::map(const Shape& shape) {
       mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
     throw_errno("cannot map the segment", errno);
   }
-  madvise(base_, bytes, MADV_DONTDUMP);  // a core dump would fill in every hole
+  madvise(base_, bytes, MADV_DONTDUMP);  // see core_dump.hpp
   bytes_ = bytes;
   front_ = reinterpret_cast<Front*>(base_);
   old.header = reinterpret_cast<Header*>(base_);
@@ -355,16 +383,22 @@ void Segment::stop_locking_early(const Shape& shape) noexcept {
 
 void Segment::initialise(const Shape& shape, const Options& options, std::span<const unsigned> cores) {
   front_->shape = header->shape = shape;
-  std::uint16_t rank = 0;
-  for (const unsigned core : cores) header->core_ranks[core % kCoreTableSize] = rank++;
-
+  rank_cores(cores);
   tracking.initialise(options.first_ticket, options.membership);
   take_identity();
 
   for (Presence& presence : presences) make_robust(presence.mutex);
 }
 
-// A shared lock, which tells abandoned segments from the rest. It waits only for remove_if_abandoned().
+// A domain that was imported from a smaller machine has too few records for cores, and they share them.
+void Segment::rank_cores(std::span<const unsigned> cores) noexcept {
+  header->core_ranks.fill(0);
+  for (std::size_t rank = 0; rank < cores.size(); ++rank)
+    header->core_ranks[cores[rank] % kCoreTableSize] = static_cast<std::uint16_t>(rank % shape().cores);
+  holdings.header->cores_share_records = cores.size() > shape().cores;
+}
+
+// A shared lock, which tells abandoned segments from the rest. It waits only for a removal or an export.
 void Segment::mark_in_use() const {
   const struct flock lock = whole_file(F_RDLCK);
   if (TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock)) != 0)

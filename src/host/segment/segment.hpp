@@ -13,10 +13,10 @@
 #include "host/os/memory_limits.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/sparse_range.hpp"
+#include "host/segment/core_dump.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
 #include "host/segment/mapping_record.hpp"
-#include "host/segment/openings.hpp"
 #include "host/segment/sentinel.hpp"
 #include "host/segment/side_table.hpp"
 #include "host/tree/tracking.hpp"
@@ -29,13 +29,7 @@ constexpr std::size_t divide_up(std::size_t value, std::size_t unit) { return (v
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) { return divide_up(value, unit) * unit; }
 
 // Why a file is not trusted; see copies.cpp.
-enum class Doubt : std::uint8_t {
-  copied_in_use,
-  partly_overwritten,
-  overwritten,
-  overwritten_in_use,
-  unrecorded_end
-};
+enum class Doubt : std::uint8_t { copy, partly_overwritten, overwritten_in_use, unrecorded_end };
 [[noreturn]] void refuse_copy(const std::filesystem::path& path, Doubt doubt);
 
 // What earlier versions had, and only an upgrade reads; see upgrade.hpp.
@@ -55,11 +49,16 @@ class Segment {
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory);
   static bool remove(const std::filesystem::path& path);
   static bool remove_if_abandoned(const std::filesystem::path& path);
+  // See Domain::export_to() and import_from().
+  static void export_to(const std::filesystem::path& path, const std::filesystem::path& target,
+                        Options options);
+  static void import_from(const std::filesystem::path& source, const std::filesystem::path& path,
+                          const Options& options, bool may_be_copy);
 
   // An empty path gives an anonymous segment, which has no file. For `vouched`, see Domain::vouch().
   Segment(const std::filesystem::path& path, const Options& options, Purpose purpose = Purpose::ordinary,
           std::optional<Origin> vouched = {});
-  ~Segment();
+  ~Segment() = default;
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
 
@@ -73,6 +72,9 @@ class Segment {
   std::uint64_t free_bytes() const noexcept;
   // False, with errno ENOSPC, if that room is too little to commit the ranges.
   bool has_room(std::span<const std::span<std::byte>> ranges) const noexcept;
+
+  // Puts what the heap has grown by into this process's core dump.
+  void show_in_core_dump() const noexcept;
 
   // False in the child of a fork().
   bool usable() const noexcept { return *usable_flag(); }
@@ -152,6 +154,15 @@ class Segment {
 
   enum class Found : std::uint8_t { opened, none, removed, locked };
 
+  // A value of HoldingsHeader::tripwire. Any other but TripwirePlace::record means that there is none.
+  static constexpr std::uint64_t kBrokenTripwire = 2;
+  struct TripwirePlace {
+    std::size_t offset;
+    std::uint64_t record;
+  };
+
+  struct Unopened {};
+  Segment(std::filesystem::path directory, const Options& options, Unopened);
   static Mapping reserve(std::size_t bytes, int protection) noexcept;
   Found open_existing(const std::filesystem::path& path, const Options& options, Purpose purpose,
                       std::optional<Origin> vouched);
@@ -159,6 +170,7 @@ class Segment {
   std::uint64_t uncommitted_bytes(std::span<const std::byte> range) const noexcept;
   bool group_admits(std::span<const std::byte> range) const noexcept;
   bool populate(const void* address, std::size_t bytes) const noexcept;
+  void make_unnamed(const std::filesystem::path& path, const Options& options);
   bool create(const std::filesystem::path& path, const Options& options, Purpose purpose);
   std::size_t lay_out(const Shape& shape, std::uint32_t version = kSegmentVersion);
   std::size_t length_after(std::uint64_t openings) const noexcept { return bytes_ + kHoleBytes + openings; }
@@ -170,6 +182,8 @@ class Segment {
   bool commit_between(const void* first, const void* end) const noexcept;
   bool commit_records() const noexcept;
   void initialise(const Shape& shape, const Options& options, std::span<const unsigned> cores);
+  void rank_cores(std::span<const unsigned> cores) noexcept;
+  void begin_core_dump(const Options& options);
   void mark_in_use() const;
 
   // upgrade.cpp and old_copies.cpp
@@ -179,41 +193,34 @@ class Segment {
   bool upgrade(const std::filesystem::path& path, std::optional<Origin> vouched);
   void convert_records(const std::filesystem::path& path, std::optional<Origin> vouched);
   bool switch_version();
-  void notice_version_3_restore(const std::filesystem::path& path, std::optional<Origin> vouched) const;
+  void notice_version_3_restore(const std::filesystem::path& path) const;
   bool judge_old_segment(const std::filesystem::path& path, std::optional<Origin> vouched) const;
 
   // copies.cpp
   void begin_use(const std::filesystem::path& path, Purpose purpose);
-  bool adopt_copy(const std::filesystem::path& path, std::optional<Origin> vouched);
-  void finish_opening(std::uint64_t opening) const noexcept;
-  void shorten() const;
-  void make_own(const std::filesystem::path& path);
-  Opening latest_opening() const noexcept {
-    return is_upgraded() ? Opening{holdings.header->id, front_->openings.load()} : Opening{};
-  }
-  Flecks flecks() const noexcept { return {file_, bytes_, kHoleBytes}; }
-  Flecks early_flecks() const noexcept;
+  bool admit_original(const std::filesystem::path& path, std::optional<Origin> vouched);
+  void require_finished(const std::filesystem::path& path) const;
   bool is_overwritten_in_use() const;
   bool is_known_copy() const;
   bool is_suspect(const std::filesystem::path& path) const;
   bool has_held_sentinel() const noexcept;
   bool overtaken() const noexcept;
-  bool has_ends_of_two_copies() const noexcept;
-  bool was_measured_in_use(const std::filesystem::path& path) const;
+  void name_both_ends() const noexcept;
+  bool has_ends_of_two_domains() const noexcept;
   bool is_too_long(const std::filesystem::path& path) const;
-  bool was_overwritten(const std::filesystem::path& path) const;
-  std::size_t common_tripwire_offset() const noexcept;
-  std::size_t own_tripwire_offset(std::size_t common) const noexcept;
-  std::uint64_t tripwire_record(std::size_t common) const noexcept;
+  TripwirePlace tripwire_place() const noexcept;
   bool test_tripwire(const std::filesystem::path& path, std::uint64_t openings) const;
-  void lay_tripwires(const std::filesystem::path& path) const;
-  bool commit_contents();
+  void lay_tripwire(const std::filesystem::path& path) const;
   void take_identity();
   FileStamp stamp() const;
 
-  // closing.cpp
-  std::optional<std::uint64_t> count_chunks_with_data() const noexcept;
-  bool has_more_data_than_at_close(const std::filesystem::path& path) const;
+  // backup.cpp
+  void fill_from(const std::filesystem::path& source, const std::filesystem::path& path,
+                 bool may_be_copy) const;
+  void take_over(const std::filesystem::path& path);
+  void forget_processes() noexcept;
+  void forget_machine();
+  bool commit_contents();
 
   std::filesystem::path directory_;
   ServiceCores service_cores_;
@@ -226,8 +233,8 @@ class Segment {
   std::optional<MappingRecord> record_;
   std::optional<Sentinel::KeptFile> kept_file_;  // stands in for `file_` once the program has closed that
   mutable Word anonymous_barriers_{0};
+  mutable std::optional<CoreDump> core_dump_;  // once the segment is open, if it has a heap
   bool locks_home_ = false;
-  bool makes_holes_ = false;
   Mapping usable_;
   std::byte* base_ = nullptr;
   std::size_t bytes_ = 0;  // of the mapping

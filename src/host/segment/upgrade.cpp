@@ -184,7 +184,7 @@ void Segment::convert_records(const std::filesystem::path& path, std::optional<O
   require(commit(old.header, sizeof(Header)));
   if (version == 3) {
     require(commit(old.tracking.data(), kPageBytes) && commit(old.uses_at_end, sizeof(Word)));
-    notice_version_3_restore(path, vouched);
+    notice_version_3_restore(path);
   }
   file_.resize(length_after(0));
   require(commit_records());

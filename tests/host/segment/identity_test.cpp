@@ -32,6 +32,7 @@ class Identity : public DomainTest {
     ASSERT_EQ(std::system(line.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   }
   void copy() const { run("cp --sparse=always -p gracetree.original gracetree.copy"); }
+  void vouch(const char* name) const { Domain::vouch(name, Origin::copy, {.directory = directory_}); }
   void write_back(const std::string& conversions) const {
     run("dd if=gracetree.copy of=gracetree.original bs=1M status=none conv=" + conversions);
   }
@@ -76,6 +77,7 @@ TEST_F(Identity, ACopyHasClearedLocksInThePlaceOfTheOriginals) {
     place = original.find_region(name_in(original)).data() - original.base();
   }
   copy();
+  vouch("copy");
   const Domain domain = open_small("copy");
   EXPECT_TRUE(domain.find_region(name_in(domain)).empty());
   const std::span<std::byte> locks = domain.region(name_in(domain), 64 << 10);
@@ -85,7 +87,7 @@ TEST_F(Identity, ACopyHasClearedLocksInThePlaceOfTheOriginals) {
     EXPECT_EQ(std::ranges::count(domain.find_region(name), std::byte{1}), 64 << 10);
 }
 
-TEST_F(Identity, ACopyAtRestKeepsItsDataAndIsToldFromTheOriginal) {
+TEST_F(Identity, ACopyAtRestNeedsTheOperatorsWordAndKeepsItsData) {
   DomainId original;
   {
     const Domain domain = open_small("original");
@@ -95,6 +97,8 @@ TEST_F(Identity, ACopyAtRestKeepsItsDataAndIsToldFromTheOriginal) {
     ASSERT_EQ(self.replace(domain.root("slot"), self.make<int>(7)), Status::ok);
   }
   copy();
+  expect_refused("copy", "is a copy");
+  vouch("copy");
   const Domain domain = open_small("copy");
   EXPECT_NE(domain.id(), original);
   EXPECT_EQ(open_small("copy").id(), domain.id());
@@ -208,6 +212,7 @@ TEST_F(Identity, OutlastsAnExecAfterARestoreThatChangedNothing) {
   siginfo_t ended{};
   ASSERT_EQ(waitid(P_PID, static_cast<id_t>(child.pid()), &ended, WEXITED | WNOWAIT), 0);
   copy();
+  vouch("copy");
   EXPECT_NE(open_small("copy").id(), first);
   EXPECT_EQ(open_small("original").id(), first);
 }
@@ -222,7 +227,7 @@ TEST_F(Identity, ACopyIsRefusedBesideAHandleWithNoPlace) {
   open_small("original");
   const Domain domain = observe();
   copy();
-  expect_refused("copy", "in use");
+  expect_refused("copy", "is a copy");
 }
 
 TEST_F(Identity, ACopyIsRefusedIfAHandleCameAndWentDuringIt) {
@@ -230,7 +235,7 @@ TEST_F(Identity, ACopyIsRefusedIfAHandleCameAndWentDuringIt) {
   run("umask 077 && head -c 1M gracetree.original >gracetree.copy");
   observe().region("late", 1)[0] = std::byte{1};
   run("dd if=gracetree.original of=gracetree.copy bs=1M skip=1 seek=1 conv=sparse status=none");
-  expect_refused("copy", "in use");
+  expect_refused("copy", "is a copy");
 }
 
 TEST_F(Identity, ACopyIsRefusedIfItsUserWasKilledAfterTheFirstPage) {
@@ -244,7 +249,7 @@ TEST_F(Identity, ACopyIsRefusedIfItsUserWasKilledAfterTheFirstPage) {
   user.kill();
   copy();
   run("dd if=start of=gracetree.copy conv=notrunc status=none");
-  expect_refused("copy", "in use");
+  expect_refused("copy", "is a copy");
 }
 
 TEST_F(Identity, ACopyThatHasOnlyItsFullLengthIsRefused) {
@@ -274,6 +279,7 @@ TEST_F(Identity, ACopyOpensWhereverAnOpenerOfItsOriginalWasKilled) {
     std::this_thread::sleep_for(std::chrono::microseconds(i * 211));
     opener.kill();
     copy();
+    vouch("copy");
     ASSERT_EQ(open_small("copy").region("kept", 1)[0], std::byte{1}) << i;
     ASSERT_TRUE(Domain::remove("copy", directory_));
   }
@@ -285,8 +291,8 @@ TEST_F(Identity, ARestoreThatSkipsZerosIsRefusedOverADomainThatWasMadeAgain) {
   ASSERT_TRUE(Domain::remove("original", directory_));
   open_small("original").region("later", 1)[0] = std::byte{1};
   write_back("notrunc,sparse");
-  for (int i = 0; i < 20; ++i) expect_refused("original", "written over parts");
-  EXPECT_THROW(Domain::vouch("original", Origin::copy, {.directory = directory_}), Error);
+  for (int i = 0; i < 20; ++i) expect_refused("original", "is a copy");
+  EXPECT_THROW(Domain::vouch("original", Origin::original, {.directory = directory_}), Error);
   write_back("notrunc");
   Domain::vouch("original", Origin::copy, {.directory = directory_});
   EXPECT_EQ(open_small("original").region("later", 1)[0], std::byte{0});

@@ -1,6 +1,7 @@
 // A segment that an earlier release left opens whole. samples/make_segment.cpp says what is in it.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
 #include <cstring>
 #include <fstream>
@@ -52,6 +53,7 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
     GTEST_SKIP() << "the sample has x86-64's layout";
 #endif
     ASSERT_NO_FATAL_FAILURE(unpack_into(directory));
+    if (GetParam().second == 3) stamp_as_original();
     const OldProgram old(path);
     host::Header* header = old.header;
     ASSERT_EQ(header->shape.version, GetParam().second);
@@ -68,12 +70,25 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
                                "-segment.tar.xz' --no-same-owner -C " + folder.string();
     ASSERT_EQ(std::system(unpack.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   }
-  std::string bytes_of_sample(std::size_t offset, std::size_t length) const {
-    unpack_into(directory / "released");
-    std::ifstream file(directory / "released" / path.filename());
-    std::string bytes(length, '\0');
-    EXPECT_TRUE(file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes)));
-    return bytes;
+  // An import shows where the stamp lies.
+  void stamp_as_original() const {
+    Domain::import_copy(path, "imported", {.directory = directory});
+    const Domain imported = Domain::open("imported", {.directory = directory, .housekeeping = false});
+    const host::Segment& segment = host::Attachment::of(imported).tracker.segment;
+    Domain::remove("imported", directory);
+    struct statx status {};
+    ASSERT_EQ(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status), 0);
+    const bool has_birth = (status.stx_mask & STATX_BTIME) != 0;
+    const host::FileStamp stamp{
+        makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+        has_birth
+            ? static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec
+            : 0};
+    std::fstream file(path);
+    file.seekp(static_cast<std::streamoff>(segment.offset_of(&segment.holdings.header->stamp)));
+    file.write(reinterpret_cast<const char*>(&stamp), sizeof stamp);
+    file.seekp(static_cast<std::streamoff>(segment.offset_of(&segment.holdings.header->tripwire)));
+    file << std::string(sizeof(host::Word), '\0');
   }
 
   Domain open_quietly() const {
@@ -85,13 +100,10 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
     const host::Segment& segment = host::Attachment::of(upgraded).tracker.segment;
     const std::string header(reinterpret_cast<const char*>(segment.header), sizeof(host::Header));
     const std::size_t past_cores = segment.offset_of(std::to_address(segment.holdings.cores.end()));
-    const std::size_t actors_at = segment.offset_of(segment.old.actors.data());
-    const std::string actors = bytes_of_sample(actors_at, segment.old.actors.size());
+    segment.holdings.header->tripwire = 0;  // which only an opening lays
     { const Domain closing = std::move(upgraded); }
     std::fstream file(path);
     file << header;
-    file.seekp(static_cast<std::streamoff>(actors_at));
-    file << actors;  // An opening lays flecks over them.
     file.seekp(static_cast<std::streamoff>(host::round_up(past_cores, 256)));
     file << std::string(sizeof(host::Word), '\0') << std::flush;
     fs::resize_file(path, fs::file_size(path) / host::kPageBytes * host::kPageBytes);
@@ -155,6 +167,31 @@ class ReleasedSegment : public ::testing::TestWithParam<Release> {
 };
 
 TEST_P(ReleasedSegment, KeepsItsDataAndRunsEveryAcceptedFreeOnce) { expect_whole(); }
+
+TEST_P(ReleasedSegment, IsImportedOnTheOperatorsWordAfterAReboot) {
+  fs::remove(path);
+  unpack_into(directory / "backup");
+  Domain::import_copy(directory / "backup" / path.filename(), "sample", {.directory = directory});
+  expect_whole();
+}
+
+TEST_P(ReleasedSegment, IsExportedAndImportedWithItsPendingFrees) {
+  open_quietly();
+  Domain::export_to("sample", directory / "export", {.directory = directory});
+  fs::remove(path);
+  Domain::import_from(directory / "export", "sample", {.directory = directory});
+  expect_whole();
+}
+
+TEST_P(ReleasedSegment, ACopyIsRefusedIfItsFormatCanTell) {
+  fs::copy_file(path, directory / "gracetree.copy");
+  const auto open_copy = [&] { Domain::open("copy", {.directory = directory, .housekeeping = false}); };
+  if (GetParam().second >= 3) {
+    EXPECT_THROW(open_copy(), Error);
+    Domain::vouch("copy", Origin::copy, {.directory = directory});
+  }
+  EXPECT_NO_THROW(open_copy());
+}
 
 TEST_P(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
   {

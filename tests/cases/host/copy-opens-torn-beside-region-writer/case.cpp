@@ -33,6 +33,7 @@ int main() {
   }
   if (control) copy();
   try {
+    if (control) Domain::vouch("copy", Origin::copy);
     const Domain domain = Domain::open("copy", {.create = false});
     const auto [low, high] =
         std::ranges::minmax_element(pages_of(domain), {}, [](Page& page) { return +page.round; });

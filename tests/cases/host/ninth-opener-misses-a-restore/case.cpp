@@ -1,5 +1,5 @@
 // A backup is written over its segment. Eight openers are then preempted, each just after it has made a piece
-// of the tripwire again, and a ninth comes. The domain must get a new id. The control has seven before the
+// of the tripwire again, and a ninth comes. Each must be refused. The control has seven before the
 // last.
 #include "case.hpp"
 
@@ -20,24 +20,30 @@ extern "C" int fallocate(int file, int mode, off_t offset, off_t bytes) {
   return result;
 }
 
-static DomainId id() {
-  return Domain::open("rules", {.heap_bytes = 4 << 20, .retired_limit = 1 << 20, .max_processors = 4}).id();
+static std::atomic<int> admitted{0};
+
+static void open_domain() try {
+  Domain::open("rules", {.heap_bytes = 4 << 20, .retired_limit = 1 << 20, .max_processors = 4});
+  ++admitted;
+} catch (const Error& error) {
+  if (std::strstr(error.what(), "is a copy") == nullptr) set_up_failed(error.what());
 }
 
 int main() {
-  const DomainId original = id();
+  open_domain();
   if (std::system("cp /dev/shm/gracetree.rules copy && cp copy /dev/shm/gracetree.rules") != 0)
     set_up_failed("cp");
   std::vector<std::jthread> openers;
   for (int count = 1; count <= (control() ? 7 : 8); ++count) {
-    openers.emplace_back([] { pauses = true, id(); });
+    openers.emplace_back([] { pauses = true, open_domain(); });
     while (paused < count) usleep(1000);
   }
-  openers.emplace_back(id);
+  openers.emplace_back(open_domain);
   sleep(1);
   resumed = true;
   openers.clear();
-  const bool bug = id() == original;
-  std::puts(bug ? "BUG: the restored copy kept the original's id" : "right: the restored copy has a new id");
+  open_domain();
+  const bool bug = admitted != 1;
+  std::puts(bug ? "BUG: the restored copy opened" : "right: every opener refused the restored copy");
   finish(bug);
 }

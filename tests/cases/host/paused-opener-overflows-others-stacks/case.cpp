@@ -1,5 +1,5 @@
-// The first opener of a copied segment is paused while it gives the copy an identity. A second opens it too,
-// on a thread with a 64 KiB stack. It may wait or throw Error, but must not crash.
+// A process that vouches for a copied segment is paused while it gives the copy an identity. A second opens
+// it too, on a thread with a 64 KiB stack. It may wait or throw Error, but must not crash.
 #include <pthread.h>
 
 #include "stepping.hpp"
@@ -19,7 +19,7 @@ int main() {
 
   const pid_t first = spawn([] {
     wait_for_tracer();
-    Domain::open("copied", options);
+    Domain::vouch("copied", Origin::copy, options);
   });
   if (!stopped(first) || !run_to_call(first, SYS_getrandom)) set_up_failed("the first opener was not paused");
   if (control()) resume(first);

@@ -1,4 +1,5 @@
-// A backup is written over a segment while a reader holds a block. The control writes it elsewhere.
+// A backup is written over a segment between two sections of a reader, whose process keeps no house. The
+// reader must be aborted before it reads again. The control writes the backup elsewhere.
 #include "case.hpp"
 using namespace gracetree;
 
@@ -10,16 +11,22 @@ static Domain open_with(int value) {
   return domain;
 }
 
-int main() {
+// case (guarded | busy) CONVERSIONS
+int main(int, char** words) {
+  const bool is_busy = std::string(words[1]) == "busy";
   open_with(1);
   if (std::system("cp /dev/shm/gracetree.held backup") != 0) set_up_failed("cp");
   const Domain domain = open_with(2);
+  const Slot& slot = domain.root("slot");
   Processor self(domain, "reader");
-  const Guard section(self);
-  const volatile int* const held = domain.get<int>(domain.root("slot").load());
+  if (domain.synchronize() != Status::ok) set_up_failed("synchronize");
+  if (is_busy) self.busy();
+  for (int i = 0; i < 100'000; ++i) is_busy ? self.quiescent() : static_cast<void>(Guard(self));
   const std::string target = control() ? "/dev/null" : "/dev/shm/gracetree.held";
-  if (std::system(("dd if=backup bs=4M conv=sparse,notrunc status=none of=" + target).c_str()) != 0)
+  if (std::system(("dd if=backup bs=4M status=none of=" + target + " conv=" + words[2]).c_str()) != 0)
     set_up_failed("dd");
-  std::printf("the reader's block %s\n", *held == 2 ? "is intact" : "changed under it");
-  finish(*held != 2);
+  is_busy ? self.quiescent() : self.lock();
+  const int value = *self.read<int>(slot);
+  std::printf("the reader read %d\n", value);
+  finish(value != 2);
 }
