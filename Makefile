@@ -56,7 +56,7 @@ audit: everything ## Run the promise audit on this machine, and the long forms o
 	$(foreach release,$(RELEASES),JOBS=$(JOBS) tools/build-audit-clients $(release) build/audit-$(release) &&) true
 	harness/audit/run $(BUILD) $(RELEASES:%=--earlier build/audit-%); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
 
-bench: build ## Compare gracetree with its peers, and with the last release
+bench: build ## Compare gracetree with its peers, and with the last release (the day with faults needs root)
 	@tools/install-packages bench
 	mkdir -p $(LAST) && git archive $(lastword $(RELEASES)) | tar -x -C $(LAST)
 	$(MAKE) -C $(LAST) build PRESET=release CMAKE_FLAGS=
@@ -66,6 +66,8 @@ bench: build ## Compare gracetree with its peers, and with the last release
 	$(BUILD)/gracetree-bench-compat --benchmark_min_time=0.1
 	bench/scripts/sweep $(LAST)/build/release/gracetree $(BUILD)/gracetree
 	bench/scripts/run $(BUILD) --baseline $(LAST)/build/release
+	bench/day/run $(LAST)/build/release
+	bench/day/run $(BUILD)
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
 	$(call copy_to_prefix,$(BUILD))

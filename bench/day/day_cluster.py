@@ -1,0 +1,233 @@
+"""A cluster of real agents on this machine, each in a network of its own, with its readers and writers."""
+import argparse
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+RECORDS = Path("/dev/shm/day")
+PATIENCE_S = 120
+
+
+class Failure(Exception):
+    """The cluster did not do what the day needs to go on."""
+
+
+def run(*words: object, stdin: str | None = None) -> str:
+    done = subprocess.run([str(word) for word in words], input=stdin, capture_output=True, text=True)
+    if done.returncode != 0:
+        raise Failure(f"`{' '.join(map(str, words))[:200]}` failed: {(done.stdout + done.stderr).strip()[-1500:]}")
+    return done.stdout
+
+
+def until(what: str, test: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not test():
+        if time.monotonic() > deadline:
+            raise Failure(f"after {PATIENCE_S} s, it is still not so that {what}")
+        time.sleep(0.05)
+
+
+def index_of(host: str) -> int:
+    return int(host.removeprefix("host"))
+
+
+class Cluster:
+    _started: list[subprocess.Popen[str]] = []
+
+    @classmethod
+    def end_all(cls) -> None:
+        for process in cls._started:
+            process.kill()
+        for process in cls._started:
+            process.wait()
+
+    def __init__(self, options: argparse.Namespace, client: Path) -> None:
+        self.options = options
+        self.client = [str(client)]
+        self.shape = [str(RECORDS), str(options.tables), str(options.rules)]
+        self.coordinators = [f"coordinator{each}" for each in range(options.coordinators)]
+        self.hosts = [f"host{each}" for each in range(options.hosts)]
+        self.members = self.coordinators + self.hosts
+        self.addresses = {name: f"10.{9 + place // 256}.{place % 256}.2" for place, name in enumerate(self.members)}
+        self.agents: dict[str, subprocess.Popen[str]] = {}
+        self.readers: dict[str, subprocess.Popen[str]] = {}
+        self.writers: dict[str, subprocess.Popen[str]] = {}
+        self.faults: list[tuple[str, int, int]] = []
+
+    def set_up(self) -> None:
+        RECORDS.mkdir()
+        self._make_networks()
+        self._write_file()
+        for name in self.members:
+            self.start(name)
+        self.await_ready(*self.members)
+        self._load_tables()
+        pause = self.options.pause_us or (200 if len(self.hosts) <= 20 else 1000)
+        for host in self.hosts:
+            self.readers[host] = self._start_client("read", host, "trace", pause)
+        self._await_clients(self.readers)
+
+    def start_writers(self) -> None:
+        """They are on leaves, under as many different relays as there are."""
+        parents = self.parents()
+        leaves = [host for host in self.hosts if host not in parents.values()]
+        leaves.sort(key=lambda leaf: [each for each in self.hosts if parents[each] == parents[leaf]].index(leaf))
+        chosen = leaves[:self.options.writers]
+        for index, host in enumerate(chosen):
+            self.writers[host] = self._start_client("write", host, self.options.rate / len(chosen), index, len(chosen),
+                                                    self.options.seed)
+        self._await_clients(self.writers)
+
+    def finish(self) -> tuple[int, list[str]]:
+        """Ends the clients. Returns the number of answers that were checked, and what was wrong."""
+        for writer in self.writers.values():
+            writer.terminate()
+        wrong = [f"the writer on {host} did not finish" for host, writer in self.writers.items() if writer.wait() != 0]
+        self.await_in_force()
+        for reader in self.readers.values():
+            reader.terminate()
+        totals = {host: reader.communicate()[0].split() for host, reader in self.readers.items()}
+        wrong += [f"the reader on {host} died" for host, said in totals.items() if len(said) != 3]
+        totals = {host: said for host, said in totals.items() if len(said) == 3}
+        wrong += [f"{host} gave {said[1]} wrong answers" for host, said in totals.items() if said[1] != "0"]
+        wrong += ["the hosts' tables differ"] if len({said[2] for said in totals.values()}) > 1 else []
+        wrong += [f"the agent of {name} died" for name, agent in self.agents.items() if agent.poll() is not None]
+        return sum(int(said[0]) for said in totals.values()), wrong
+
+    def start(self, name: str) -> None:
+        self.agents[name] = self._spawn(name, "nsenter", f"--net=/run/netns/{name}", "gracetree", "agent", "--name", name)
+
+    def processes(self, name: str) -> list[int]:
+        """A member's agent, and its etcd."""
+        pid = self.agents[name].pid
+        found = [pid]
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                found += map(int, children.read_text().split())
+        return found
+
+    def signal(self, name: str, number: signal.Signals) -> None:
+        for pid in self.processes(name):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def status(self, name: str) -> Any:
+        said = subprocess.run(["gracetree", "status", "--json", "--host", name], capture_output=True, text=True).stdout
+        return json.loads(said or "{}").get("cluster") or {}
+
+    def statuses(self) -> dict[str, tuple[float, Any]]:
+        """Each member's, with the time at which it came."""
+        with ThreadPoolExecutor(4) as pool:
+            return dict(zip(self.members, pool.map(lambda name: (self.status(name), time.monotonic())[::-1], self.members)))
+
+    def overview(self) -> Any:
+        """The root's view, through a host that writes."""
+        seen: list[Any] = []
+
+        def has_root() -> object:
+            seen.append(self.status(self.observer()))
+            return seen[-1].get("root") and seen[-1].get("hosts")
+
+        until("the cluster has a root", has_root)
+        return seen[-1]
+
+    def observer(self) -> str:
+        return next(iter(self.writers or self.hosts))
+
+    def root(self) -> str:
+        return str(self.overview()["root"]["name"])
+
+    def parents(self) -> dict[str, str | None]:
+        seen = {host["name"]: host["parent"] for host in self.overview()["hosts"]}
+        return {host: seen[host] if seen.get(host) in self.hosts else None for host in self.hosts}
+
+    def await_ready(self, *names: str) -> None:
+        def is_ready(name: str) -> bool:
+            if self.agents[name].poll() is not None:
+                raise Failure(f"{name} has stopped: {Path(name + '.log').read_text()[-500:]}")
+            return (self.status(name).get("local") or {}).get("state") in ("joined", "root", "standby")
+
+        for name in names:
+            until(f"{name} serves", lambda: is_ready(name))
+
+    def await_in_force(self) -> None:
+        words = ["gracetree", "rules", "replace", "1", "--action", "1", "--table", "bulk", "--wait", "--host", self.observer()]
+        until("a change comes into force", lambda: subprocess.run(words, capture_output=True).returncode == 0)
+
+    def await_calm(self) -> None:
+        def has_no_names() -> bool:
+            seen = self.overview()
+            return not seen["behind"] and not any(host["silent"] or host["slow"] for host in seen["hosts"])
+
+        self.await_in_force()
+        until("no host is named", has_no_names)
+
+    @contextlib.contextmanager
+    def faulty(self, host: str) -> Iterator[None]:
+        """The host is not healthy from now until it has caught up, and the root no longer names it."""
+        began = time.monotonic_ns()
+        yield
+        self.await_ready(host)
+        self.await_calm()
+        self.faults.append((host, began, time.monotonic_ns()))
+
+    @contextlib.contextmanager
+    def cut_off(self, name: str) -> Iterator[None]:
+        """The router drops its packets both ways, and tells nobody."""
+        def rules(verb: str) -> str:
+            return "".join(f"rule {verb} {way} {self.addresses[name]} blackhole\n" for way in ("from", "to"))
+
+        run("ip", "-batch", "-", stdin=rules("add"))
+        yield
+        run("ip", "-batch", "-", stdin=rules("del"))
+
+    def _make_networks(self) -> None:
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        for name, address in self.addresses.items():
+            router = address.removesuffix("2") + "1"
+            run("ip", "-batch", "-", stdin=f"netns add {name}\nlink add {name} type veth peer name uplink netns {name}\n"
+                                           f"address add {router}/24 dev {name}\nlink set {name} up\n")
+            run("ip", "-netns", name, "-batch", "-", stdin=f"link set lo up\naddress add {address}/24 dev uplink\n"
+                                                           f"link set uplink up\nroute add default via {router}\n")
+
+    def _write_file(self) -> None:
+        run("gracetree", "init", ".", "--coordinators", ",".join(self.addresses[name] for name in self.coordinators),
+            "--hosts", ",".join(self.addresses[name] for name in self.hosts), "--state", Path("state").absolute(),
+            "--heap", self.options.heap, "--max-processors", 16, "--reclaim", self.options.reclaim)
+        file = Path("cluster.toml")
+        file.write_text("".join(setting + "\n" for setting in self.options.set) + file.read_text())
+        if self.options.hosts_in_memory:
+            for host in self.hosts:
+                Path("state", host).mkdir(parents=True)
+                run("mount", "-t", "tmpfs", "-o", "mode=700", "state", f"state/{host}")
+
+    def _load_tables(self) -> None:
+        generate = ["gracetree", "rules", "generate", "--seed", self.options.seed, "--count"]
+        Path("rules").write_text(run(*generate, self.options.rules, "--actions"))
+        Path("trace").write_text(run(*generate, self.options.rules, "--trace"))
+        Path("bulk").write_text(run(*generate, max(self.options.load, self.options.rules), "--actions"))
+        waiting = ["--wait", "--timeout", PATIENCE_S, "--host", self.observer()]
+        for table in "bulk", *(f"table{each}" for each in range(self.options.tables)):
+            run("gracetree", "tables", "create", table, *waiting)
+            run("gracetree", "rules", "load", "rules", "--table", table, "--rule-bytes", self.options.rule_bytes, *waiting)
+
+    def _spawn(self, log: str, *words: object) -> subprocess.Popen[str]:
+        with open(log + ".log", "a") as errors:
+            self._started.append(subprocess.Popen([str(word) for word in words], stdout=subprocess.PIPE, stderr=errors, text=True))
+        return self._started[-1]
+
+    def _start_client(self, command: str, host: str, *words: object) -> subprocess.Popen[str]:
+        return self._spawn(f"{command}-{host}", *self.client, command, *self.shape, index_of(host), *words)
+
+    @staticmethod
+    def _await_clients(clients: dict[str, subprocess.Popen[str]]) -> None:
+        for host, client in clients.items():
+            if client.stdout is None or client.stdout.readline() != "ready\n":
+                raise Failure(f"a client on {host} did not start")

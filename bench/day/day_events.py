@@ -1,0 +1,185 @@
+"""What happens in the day. Each event mends what it broke, and returns a remark for the report."""
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from day_cluster import PATIENCE_S, Cluster, Failure, index_of, run
+
+MOST_RESTARTS = 6
+
+
+class Impossible(Exception):
+    """This cluster has no member of the kind that the event needs."""
+
+
+def choose(cluster: Cluster, kind: str) -> str:
+    """A host of that kind which does not write. Of relays, the one with the most writers and hosts below it."""
+    parents = cluster.parents()
+
+    def below(host: str) -> list[str]:
+        return [each for child in cluster.hosts if parents[child] == host for each in (child, *below(child))]
+
+    def kind_of(host: str) -> str:
+        return "leaf" if not below(host) else "relay" if parents[host] else "top"
+
+    hosts = [host for host in cluster.hosts if kind_of(host) == kind and host not in cluster.writers]
+    if not hosts:
+        raise Impossible
+    return max(hosts, key=lambda host: (len(set(below(host)) & set(cluster.writers)), len(below(host))))
+
+
+def last(cluster: Cluster) -> None:
+    time.sleep(cluster.options.fault_s)
+
+
+def calm(cluster: Cluster) -> str:
+    time.sleep(cluster.options.calm_s)
+    return ""
+
+
+def pause(kind: str, cluster: Cluster) -> str:
+    host = choose(cluster, kind)
+    with cluster.faulty(host):
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            cluster.signal(host, number)
+            cluster.readers[host].send_signal(number)
+            if number == signal.SIGSTOP:
+                last(cluster)
+    return ""
+
+
+def cut(kind: str, cluster: Cluster) -> str:
+    host = choose(cluster, kind)
+    with cluster.faulty(host), cluster.cut_off(host):
+        last(cluster)
+    return ""
+
+
+def stall_reader(cluster: Cluster) -> str:
+    host = choose(cluster, "leaf")
+    with cluster.faulty(host):
+        cluster.readers[host].send_signal(signal.SIGUSR1)
+        last(cluster)
+        cluster.readers[host].send_signal(signal.SIGUSR2)
+    return ""
+
+
+def restart(cluster: Cluster, name: str) -> None:
+    cluster.agents[name].terminate()
+    if cluster.agents[name].wait(PATIENCE_S) != 0:
+        raise Failure(f"{name} did not stop cleanly")
+    cluster.start(name)
+    cluster.await_ready(name)
+
+
+def restart_coordinators(cluster: Cluster) -> str:
+    root = cluster.root()
+    for name in sorted(cluster.coordinators, key=lambda each: each != root):
+        restart(cluster, name)
+        time.sleep(0.5)
+    return ""
+
+
+def restart_hosts(cluster: Cluster) -> str:
+    """In a large cluster, only some of each level."""
+    parents = cluster.parents()
+
+    def depth(host: str | None) -> int:
+        return 0 if host is None else 1 + depth(parents[host])
+
+    def place_in_level(host: str) -> int:
+        return [each for each in cluster.hosts if depth(each) == depth(host)].index(host)
+
+    for host in sorted(cluster.hosts, key=place_in_level)[:MOST_RESTARTS]:
+        with cluster.faulty(host):
+            restart(cluster, host)
+        time.sleep(0.3)
+    return ""
+
+
+def kill(cluster: Cluster, *names: str) -> str:
+    for name in names:
+        cluster.signal(name, signal.SIGKILL)
+    last(cluster)
+    for name in names:
+        cluster.agents[name].wait()
+        cluster.start(name)
+    cluster.await_ready(*names)
+    return ""
+
+
+def kill_standby(cluster: Cluster) -> str:
+    root = cluster.root()
+    return kill(cluster, next(name for name in cluster.coordinators if name != root))
+
+
+def kill_root_and_host(cluster: Cluster) -> str:
+    root, host = cluster.root(), choose(cluster, "top")
+    with cluster.faulty(host):
+        return kill(cluster, root, host)
+
+
+def pause_root(cluster: Cluster) -> str:
+    root = cluster.root()
+    cluster.signal(root, signal.SIGSTOP)
+    last(cluster)
+    cluster.signal(root, signal.SIGCONT)
+    return ""
+
+
+def cut_root(cluster: Cluster) -> str:
+    with cluster.cut_off(cluster.root()):
+        last(cluster)
+    return ""
+
+
+def slow_root_disk(cluster: Cluster) -> str:
+    """strace delays each flush of the root's agent and etcd. It slows their other system calls a little, too."""
+    root, began = cluster.root(), time.monotonic()
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "flushes", "-e", "trace=fsync,fdatasync", "-e",
+                               f"inject=fsync,fdatasync:delay_exit={cluster.options.flush_ms * 1000}",
+                               *(f"--attach={pid}" for pid in cluster.processes(root))])
+    moved, reports = "stayed", set()
+    while time.monotonic() < began + 2 * cluster.options.fault_s:
+        seen = cluster.overview()
+        reports |= {report["kind"] for report in seen["reports"]}
+        if moved == "stayed" and seen["root"]["name"] != root:
+            moved = f"moved in {time.monotonic() - began:.1f} s"
+        time.sleep(0.1)
+    tracer.terminate()
+    tracer.wait()
+    if "DELAYED" not in Path("flushes").read_text():
+        raise Failure("strace delayed no flush")
+    return ", ".join([moved, *sorted(reports)])
+
+
+def burst(cluster: Cluster) -> str:
+    began = time.monotonic()
+    applied = run(*cluster.client, "burst", *cluster.shape, index_of(cluster.observer()), cluster.options.burst)
+    return f"{applied.strip()} in {time.monotonic() - began:.2f} s"
+
+
+def load(cluster: Cluster) -> str:
+    began = time.monotonic()
+    run("gracetree", "rules", "load", "bulk", "--table", "bulk", "--host", cluster.observer(), "--wait", "--timeout", PATIENCE_S)
+    return f"took {time.monotonic() - began:.2f} s"
+
+
+EVENTS: dict[str, Callable[[Cluster], str]] = {
+    "calm": calm,
+    **{f"{verb.__name__}-{kind}": partial(verb, kind) for verb in (pause, cut) for kind in ("leaf", "relay", "top")},
+    "stall-reader": stall_reader,
+    "restart-coords": restart_coordinators,
+    "restart-hosts": restart_hosts,
+    "kill-standby": kill_standby,
+    "kill-root": lambda cluster: kill(cluster, cluster.root()),
+    "kill-root+host": kill_root_and_host,
+    "pause-root": pause_root,
+    "cut-root": cut_root,
+    "slow-root-disk": slow_root_disk,
+    "burst": burst,
+    "load": load,
+}
