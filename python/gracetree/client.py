@@ -123,8 +123,10 @@ class Client:
                        "options": {**options, "scope": scope} if start == 0 else None}}
             for start in range(0, len(text), PIECE_BYTES)])
 
-    def roll_back(self, if_revision: int | None = None) -> Receipt:
-        return self._switch(lambda scope: [{"roll_back": {"scope": scope, "if_revision": if_revision}}])
+    def roll_back(self, if_revision: int | None = None, *, allow_empty: bool = False) -> Receipt:
+        """Returns to the table from before the last load. If that leaves no rule, it needs `allow_empty`."""
+        options = {"if_revision": if_revision, "allow_empty": allow_empty}
+        return self._switch(lambda scope: [{"roll_back": {**options, "scope": scope}}])
 
     def wait(self, position: int, healthy: bool = False) -> Waited:
         """Waits until a change is in force, or with `healthy` as `--wait-healthy` does."""

@@ -117,7 +117,9 @@ void add_rules_load_commands(CLI::App& rules) {
   command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
   command.add_flag("--allow-empty", arguments->allow_empty,
                    "Let a file with no rules, or only expired ones, empty the table");
-  add("rollback", "Return to the table from before the last load", roll_back);
+  add("rollback", "Return to the table from before the last load", roll_back)
+      .add_flag("--allow-empty", arguments->allow_empty,
+                "Roll back even if that leaves the table with no rule");
 }
 
 }  // namespace gracetree::cli

@@ -35,7 +35,7 @@ class GrpcClient final : public Client {
           if (options.if_revision) asked.set_if_revision(*options.if_revision);
           asked.set_rule_bytes(options.rule_bytes);
           asked.set_dry_run(preview != nullptr);
-          asked.set_allow_empty(options.allow_empty);
+          asked.set_allow_empty(options.allow_empty.value_or(true));
           for (auto next = lines.begin();; piece.Clear()) {
             while (next != lines.end() && piece.text().size() < kPieceBytes)
               append_rule_line(*piece.mutable_text(), *next++);
@@ -55,6 +55,7 @@ class GrpcClient final : public Client {
       v1::SwitchRequest request;
       *request.mutable_roll_back()->mutable_scope() = scope;
       if (options.if_revision) request.mutable_roll_back()->set_if_revision(*options.if_revision);
+      request.mutable_roll_back()->set_allow_empty(options.allow_empty.value_or(false));
       stream.Write(request);
     });
   }

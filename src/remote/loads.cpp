@@ -227,7 +227,8 @@ v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& r
                       const Confirm& confirm) {
   const ServedHost::Service service = host.open(call, request.scope(), Need::kWrite);
   v1::Receipt out;
-  fill(out, switch_for(host, call, *service, request.scope(), {if_revision_of(request)}, confirm,
+  const LoadOptions options{.if_revision = if_revision_of(request), .allow_empty = request.allow_empty()};
+  fill(out, switch_for(host, call, *service, request.scope(), options, confirm,
                        [&](const LoadOptions& guarded) { return service->roll_back(guarded); }));
   return out;
 }

@@ -82,7 +82,7 @@ class Commands(Fleet):
         edits = "delete 1\nnonsense 1\nbegin\ndelete 2\ndelete 1\ncommit\ndelete 2\n"
         self.assertRegex(self.remote("apply", "-", "--wait", text=edits),
                          "^exit 1: ok 3\nrefused .*\nrefused edit 2: there is no such rule\nok 4\n$")
-        self.assertRegex(self.remote("rollback"), "^rolled back the last load, discarding 3 later edits")
+        self.assertRegex(self.remote("rollback", "--allow-empty"), "^rolled back the last load, discarding 3 later edits")
 
         boss = self.as_client("boss")
         self.assertRegex(run("tables", "create", "more", *boss), "^created")

@@ -131,7 +131,7 @@ def brief(stage: Stage) -> None:
             crew.insist(lambda: crew.replace(site.hosts[0].terminal, "main", "--wait-healthy"), "the healthy hosts")
             site.hosts[0].terminal.call("status", "--json")
             time.sleep(1)
-        crew.insist(lambda: crew.write(site.hosts[0].terminal, "ddos", "rollback"), "a rollback")
+        crew.insist(lambda: crew.write(site.hosts[0].terminal, "ddos", "rollback", "--allow-empty"), "a rollback")
 
 
 def one_host(stage: Stage) -> None:
@@ -195,7 +195,7 @@ def away(stage: Stage) -> None:
                         (root := site.root()).power_off()
                         site.start([root])
                 crew.insist(lambda: crew.load(here, "ddos", stage.dice, "--wait-healthy"), "a load")
-                crew.insist(lambda: crew.write(here, "ddos", "rollback", "--wait-healthy"), "a rollback")
+                crew.insist(lambda: crew.write(here, "ddos", "rollback", "--allow-empty", "--wait-healthy"), "a rollback")
                 crew.replace(here, "main", "--wait", "--timeout", 2, must="fail")
                 site.administer("settings", "set", "reclaim", mode_at_return, terminal=here)
             stalled.worker.order("stall", 0, 0)

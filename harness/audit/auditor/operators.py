@@ -75,7 +75,7 @@ class Operators:
     def reload(self, dice: Random) -> None:
         time.sleep(dice.random())
         if dice.random() < 0.3:
-            self.write(self.terminal(dice), dice.choice(TABLES[:2]), "rollback", *self.waits(dice))
+            self.write(self.terminal(dice), dice.choice(TABLES[:2]), "rollback", "--allow-empty", *self.waits(dice))
         else:
             self.load(self.terminal(dice), dice.choice(TABLES[:2]), dice, *self.waits(dice))
 

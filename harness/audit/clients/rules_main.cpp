@@ -232,7 +232,7 @@ class Operator {
       if (client_.planted("dropped-actions")) lines[kSigned].action = lines[kSigned].action.value_or(0);
       auto if_revision = condition(dice, 10);
       Event& event = begin(thread, kind, if_revision);
-      const classifier::LoadOptions options{.if_revision = if_revision};
+      const classifier::LoadOptions options{.if_revision = if_revision, .allow_empty = true};
       finish(event, kind == Call::load ? rules_->load(lines, options) : rules_->roll_back(options));
     }
   }

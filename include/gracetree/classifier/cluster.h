@@ -88,8 +88,10 @@ void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edit
  * refuses a file that would leave no rule. */
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
                                        const uint64_t* if_revision);
-/* Returns to the table from before the last load. */
+/* These two return to the table from before the last load. The first is refused if that would leave no rule.
+ */
 gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision);
+gracetree_receipt gracetree_rules_roll_back_allow_empty(gracetree_rules* rules, const uint64_t* if_revision);
 
 gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name);
 gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name);

@@ -79,7 +79,9 @@ struct LoadOptions {
   std::uint32_t rule_bytes = kMinRuleBytes;  // each rule's block; a rollback keeps the sizes that it finds
   std::function<void(const cluster::LoadProgress&)> progress{};
   std::function<void()> confirm{};  // as in cluster::LoadOptions
-  bool allow_empty = true;          // If not, lines that would leave the table with no rule throw InputError.
+  // Whether the table may be left with no rule. By default a load may do that, and a rollback may not. If it
+  // may not, a load throws InputError, and a rollback is refused as kMalformed.
+  std::optional<bool> allow_empty{};
 };
 
 // What a load would do to the table at one revision. Rules are paired by their matches, and lines
@@ -172,7 +174,7 @@ class RuleClient {
   // be. It takes time and memory in proportion to the table.
   ChangeReceipt preview(std::span<const RuleLine> lines, LoadPreview& preview,
                         const LoadOptions& options = {});
-  // Returns to the table from before the last load, as one change.
+  // Returns to the table from before the last load, as one change. See LoadOptions::allow_empty.
   ChangeReceipt roll_back(const LoadOptions& options = {});
 
   // This host's rules at one revision, in order of key, while changes go on.

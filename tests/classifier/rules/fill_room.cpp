@@ -169,7 +169,7 @@ class History {
   }
 
   void roll_back() {
-    switch_while_editing([&] { return client_.roll_back(); }, "a rollback",
+    switch_while_editing([&] { return client_.roll_back({.allow_empty = true}); }, "a rollback",
                          [this] { rules_ = before_load_; });
   }
 

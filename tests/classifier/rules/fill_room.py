@@ -53,7 +53,7 @@ def play(seed):
     # A rollback needs the table that a coordinator had, so its replica has come this far too.
     if heap_mib >= 32:
         rules("load", "/dev/null", "--allow-empty", "--wait", "--host", "host0")
-        rules("rollback", "--host", "host0")
+        rules("rollback", "--allow-empty", "--host", "host0")
     return {name: int(count) for name, count in (word.split("=") for word in counts.split())}
 
 

@@ -82,7 +82,7 @@ TEST_F(Mitigation, OutlastsThePolicysLoadsAndIsCountedOverTheHostsThatAnswer) {
   EXPECT_THAT(ddos("load " + folder_ / "policy"), StartsWith("loaded"));
   run("down");
   ASSERT_THAT(run("up"), StartsWith("2 hosts"));
-  EXPECT_THAT(run("rules rollback"), StartsWith("rolled back"));
+  EXPECT_THAT(run("rules rollback --allow-empty"), StartsWith("rolled back"));
   EXPECT_THAT(ddos("rollback"), StartsWith("rolled back"));
   EXPECT_EQ(ddos("list --host host1"), list);
   EXPECT_EQ(run("tables list"),

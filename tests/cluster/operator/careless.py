@@ -229,7 +229,7 @@ class Operator:
 
     def roll_back(self, site: Site) -> None:
         result = self.run(site, "rules", "rollback", "--timeout", 30 if site.up else 1)
-        if bool(result) != (site.up and site.before_load is not None):
+        if bool(result) != (site.up and bool(site.before_load)):
             raise Violation(f"`rules rollback` ended with {result.status}")
         if result:
             site.rules = set(site.before_load or ())

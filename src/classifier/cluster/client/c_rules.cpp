@@ -182,6 +182,11 @@ gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64
   return receipt_of([&] { return rules->client.roll_back({if_given(if_revision)}); });
 }
 
+gracetree_receipt gracetree_rules_roll_back_allow_empty(gracetree_rules* rules, const uint64_t* if_revision) {
+  return receipt_of(
+      [&] { return rules->client.roll_back({.if_revision = if_given(if_revision), .allow_empty = true}); });
+}
+
 gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name) {
   return receipt_of([&] { return rules->client.create_table(or_empty(name)); });
 }

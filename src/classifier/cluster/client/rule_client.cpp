@@ -22,6 +22,10 @@ constexpr std::string_view kTooLarge =
 constexpr std::string_view kOutdatedTable =
     "this host was behind, and opened a table that has been deleted; another may have its name, so start "
     "again";
+constexpr std::string_view kWouldEmpty =
+    "the table had no rules before its last load, or all of those have expired, so a rollback would empty "
+    "it; if "
+    "you mean that, add --allow-empty or set allow_empty";
 
 std::string describe(Rejection rejection, std::uint64_t revision) {
   switch (rejection) {
@@ -203,7 +207,8 @@ class RuleClient::Impl {
     if (!contents) return refusal(Rejection::kMalformed, live.revision);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
-    const LineCounts counts = count_lines(lines, time_of_catch_up(current), options.allow_empty);
+    const LineCounts counts =
+        count_lines(lines, time_of_catch_up(current), options.allow_empty.value_or(true));
     now.expired = counts.expired;
     if (counts.counters > counters_left_for(current))
       return refusal(Rejection::kTooManyCounters, live.revision);
@@ -237,8 +242,9 @@ class RuleClient::Impl {
       host::sleep_for(std::chrono::milliseconds(1));
   }
 
-  std::string header(std::optional<std::uint64_t> if_revision) {
+  std::string header(std::optional<std::uint64_t> if_revision, bool must_leave_a_rule = false) {
     Conditions conditions = encoder.conditions_with_room();
+    if (must_leave_a_rule) conditions.assumed_block = Conditions::kMustLeaveARule;
     conditions.revision = if_revision;
     return encode_change(conditions);
   }
@@ -431,9 +437,11 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
          waited() < impl_->timeout)
     host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
-  const std::string header = impl_->header(options.if_revision);
+  const std::string header = impl_->header(options.if_revision, !options.allow_empty.value_or(false));
   ChangeReceipt receipt = interpret_load(
       impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
+  if (receipt.effect == Effect::kRefused && receipt.reason.ends_with(kRollbackLeavesNoRule))
+    return refusal(Rejection::kMalformed, impl_->encoder.host().table.revision(), std::string(kWouldEmpty));
   impl_->explain_missing_table(receipt);
   if (!receipt) return receipt;
   impl_->await_old_tables();

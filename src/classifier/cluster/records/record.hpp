@@ -41,6 +41,10 @@ struct Conditions {
   bool changes_tables() const {
     return operation == TableOperation::kCreate || operation == TableOperation::kDelete;
   }
+  // A rollback replaces no single rule, so its header uses `assumed_block` to say that it must leave a rule.
+  // No verdict reads that field of a header, in any release. See TableReplica::stage().
+  static constexpr std::uint32_t kMustLeaveARule = 16;
+  bool must_leave_a_rule() const { return assumed_block == kMustLeaveARule; }
   bool allows(std::size_t block) const { return assumed_block == 0 || block <= assumed_block; }
 
   bool operator==(const Conditions&) const = default;
@@ -75,6 +79,9 @@ inline Rejection rejection_of(const cluster::Verdict& verdict) {
 inline std::uint32_t failed_edit_of(const cluster::Verdict& verdict) {
   return verdict.cause == cluster::Verdict::kOvertaken ? 0 : verdict.cause >> 8;
 }
+
+// What members say when they will not build such a rollback. The loader's reason ends with it.
+inline constexpr std::string_view kRollbackLeavesNoRule = "the rollback would leave no rule";
 
 // A rollback that took effect has two numbers to tell. The writer's own table gives the revision's high half.
 struct RollbackValue {

@@ -105,7 +105,15 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     // A revision that is yet to come may be the table's at the switch.
     std::optional<Conditions> conditions = conditions_of(file.header);
     if (conditions && conditions->revision > live.revision) conditions->revision = live.revision;
-    if (switched || judge_load(conditions, live, *stage) != Rejection::kNone) {
+    const Rejection why = judge_load(conditions, live, *stage);
+    // The root logs a switch only once enough coordinators have built its file, so throwing aborts the load.
+    // A switch that the coordinators of an earlier release have let into the log must be made.
+    const auto require_a_rule = [&](bool has_rule) {
+      if (!has_rule && file.is_rollback && conditions && conditions->must_leave_a_rule() && !is_next())
+        throw Error(std::string(kRollbackLeavesNoRule));
+    };
+    if (!switched && why != Rejection::kOtherRevision) require_a_rule(image.totals().rules != 0);
+    if (switched || why != Rejection::kNone) {
       stage->rules->abandon();
       return cluster::Readiness::kReady;
     }
@@ -118,6 +126,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     const LoadContext context{conditions.value_or(Conditions{}).retired_reserve.value_or(0), std::move(stop),
                               is_next, [this] { commons_.pack_tables(id_); }, overdraw};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
+    require_a_rule(image.notes().expired_bytes < image.totals().bytes);
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
     shared_.largest_staged_block = stage->rules->sizes().largest();

@@ -94,5 +94,6 @@ class Caller(Recorder):
     def draw(self, card):
         """The operation and the request for a card of a deck."""
         makers = {"change": self.change, "large": self.large_change, "load": self.load,
+                  "rollback": lambda: {"allow_empty": random.random() < 0.5},
                   "lookup": lambda: {"value": random.randrange(2 * KEYS)}, "set": lambda: {"value": random.randrange(40_000, 80_000_000)}}
         return "change" if card == "large" else card, makers.get(card, dict)()

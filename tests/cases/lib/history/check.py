@@ -36,6 +36,7 @@ class Request:
     op: str
     table: str
     condition: int | None = None
+    allow_empty: bool = False  # for a rollback
     value: int | None = None  # a lookup's packet, or a setting
     done: int = NEVER
     effect: str = UNKNOWN

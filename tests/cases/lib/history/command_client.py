@@ -20,6 +20,7 @@ CAUSES = {
     "several rules": Rejection.AMBIGUOUS,
     "table has no room": Rejection.NO_ROOM,
     "is at revision": Rejection.OTHER_REVISION,
+    "would empty it": Rejection.MALFORMED,
     "came first": Rejection.OVERTAKEN,
     "has that name": Rejection.TABLE_EXISTS,
 }
@@ -111,8 +112,9 @@ class Command(Caller):
         else:
             self.note("done", id=id, effect=APPLIED, **value_of(result.stdout))
 
-    def ask(self, card):
+    def ask(self, card, **fixed):
         op, request = self.draw(card)
+        request |= fixed
         if card == "edit":
             text = self.edit()
             before, action, after = re.split(r" action (\d+)", text)
@@ -120,7 +122,8 @@ class Command(Caller):
         elif card in ("stream", "large"):
             self.stream([request] if card == "large" else [self.change() for _ in range(random.randrange(1, 40))])
         elif op in ("load", "rollback"):
-            self.write(op, request, "rules", op, *["-"] * (op == "load"), lines=lines_of(**request))
+            words = ["-"] if op == "load" else ["--allow-empty"] * request["allow_empty"]
+            self.write(op, request, "rules", op, *words, lines=lines_of(**request))
         elif op in ("create", "delete"):
             self.write(op, request, "tables", op, self.table)
         else:
@@ -156,7 +159,11 @@ def tour():
     for card, table in [("create", LASTING[1]), *(("load", name) for name in LASTING), ("set", None), ("get", None)]:
         remote(table).ask(card)
     (caller := remote(LASTING[1])).stream([caller.large_change("insert")])
-    for card in "create", "load", "load", "rollback", "list", "delete", "revision", "create", "load", "tables":
+    for card in "create", "load":
+        remote(PASSING[0]).ask(card)
+    for allow_empty in False, True:
+        remote(PASSING[0]).ask("rollback", allow_empty=allow_empty)
+    for card in "load", "load", "rollback", "list", "delete", "revision", "create", "load", "tables":
         remote(PASSING[0]).ask(card)
 
 

@@ -127,6 +127,12 @@ def forgeries(record, h):
         "a rollback's table": [lambda: f.witnessed(f.step("rollback"), sum=1)],
         "a rollback was overtaken": [lambda: f.receipt(f.request("rollback"), rejection=Rejection.OVERTAKEN, t=1)],
         "no load to roll back": [lambda: f.receipt(unconditional("rollback"), reason="there is no load")],
+        "only a rollback to nothing is refused as such": [
+            lambda: f.receipt(f.request("rollback", lambda r: r.allow_empty), rejection=Rejection.MALFORMED)
+        ],
+        "no rollback empties a table unasked": [
+            lambda: f.entry_of("send", f.request("rollback", lambda r: not h.steps[r.landed].after.rules()), allow_empty=False)
+        ],
         "a rejection's cause": [
             lambda: f.receipt(absent(), rejection=Rejection.EXISTS),
             lambda: f.receipt(absent(), edit=-1),

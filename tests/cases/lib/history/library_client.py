@@ -59,7 +59,7 @@ class Bridge(Caller):
         self.open.add(id)
         if is_switch:
             self.switches.add(id)
-        head = f"{op} {wait} {id} {request.get('condition', -1)} {int(random.random() < 0.2)} {len(lines)}"
+        head = f"{op} {wait} {id} {request.get('condition', -1)} {int(random.random() < 0.2)} {int(request.get('allow_empty', 0))} {len(lines)}"
         print(head, *lines, sep="\n", file=self.actor.stdin, flush=True)
         if is_switch and random.random() < 0.15:
             time.sleep(random.random() * 0.05)

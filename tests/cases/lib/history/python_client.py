@@ -53,7 +53,9 @@ class Program(Caller):
         self.send(op, condition=condition, **request)
         if op == "load":
             return self.client.load(lines_of(**request), if_revision=condition)
-        return self.client.roll_back(condition) if op == "rollback" else self.client.change(*lines_of(**request), if_revision=condition)
+        if op == "rollback":
+            return self.client.roll_back(condition, **request)
+        return self.client.change(*lines_of(**request), if_revision=condition)
 
     def read(self, op, request):
         if op == "list":

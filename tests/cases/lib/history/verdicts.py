@@ -32,6 +32,10 @@ def rejections(h):
             h.expect(any(step.kind == "load" and step.request.table == r.table for step in steps), "a rollback was overtaken", r)
         elif r.op == "rollback" and "no load" in r.reason:
             h.expect(any(not table or not table.before_load for table in h.tables_met(r)), "no load to roll back", r)
+        elif r.op == "rollback" and r.rejection == Rejection.MALFORMED:
+            earlier = [table.before_load for table in h.tables_met(r) if table and table.before_load]
+            may_be_empty = any(all(rule.until for _, rule in table.rules()) for table in earlier)
+            h.expect(may_be_empty and not r.allow_empty, "only a rollback to nothing is refused as such", r)
         elif "is revoked" in r.reason:
             h.expect(r.client.credentials != "admin", "only a revoked client is called so", r)
         elif r.rejection not in PASSING_CAUSES:
@@ -50,11 +54,13 @@ def receipts(h):
         elif r.effect == APPLIED and r.op in ("change", "revision"):
             right = r.condition in (None, r.revision) and any(table and table.revision == r.revision for table in h.tables_met(r))
             h.expect(right, "an empty change's revision", r)
+        if step and r.op == "rollback":
+            h.expect(r.allow_empty or step.after.rules(), "no rollback empties a table unasked", r, step)
         if step and r.op not in ("create", "delete"):
             h.expect(r.condition in (None, step.before.revision), "if-revision", r, step)
             h.expect(r.client.table_id == step.before.id, "a client keeps to its table", r, step)
         if r.code is not None:
-            is_mistake = r.rejection in (*OF_EDITS, Rejection.NO_TABLE, Rejection.TABLE_EXISTS)
+            is_mistake = r.rejection in (*OF_EDITS, Rejection.MALFORMED, Rejection.NO_TABLE, Rejection.TABLE_EXISTS)
             h.expect(r.code == (0 if r.effect == APPLIED else 2 if is_mistake else 1), "a command's exit code", r)
     for each in h.seen["stream"]:
         right = len(each["verdicts"]) in (0, each["sent"]) and (each["code"] == 0) == (each["verdicts"] == ["ok"] * each["sent"])
