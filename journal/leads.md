@@ -20,7 +20,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
 | Protocol | A relay's slow uplink may still have large records resent from below it. A root that drops large packets kept its seat for 10 s |
 | Table | A kill during packing may pin a span |
-| Table | `Editor::outrun` may free a passed writer's old block without its gate. A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
+| Table | A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
 | Remote | A load through two servers ended as unknown while the first one's disk hung |
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | During a revocation, some refusals said that no root can be reached. Two later tries did not show it |

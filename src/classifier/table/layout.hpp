@@ -171,8 +171,11 @@ struct alignas(64) Workspace {
 struct alignas(64) Lane {
   std::atomic<std::uint64_t> block;  // the bits of the Ref that the swap expects, or 0
   std::atomic<SlotPosition> position;
+  // The two halves of Disposal::gate of the swap. They lie where earlier releases left gaps.
+  std::atomic<std::uint32_t> gate_low;
   std::atomic<Epoch> epoch;
   std::atomic<bool> keeps_old;
+  std::atomic<std::uint32_t> gate_high;
   std::atomic<std::uint64_t> changes;
   std::atomic<std::uint64_t> bytes;  // gained, modulo 2^64, while `changes` is even or `odd_bytes` is 0
   std::atomic<std::uint64_t> fresh;  // the Ref that the swap publishes, tagged with `changes` from before it
@@ -183,6 +186,7 @@ struct alignas(64) Lane {
     return odd != 0 ? odd - 1 : bytes.load(std::memory_order_acquire);
   }
 };
+static_assert(sizeof(Lane) == 64);
 // The first kWorkspaces belong to the workspaces.
 inline constexpr std::uint32_t kLanesInTable = kWorkspaces + 64;
 

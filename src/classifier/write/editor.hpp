@@ -142,7 +142,7 @@ class Editor {
   bool add_to_unlink_log(Ref block) const;
   // recovery.cpp
   Status clear_lanes(std::chrono::nanoseconds patience);
-  Status outrun(const IndexEntry& entry);
+  Status outrun(const IndexEntry& entry, std::uint64_t gate);
   Status decide_swap();
   bool abandon();
   bool undo(const Journal::Touch& touch);

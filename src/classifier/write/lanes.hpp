@@ -16,11 +16,20 @@ namespace gracetree::classifier {
 
 // Sequentially consistent, as are the caller's next loads: pairs with WriterLock::take_if_free() and
 // Editor::clear_lanes().
-inline void announce(Lane& lane, const IndexEntry& entry, Epoch epoch, bool keeps_old) {
+inline void announce(Lane& lane, const IndexEntry& entry, Epoch epoch, const Change& how) {
   lane.position.store(entry.position, std::memory_order_relaxed);
   lane.epoch.store(epoch, std::memory_order_relaxed);
-  lane.keeps_old.store(keeps_old, std::memory_order_relaxed);
+  lane.keeps_old.store(how.keep_old, std::memory_order_relaxed);
+  // Release: pairs with the loads in announced_gate(), which then sees that the last announcement has ended.
+  lane.gate_low.store(static_cast<std::uint32_t>(how.disposal.gate), std::memory_order_release);
+  lane.gate_high.store(static_cast<std::uint32_t>(how.disposal.gate >> 32), std::memory_order_release);
   lane.block.store(entry.held.bits());
+}
+
+// The gate of the swap that expects `block`. Nothing if the lane's writer has gone on since.
+inline std::optional<std::uint64_t> announced_gate(const Lane& lane, std::uint64_t block) {
+  const std::uint64_t gate = std::uint64_t{lane.gate_high.load()} << 32 | lane.gate_low.load();
+  return lane.block.load() == block ? std::optional(gate) : std::nullopt;
 }
 
 // For the lane's holder, before its swap. Returns the value of Lane::changes that counts the replacement.

@@ -106,8 +106,9 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
     // anew.
     const bool linked = Index::bucket_of(entry.position) < index_.bucket_count &&
                         index_.slot(entry.position).load() == entry.held;
-    if (const Status status = paused && linked ? outrun(entry) : Status::ok; status != Status::ok)
-      return status;
+    if (const auto gate = paused && linked ? announced_gate(lane, block) : std::nullopt) {
+      if (const Status status = outrun(entry, *gate); status != Status::ok) return status;
+    }
 
     if (paused) {
       count_lane(header_, index_, lane);
@@ -123,11 +124,12 @@ Status Editor::clear_lanes(std::chrono::nanoseconds patience) {
   return Status::ok;
 }
 
-// Replaces the version by a copy.
-Status Editor::outrun(const IndexEntry& entry) {
+// Replaces the version by a copy. The passed writer will retire only that copy, so its gate must hold this
+// block too.
+Status Editor::outrun(const IndexEntry& entry, std::uint64_t gate) {
   Draft draft =
       processor_.allocate(table_.domain().block_bytes(entry.held), header_.root_in(index_.heap)->structure);
-  return draft ? relocate(entry, draft, {}) : draft.status();
+  return draft ? relocate(entry, draft, {.gate = gate}) : draft.status();
 }
 
 // This swap may come late too, so it is announced like any other. Only the swap decides whether the block's
@@ -139,9 +141,9 @@ Status Editor::relocate(const IndexEntry& entry, Draft& draft, const Disposal& d
   draft.set_tag(entry.held.tag());
   const Ref copy = draft.ref();
   Lane& lane = lock_.lane();
-  announce(lane, entry, header_.load_phase().epoch(), false);
-  version.doom();
   const Change how{.disposal = disposal, .moved = true};
+  announce(lane, entry, header_.load_phase().epoch(), how);
+  version.doom();
   const Status status = lock_.kept() ? processor_.replace(index_.slot(entry.position), entry.held, draft, how)
                                      : Status::conflict;
   lane.block.store(0);

@@ -266,7 +266,7 @@ std::optional<Status> Writer::commit_beside_others(Replacement& replacement, con
   replacement.draft_.as<StoredRule>()->set_maker(*lane_ - kWorkspaces + 1);
   const std::uint64_t count = prepare_count(
       lane, replacement.draft_.ref(), Domain::rounded_bytes(replacement.bytes_) - domain.block_bytes(old));
-  announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how.keep_old);
+  announce(lane, {SlotPosition{replacement.position_}, old}, phase.epoch(), how);
   std::optional<Status> status;
   // The flags come first. A lock holder that began too early to see the lane has then either left them set,
   // or has ended and left its change in the phase.

@@ -200,7 +200,7 @@ TEST_F(ObservedChanges, AChangePassesAPausedReplacementAndMakesItsSwapFail) {
   TableHeader& header = TableAccess::header(table_);
   const IndexEntry entry = locate(table_.index(), rule.key, [](const StoredRule&) { return true; }).value();
   const Held lane(TableAccess::locks(table_).lanes[kWorkspaces], processor_);
-  announce(header.lanes[kWorkspaces], entry, header.load_phase().epoch(), false);
+  announce(header.lanes[kWorkspaces], entry, header.load_phase().epoch(), {});
   ASSERT_TRUE(writer_.apply({Operation::kInsert, {2}}));
   EXPECT_NE(table_.index().slot(entry.position).load(), entry.held);
   EXPECT_EQ(*table_.find(rule.key), rule);

@@ -196,6 +196,29 @@ TEST_F(WriterLocks, AnIndexThatIsLinkedLateRefusesNoChange) {
   expect_no_leak();
 }
 
+// The gate stands for readers that the domain does not know, and they may hold the block that is copied.
+TEST_F(WriterLocks, ABlockThatIsCopiedToPassAPausedWriterWaitsForThatWritersGate) {
+  constexpr std::uint64_t kGate = (std::uint64_t{1} << 40) + 5;
+  const IndexEntry entry =
+      locate(table_.index(), first_, [](const StoredRule&) { return true; }).value_or(IndexEntry{});
+  {
+    const PausedWriter paused(
+        table_, [&] { return pages_from(&table_.index().slot(entry.position)); }, PROT_READ,
+        [&](Processor& own) {
+          EXPECT_TRUE(
+              Writer(table_, own).apply({Operation::kReplace, first_, 7}, {.disposal = {.gate = kGate}}));
+        });
+    ASSERT_TRUE(writer_.apply(insertions(10, 1)));
+    ASSERT_NE(table_.index().slot(entry.position).load(), entry.held) << "the writer was not passed";
+  }
+  domain_.open_gate(kGate - 1);
+  ASSERT_EQ(processor_.synchronize(), Status::ok);
+  EXPECT_EQ(processor_.barrier(200ms), Status::timed_out);
+  EXPECT_EQ(domain_.census().live_blocks, table_.summary().blocks + 2) << "the block and its copy both wait";
+  domain_.open_gate(kGate);
+  expect_no_leak();
+}
+
 class Lanes : public WriterLocks {
  protected:
   // As if the writer had stopped for good between its swap and its count.
