@@ -10,6 +10,28 @@
 namespace gracetree::cluster {
 namespace {
 
+/// Beside FolderBinding, whose size is fixed.
+struct BirthBinding {
+  static constexpr const char* kRegion = "gracetree.agent.birth";
+
+  std::atomic<std::uint32_t> written;
+  FolderBirth birth;
+
+  static void write(const Domain& domain, const fs::path& folder) {
+    const auto birth = FolderBirth::of(folder);
+    auto& binding = *reinterpret_cast<BirthBinding*>(domain.region(kRegion, sizeof(BirthBinding)).data());
+    binding.written = 0;
+    binding.birth = birth;
+    binding.written = 1;
+  }
+
+  static bool names(const Domain& domain, const fs::path& folder) {
+    const auto* binding = reinterpret_cast<const BirthBinding*>(domain.find_region(kRegion).data());
+    return binding != nullptr && binding->written != 0 &&
+           FolderBirth::of(folder).is_remount_of(binding->birth);
+  }
+};
+
 /// The folder that a domain goes with. A folder that is replaced keeps its path. One that is moved keeps its
 /// inode, or else is no longer where it was. A copy has none of these.
 struct FolderBinding {
@@ -35,10 +57,14 @@ struct FolderBinding {
     binding.written = 1;
   }
 
-  [[nodiscard]] bool matches(const fs::path& folder) const {
+  [[nodiscard]] bool is_original(const Domain& domain, const fs::path& folder) const {
+    return inode_of(folder) == inode.data() || BirthBinding::names(domain, folder);
+  }
+
+  [[nodiscard]] bool matches(const Domain& domain, const fs::path& folder) const {
     if (fs::weakly_canonical(fs::absolute(folder)) == fs::weakly_canonical(path.data())) return true;
     if (!fs::exists(folder)) return false;
-    if (inode_of(folder) == inode.data()) return true;
+    if (is_original(domain, folder)) return true;
     const auto found = FolderIdentity::read(folder);
     const auto original = FolderIdentity::read(path.data());
     return found && (!original || original->cluster != found->cluster || original->member != found->member);
@@ -73,7 +99,7 @@ struct PlaceBinding {
     const auto* bound = FolderBinding::find(domain);
     const auto identity = FolderIdentity::read(folder);
     return binding != nullptr && bound != nullptr && identity && identity->token == binding->token &&
-           inode_of(folder) != bound->inode.data() && !fs::exists(folder / kMovedFile) &&
+           !bound->is_original(domain, folder) && !fs::exists(folder / kMovedFile) &&
            !FolderPlace::of(bound->path.data()).is_same(binding->place);
   }
 };
@@ -104,7 +130,7 @@ std::optional<std::string> other_member(const Domain& domain, const Config& conf
     }
   }
   if (const auto* binding = FolderBinding::find(domain);
-      binding != nullptr && !binding->matches(config.directory_of(member))) {
+      binding != nullptr && !binding->matches(domain, config.directory_of(member))) {
     return fmt::format("goes with the folder {:?}, not with {:?}", std::string_view(binding->path.data()),
                        config.directory_of(member).string());
   }
@@ -198,6 +224,7 @@ DomainClaim claim_domain(const Domain& domain, const Config& config, MemberIndex
   if (found != owner && !domain.set_owner(found, owner))
     throw Error(fmt::format("another agent is using domain {}", self.domain));
   if (self.role == Role::kCoordinator) forget_empty_log_of_other_folder(domain, folder);
+  BirthBinding::write(domain, folder.path());
   FolderBinding::write(domain, folder.path());
   PlaceBinding::write(domain, folder);
   auto& resume =
