@@ -18,6 +18,7 @@
 #include "cluster/config/revocations.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/local/spare_replicas.hpp"
+#include "cluster/store/lone/lone_log.hpp"
 #include "host/os/clock.hpp"
 
 namespace gracetree::cli {
@@ -232,6 +233,7 @@ void down(const Arguments& arguments) {
   cluster::Confirmation confirmed;
   if (!arguments.erase && members.size() == config.members.size())
     confirmed = cluster::confirm_replicas(config);
+  if (!arguments.erase && members.size() == config.members.size()) cluster::note_end_of_old_log(config);
   const auto stopped =
       arguments.erase ? stop_members_and_readers(config, members) : cluster::stop_members(config, members);
   fmt::print("stopped {} member{}\n", stopped, stopped == 1 ? "" : "s");

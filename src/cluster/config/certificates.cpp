@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/client_rights.hpp"
+#include "cluster/config/founding.hpp"
 #include "cluster/config/revocations.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/lock.hpp"
@@ -27,9 +28,6 @@ bool needs_new_dates(const X509& certificate) {
   const auto now = std::chrono::system_clock::now();
   return now < x509::valid_from(certificate) || x509::expiry(certificate) < now + kRenewalMargin;
 }
-
-/// Whether some release of gracetree made the authority, and not the operator.
-bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
 
 std::string certify(const std::string& name, EVP_PKEY& key, const std::string& other_names,
                     const x509::Signer& authority) {
@@ -187,6 +185,7 @@ class Authority {
         fmt::format("{}{} {:08x}", authority_prefix(config_), kAuthorityWord, random_id() >> 32), *made.key,
         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
          {NID_key_usage, "critical,keyCertSign"},
+         {NID_subject_alt_name, name_of_issuing_folder(config_)},
          {NID_subject_key_identifier, "hash"}},
         nullptr);
     return made;
@@ -301,6 +300,8 @@ ClientCredentials issue_client_credentials(const Config& config, const ClientRig
   return Authority(config, Authority::IfMissing::kRefuse).issue_client(rights);
 }
 
+bool is_made_here(const X509& authority) { return x509::common_name(authority).starts_with("gracetree "); }
+
 bool is_admitted_by_etcd(X509& certificate) {
   return x509::names_address(certificate, std::string(kCoordinatorsName));
 }
@@ -342,6 +343,7 @@ bool erase_certificates(const Config& config) {
   for (const auto& file : kept_certificates(config)) fs::remove(file);
   for (const char* name : {"ca.step", "ca.key.next", "ca.key", "ca.crt"}) fs::remove(folder / name);
   if (has_key) fs::remove_all(folder / Revocations::kFolder);
+  if (has_key) fs::remove(folder / founded_file(config));
   remove_if_empty(folder);
   return has_key;
 }

@@ -27,6 +27,9 @@ Credentials provide_credentials(const Config& config, MemberIndex member);
 /// expires within kRenewalMargin or is not yet valid, which changes ca.crt.
 void renew_certificates(const Config& config, std::span<const MemberIndex> members);
 
+/// Whether some release of gracetree made the authority, and not the operator.
+bool is_made_here(const X509& authority);
+
 /// A name that only the coordinators' certificates bear, so that etcd can refuse a host's.
 inline constexpr std::string_view kCoordinatorsName = "coordinator.gracetree.invalid";
 

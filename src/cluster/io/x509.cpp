@@ -95,9 +95,10 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
 Certificate prolong(const Signer& authority) {
   Certificate made(openssl_check(X509_dup(authority.certificate.get()), kIssue));
   const auto now = std::chrono::system_clock::now();
-  if (valid_from(*made) > now)
+  const bool is_early = valid_from(*made) > now;
+  if (is_early)
     openssl_check(X509_time_adj_ex(X509_getm_notBefore(made.get()), -kDaysBefore, 0, nullptr), kIssue);
-  if (expiry(*made) < now + std::chrono::days(kDaysAfter))
+  if (is_early || expiry(*made) < now + std::chrono::days(kDaysAfter))
     openssl_check(X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr), kIssue);
   openssl_check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), random_id()) &&
                     X509_sign(made.get(), authority.key.get(), EVP_sha256()),

@@ -10,6 +10,7 @@
 
 #include "cluster/agent/identity/folder.hpp"
 #include "cluster/agent/status_details.hpp"
+#include "cluster/config/founding.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/child.hpp"
 #include "cluster/store/lone/lone_log.hpp"
@@ -73,23 +74,16 @@ bool has_replica_in_memory(const Member& member) {
   return std::ranges::count(Domain::list(), member.domain, &SegmentInfo::name) != 0;
 }
 
-/// The hosts would refuse the new log, but only after the coordinators had begun it in the missing folders'
-/// place.
-void refuse_missing_coordinators(const Config& config) {
-  std::string earlier;
-  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+/// What the coordinators would say. The logs are looked for last, since they may be making theirs.
+std::optional<std::string> missing_log(const Config& config) {
+  std::optional<std::string> refusal;
+  for (MemberIndex member = 0; member < config.members.size() && !refusal; ++member)
+    refusal = why_not_found_log(config, member);
+  for (MemberIndex member = 0; member < config.coordinator_count(); ++member) {
     const auto folder = config.directory_of(member);
-    if (member < config.coordinator_count() && !list_directory(folder).empty()) return;
-    const auto identity = FolderIdentity::read(folder);
-    if (identity && has_replica_in_memory(config.members[member])) return;
-    if (identity && identity->application) earlier = config.members[member].name;
+    if (has_lone_log(folder) || !list_directory(folder / "etcd").empty()) return std::nullopt;
   }
-  if (earlier.empty()) return;
-  throw Error(
-      fmt::format("{} has run in this cluster before, but the coordinators' folders are missing from {}; put "
-                  "them back. If they "
-                  "are lost, start again with `gracetree down --erase`",
-                  earlier, config.state_directory.string()));
+  return refusal;
 }
 
 }  // namespace
@@ -103,6 +97,7 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
   }
   for (MemberIndex member = 0; member < config.members.size(); ++member)
     FolderIdentity::read_own(config, member);
+  if (!Folder::holder(config, 0)) require_convertible_log(config.directory_of(0));
   config.issue_certificates();
   std::map<MemberIndex, Child> started;
   const auto start_if_down = [&](MemberIndex member) {
@@ -112,14 +107,13 @@ void start_members(const Config& config, const fs::path& file, const fs::path& p
         program, "agent", "--cluster", fs::absolute(file), "--name", config.members[member].name};
     started.try_emplace(member, arguments, log_of(config, member), Child::Lifetime::kDetached);
   };
-  if (const auto refusal = missing_lone_log(config)) {
+  if (const auto refusal = missing_log(config)) {
     // A replica in memory may be the last copy, and is read through its agent.
     for (MemberIndex member = 0; member < config.members.size(); ++member) {
       if (has_replica_in_memory(config.members[member])) start_if_down(member);
     }
     throw Error(*refusal);
   }
-  refuse_missing_coordinators(config);
   try {
     for (MemberIndex member = 0; member < config.members.size(); ++member) start_if_down(member);
     const auto deadline = Clock::now() + timeout;

@@ -20,8 +20,8 @@ constexpr std::uint64_t kMostPagesToRewrite = (32 << 20) / kPageBytes;
 
 class LocalStore : public Store {
  public:
-  explicit LocalStore(std::filesystem::path file, std::optional<Peek> peek = {})
-      : file_(std::move(file)), peek_(peek) {
+  explicit LocalStore(std::filesystem::path file, bool peeks = false)
+      : file_(std::move(file)), peeks_(peeks) {
     open();
   }
 
@@ -66,9 +66,7 @@ class LocalStore : public Store {
   [[nodiscard]] std::string uri() const {
     std::string uri = "file:";
     for (const unsigned char each : file_.native()) uri += fmt::format("%{:02x}", each);
-    const bool is_alone =
-        peek_ && (peek_ == Peek::kWithoutWriteAheadLog || !std::filesystem::exists(file_.string() + "-wal"));
-    return is_alone ? uri + "?mode=ro&immutable=1" : uri;
+    return peeks_ && !std::filesystem::exists(file_.string() + "-wal") ? uri + "?mode=ro&immutable=1" : uri;
   }
 
   void open() {
@@ -78,7 +76,7 @@ class LocalStore : public Store {
                                        SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI, nullptr);
     database_.reset(database);
     check(opened);
-    if (peek_) {
+    if (peeks_) {
       check(sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
       run("PRAGMA locking_mode = EXCLUSIVE");
       must_open_ = false;
@@ -168,7 +166,7 @@ class LocalStore : public Store {
   }
 
   std::filesystem::path file_;
-  std::optional<Peek> peek_;
+  bool peeks_;
   std::mutex mutex_;
   bool must_open_ = true;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
@@ -214,8 +212,8 @@ std::unique_ptr<Store> view_without_index(Store& local) {
   return std::make_unique<ViewWithoutIndex>(dynamic_cast<LocalStore&>(local));
 }
 
-std::unique_ptr<Store> peek_at_local_store(const std::filesystem::path& file, Peek peek) {
-  return std::make_unique<LocalStore>(file, peek);
+std::unique_ptr<Store> peek_at_local_store(const std::filesystem::path& file) {
+  return std::make_unique<LocalStore>(file, true);
 }
 
 void shrink_local_store(Store& local, std::uint64_t bytes) { dynamic_cast<LocalStore&>(local).shrink(bytes); }

@@ -9,10 +9,8 @@ namespace gracetree::cluster {
 /// may use `local` while it lives. Throws Malformed if the table's own pages are damaged.
 std::unique_ptr<Store> view_without_index(Store& local);
 
-enum class Peek : std::uint8_t { kWhole, kWithoutWriteAheadLog };
-
 /// For reading a store that nobody has open. Its files stay as they are.
-std::unique_ptr<Store> peek_at_local_store(const std::filesystem::path& file, Peek peek);
+std::unique_ptr<Store> peek_at_local_store(const std::filesystem::path& file);
 
 /// Gives about that many bytes of unused pages back to the file system, if `local` has more than a few.
 void shrink_local_store(Store& local, std::uint64_t bytes);

@@ -46,17 +46,6 @@ SightingsFile::Times SightingsFile::read() const {
   return times;
 }
 
-std::vector<protocol::Incarnation> SightingsFile::incarnations_in(const fs::path& folder) {
-  const std::string bytes = read_file(folder / kName);
-  std::vector<protocol::Incarnation> named;
-  if (!bytes.starts_with("1 ")) return named;
-  for (std::size_t at = kHeaderBytes; at + kEntryBytes <= bytes.size(); at += kEntryBytes) {
-    auto entry = std::string_view(bytes).substr(at);
-    named.push_back({take<std::uint64_t>(entry)});
-  }
-  return named;
-}
-
 void SightingsFile::write(const Times& times) {
   if (file_.fd() < 0) file_ = File(path_, O_RDWR | O_CREAT);
   // No entry of another clock may ever follow this header.

@@ -20,8 +20,6 @@ class SightingsFile {
 
   /// Empty if there is no file, or if another clock timed it.
   [[nodiscard]] Times read() const;
-  /// Those that the file in `folder` names, whichever clock timed it.
-  static std::vector<protocol::Incarnation> incarnations_in(const fs::path& folder);
   void write(const Times& times);
 
  private:

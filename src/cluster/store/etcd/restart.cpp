@@ -330,6 +330,11 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
   }
   const bool all_wait = spells.size() == others().size();
   if (std::exchange(spells_, spells) != spells) state_.proposes = false;
+  if (disk_.why_not_found_log && std::ranges::count(disks, LogEnd{}, &PeerState::end) == std::ssize(disks)) {
+    if (all_wait) detail_ = *disk_.why_not_found_log;
+    if (all_wait) delay_ = kProbePeriod;
+    return {};
+  }
   const auto chosen = choose_disk(disks);
   if (all_wait && chosen == self_) return propose_cold_restart(disks, seen.wall_ms);
   state_.proposes = false;

@@ -16,6 +16,7 @@
 //  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
 //    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
 //    forked are not compared by their ends: see ancestry.hpp.
+//    Three empty disks begin a log only if each may: see config/founding.hpp.
 //  - Otherwise it waits.
 // A member serves only among two voters or more.
 #pragma once

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/config/founding.hpp"
 #include "cluster/files/abandoned_log.hpp"
 #include "cluster/io/thread.hpp"
 #include "cluster/store/etcd/database_file.hpp"
@@ -369,6 +370,7 @@ ActionResult Supervisor::perform(const Action& action) {
         process_.require_startable();
         disk_.require_space(Disk::Start::kAny);
         result.disk = disk_.inspect();
+        if (result.disk.end == LogEnd{}) result.disk.why_not_found_log = why_not_found_log(config_, self_);
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
@@ -416,6 +418,7 @@ ActionResult Supervisor::perform(const Action& action) {
         wants_tidy_ = true;
         check_at_ = {};
         watch_for_damage();
+        note_founded_log(config_, self_);
         break;
     }
   } catch (const Refused& refusal) {

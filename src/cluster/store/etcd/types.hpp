@@ -74,8 +74,9 @@ struct DiskSummary {
   /// `end` as it was when `generation` was recorded, if that is known. A folder that is past it has joined
   /// since.
   std::optional<LogEnd> end_when_recorded;
-  Ancestry ancestry;  ///< Of that folder.
-  Ancestry agreed;    ///< Recorded with `generation`, which is its last.
+  Ancestry ancestry;                             ///< Of that folder.
+  Ancestry agreed;                               ///< Recorded with `generation`, which is its last.
+  std::optional<std::string> why_not_found_log;  ///< If it is empty, and may take no part in a first start.
 };
 
 struct ListedMember {

@@ -2,14 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <mutex>
 
-#include "cluster/agent/identity/folder.hpp"
+#include "cluster/config/founding.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
-#include "cluster/store/lone/later_traces.hpp"
 #include "cluster/store/lone/sqlite_log.hpp"
+#include "gracetree/cluster_client.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -19,38 +20,35 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kLogFolder = "log";
 constexpr const char* kDraftFolder = "log.new";
 constexpr const char* kSqliteFile = "log.sqlite";
-/// An empty file beside the log's folder, made before the first commit.
-constexpr const char* kMarkFile = "has-log";
+constexpr const char* kSqliteWriteAheadLog = "log.sqlite-wal";
+/// Holds the position that the SQLite log must reach.
+constexpr const char* kExpectedFile = "log.sqlite-accepted";
 /// Loaded files may take half of the log's room, and cannot use the log's spare files.
 constexpr std::uint64_t kLimitPerSpareByte = 2;
 /// A log that was refused is read again after a second and this many times as long as that took.
 constexpr int kRestPerRefusal = 8;
 
-/// The name of a member whose folder on this machine shows that the cluster has had a log.
-std::optional<std::string> find_earlier_run(const Config& config) {
-  for (MemberIndex member = 0; member < config.members.size(); ++member) {
-    const auto identity = FolderIdentity::read(config.directory_of(member));
-    if ((identity && identity->cluster == config.id && identity->application) ||
-        fs::exists(config.directory_of(member) / kMarkFile))
-      return config.members[member].name;
+/// SQLite's files look sound when their last commits are gone, so only a number from elsewhere can show a
+/// loss.
+void require_expected_position(const fs::path& folder, const lone::SqliteLog& log) {
+  const fs::path file = folder / kExpectedFile;
+  const std::string text = fs::exists(file) ? read_file(file) : "";
+  const std::uint64_t found = protocol::decode_stored<protocol::Head>(log.head()).point.position.value;
+  std::uint64_t expected = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), expected);
+  if (error != std::errc{} || text.find_first_not_of(" \r\n", end - text.data()) != std::string::npos) {
+    throw Malformed(fmt::format(
+        "{} is the log of release 0.5.0 or earlier, which cannot show that it is whole. It ends at position "
+        "{}. "
+        "Write the last position that the old release accepted, as its `gracetree status` gave it, into {}",
+        (folder / kSqliteFile).string(), found, file.string()));
   }
-  return std::nullopt;
-}
-
-std::string describe_missing_log(const Config& config, const std::string& member) {
-  return fmt::format(
-      "{} has run in this cluster before, but the only coordinator's data is missing from {}; put it back. "
-      "If "
-      "it is lost, save what a running host still has with `gracetree rules list --local`, and then start "
-      "again with `gracetree down --erase`",
-      member, config.directory_of(0).string());
-}
-
-/// A log that has been copied was judged before.
-lone::SqliteLog open_sqlite_log(const Config& config) {
-  const fs::path folder = fs::absolute(config.directory_of(0));
-  const fs::path file = folder / kSqliteFile;
-  return {file, fs::exists(folder / kLogFolder) ? std::nullopt : lone::find_later_trace(config, file)};
+  if (found >= expected) return;
+  throw Malformed(
+      fmt::format("{0} ends at position {1}, but {2} expects {3}, so {0}-wal is missing, old or damaged. Put "
+                  "the right file "
+                  "back; or, to give up the later changes, write {1} into {2}",
+                  (folder / kSqliteFile).string(), found, file.string(), expected));
 }
 
 class LoneLog : public Store {
@@ -119,13 +117,8 @@ class LoneLog : public Store {
     if (const auto lost = store->lost_batches(); lost != 0)
       log_.warn("{} has lost both copies of {} batches", path.string(), lost);
     sync_directory(folder_);  // The last process may have been killed between a rename and its flush.
-    if (!fs::exists(folder_ / kMarkFile)) replace_file(folder_ / kMarkFile, "");
+    note_founded_log(config_, 0);
     return store;
-  }
-
-  void refuse_unless_first_start() const {
-    if (const auto member = find_earlier_run(config_))
-      throw Malformed(describe_missing_log(config_, *member));
   }
 
   [[nodiscard]] fs::path make_draft() const {
@@ -136,16 +129,18 @@ class LoneLog : public Store {
   }
 
   void begin() const {
-    refuse_unless_first_start();
+    for (MemberIndex member = 0; member < config_.members.size(); ++member) {
+      if (const auto refusal = why_not_found_log(config_, member)) throw Malformed(*refusal);
+    }
     rename_durably(make_draft(), folder_ / kLogFolder);
   }
 
   /// The copy is whole before it has its name, and takes no commit until the old file has lost its own.
   void convert() const {
     const auto file = folder_ / kSqliteFile;
-    auto old = open_sqlite_log(config_);
+    const lone::SqliteLog old(file);
     if (!fs::exists(folder_ / kLogFolder)) {
-      if (old.head().empty()) refuse_unless_first_start();
+      require_expected_position(folder_, old);
       const auto draft = make_draft();
       old.copy_to(draft);
       rename_durably(draft, folder_ / kLogFolder);
@@ -155,12 +150,18 @@ class LoneLog : public Store {
       throw Malformed(fmt::format("{} holds two logs that differ, {} and {}/; move the older one away",
                                   folder_.string(), kSqliteFile, kLogFolder));
     }
-    old.close();
     sync_directory(folder_);
-    if (copy.lost_batches() == 0) return remove_file(file);
-    const auto kept = fmt::format("damaged-log-{:016x}.sqlite", random_id());
-    rename_durably(file, folder_ / kept);
-    log_.warn("{} was damaged, and is kept as {}", file.string(), kept);
+    if (copy.lost_batches() == 0) {
+      remove_file(file);
+      sync_directory(folder_);  // Without its write-ahead log the file would differ from the copy.
+    } else {
+      const auto kept = fmt::format("damaged-log-{:016x}.sqlite", random_id());
+      if (fs::exists(folder_ / kSqliteWriteAheadLog))
+        link_durably(folder_ / kSqliteWriteAheadLog, folder_ / (kept + "-wal"));
+      rename_durably(file, folder_ / kept);
+      log_.warn("{} was damaged, and is kept as {}", file.string(), kept);
+    }
+    for (const char* name : {kSqliteWriteAheadLog, kExpectedFile}) remove_file(folder_ / name);
   }
 
   const Config& config_;
@@ -194,11 +195,19 @@ bool has_lone_log(const fs::path& folder) {
   return fs::exists(folder / kSqliteFile) || fs::exists(folder / kLogFolder);
 }
 
-// The log is looked for last, since a coordinator may be making it.
-std::optional<std::string> missing_lone_log(const Config& config) {
-  const auto member = config.coordinator_count() == 1 ? find_earlier_run(config) : std::nullopt;
-  if (!member || has_lone_log(config.directory_of(0))) return std::nullopt;
-  return describe_missing_log(config, *member);
+void note_end_of_old_log(const Config& config) try {
+  const fs::path folder = config.directory_of(0);
+  if (!fs::exists(folder / kSqliteFile)) return;
+  const auto status = Client(config, 0, {.timeout = std::chrono::seconds(2)}).node_status();
+  if (status.state == "root")
+    replace_file(folder / kExpectedFile,
+                 std::to_string(static_cast<std::uint64_t>(status.progress.accepted)));
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start asks the operator
+}
+
+void require_convertible_log(const fs::path& folder) {
+  if (fs::exists(folder / kSqliteFile) && !fs::exists(folder / kLogFolder))
+    require_expected_position(folder, lone::SqliteLog(folder / kSqliteFile));
 }
 
 std::unique_ptr<Store> open_lone_log(const Config& config, spdlog::logger& log) {
@@ -215,11 +224,8 @@ bool is_lone_log_sound(const Config& config, std::uint64_t batches) {
   const fs::path folder = config.directory_of(0);
   try {
     if (fs::exists(folder / kSqliteFile)) {
-      auto old = open_sqlite_log(config);
-      const bool is_sound =
-          has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
-      old.close();
-      return is_sound;
+      const lone::SqliteLog old(folder / kSqliteFile);
+      return has_every_batch(old.head(), batches, [&](std::uint64_t number) { return old.batch(number); });
     }
     lone::BatchStore store(folder / kLogFolder);
     return has_every_batch(store.head(), batches, [&](std::uint64_t number) {

@@ -9,9 +9,13 @@ namespace gracetree::cluster {
 /// Whether a coordinator's folder holds such a log, of this release or an earlier one.
 bool has_lone_log(const std::filesystem::path& folder);
 
-/// Says so, and what to do, if the only coordinator has no log though a folder on this machine shows that the
-/// cluster has run. Only a first start may begin an empty log.
-std::optional<std::string> missing_lone_log(const Config& config);
+/// If the coordinator of release 0.5.0 or earlier is running here, asks it where its log ends, and keeps the
+/// answer for the conversion.
+void note_end_of_old_log(const Config& config);
+
+/// For a stopped coordinator. Throws Error, and says what to do, if its folder has the log of release 0.5.0
+/// or earlier and that would not be converted.
+void require_convertible_log(const std::filesystem::path& folder);
 
 /// Converts the log of an earlier release, and mends a damaged copy. While the log is missing or damaged past
 /// mending, each request fails with the reason.

@@ -6,14 +6,11 @@
 
 namespace gracetree::cluster::lone {
 
-/// The head, and the ledger as its value if there is one. Throws Malformed unless the two agree.
-protocol::StoreReply read_head_and_ledger(Store& log, const fs::path& file);
-
+/// Changes no file.
 class SqliteLog {
  public:
-  /// Throws Malformed if the head, the ledger or the end of SQLite's write-ahead log is seen to be lost.
-  /// `later_trace` is what find_later_trace() gave.
-  SqliteLog(fs::path file, const std::optional<std::string>& later_trace);
+  /// Throws Malformed if the head or the ledger is lost.
+  explicit SqliteLog(fs::path file);
 
   /// Empty if nothing was ever written.
   [[nodiscard]] const std::string& head() const { return start_.head; }
@@ -21,8 +18,6 @@ class SqliteLog {
   [[nodiscard]] protocol::Frame batch(std::uint64_t number) const;
   /// Fills a new SegmentFolder. Throws Malformed if a root could not start from the copy.
   void copy_to(const fs::path& folder) const;
-  /// Leaves the whole log in the one file.
-  void close();
 
  private:
   fs::path file_;

@@ -39,6 +39,8 @@ def create(hosts=0, **keys):
     must("up", "--tls", *(["--hosts", hosts] if hosts else []))
     must("down", "--drop-replicas")
     shutil.rmtree(HOME + "/state")
+    shutil.rmtree(HOME + "/tls")
+    must("init", HOME)
     text = open(FILE).read()
     for key, value in keys.items():
         text = re.sub(rf"(?m)^{key} = .*$", f"{key} = {value}", text)

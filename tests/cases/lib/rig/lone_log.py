@@ -44,12 +44,13 @@ def stop_with_old_batches(singly=0):
     return written
 
 
-def lose_power_after_inserts():
+def lose_power_after_inserts(before_the_loss=lambda: None):
     """Returns the table."""
     gt("up", "--heap", "64MiB")
     for n in range(1, 11):
         gt("rules", "insert", n, rule(n), "--wait", show=False)
     written = listed()
+    before_the_loss()
     for name in ("coordinator0", "host0"):
         stop(name, signal.SIGKILL)
         os.unlink(segment(name))

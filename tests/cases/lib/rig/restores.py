@@ -1,4 +1,5 @@
 """Runs of a cluster of three coordinators, under any clock, between which its folders are copied and put back."""
+import glob
 import os
 import shutil
 import subprocess
@@ -37,6 +38,12 @@ def power_off(*names):
 def put_back(old, path):
     shutil.rmtree(path, ignore_errors=True)
     os.rename(old, path)
+
+
+def forget_founding():
+    """As on machines whose agents may not write beside their certificates. For its first day, the cluster can then begin another log."""
+    for mark in glob.glob("**/founded-*", recursive=True):
+        os.unlink(mark)
 
 
 def load_tables():

@@ -2,18 +2,28 @@
 import os
 import shutil
 
-from rig.core import FILE, gt
-from rig.system import rule, start, stop, wait_state
+from rig.core import FILE, gt, until
+from rig.system import rule, start, state, status, stop
 
 MEMBERS = ("coordinator0", "coordinator1", "coordinator2", "host0")
 
 
-def distribute_and_start():
-    shutil.copy("site/cluster.toml", FILE)
-    shutil.copytree("site/tls", "tls", ignore=shutil.ignore_patterns("ca.key"), dirs_exist_ok=True)
+def is_refused():
+    return "no new log is begun" in str(status("--host", "coordinator0"))
+
+
+def start_members():
+    """Returns whether they have a log."""
     for name in MEMBERS:
         start(name)
-    wait_state("host0", "joined")
+    until(lambda: state("host0") == "joined" or is_refused(), 40, "the coordinators begin a log, or say why not")
+    return state("host0") == "joined"
+
+
+def distribute_and_start():
+    shutil.copy("site/cluster.toml", FILE)
+    shutil.copytree("site/tls", "tls", ignore=shutil.ignore_patterns("ca.key", "founded-*"), dirs_exist_ok=True)
+    return start_members()
 
 
 def lose(*folders):
@@ -28,12 +38,13 @@ def revocation_outlasts(wipe):
     """`wipe` ends the cluster and its data, unless it is None."""
     gt("init", "site", "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts", "127.0.0.5,127.0.0.6",
        "--heap", "64MiB", "--state", os.path.abspath("state"), show=False)
-    distribute_and_start()
+    has_log = distribute_and_start()
     gt("certificates", "revoke", "host1")
     if wipe:
         wipe()
-        distribute_and_start()
+        has_log = distribute_and_start()
     start("host1")
     wrote = gt("rules", "insert", 66, rule(66), "--host", "host1", "--timeout", 3, ok=False).returncode == 0
-    gt("rules", "insert", 1, rule(1), "--host", "host0")
+    if has_log:
+        gt("rules", "insert", 1, rule(1), "--host", "host0")
     return not wrote, f"the revoked key {'changes' if wrote else 'cannot change'} the rules"

@@ -3,12 +3,18 @@ import os
 import re
 import shutil
 import sqlite3
+from pathlib import Path
 
 from rig import lone_log
 from rig.core import CONTROL, folder, gt, need, until
-from rig.system import listed, start, state
+from rig.system import listed, start, state, status
 
 LOG = folder("coordinator0") + "/log.sqlite"
+
+
+def expect_position(position=0):
+    """The operator's word, without which no such log is converted. Zero refuses nothing."""
+    Path(LOG + "-accepted").write_text(f"{position}\n")
 
 
 def convert_back(as_if_killed=False):
@@ -31,6 +37,16 @@ def convert_back(as_if_killed=False):
     os.unlink("made.sqlite")
     os.unlink(folder("coordinator0") + "/has-log")
     shutil.rmtree(lone_log.LOG)
+    expect_position()
+
+
+def lose_power_as_old_release():
+    """Returns the table. The operator has noted the log's position."""
+    seen = []
+    written = lone_log.lose_power_after_inserts(lambda: seen.append(status()["cluster"]["root"]["accepted"]))
+    convert_back(as_if_killed=True)
+    expect_position(seen[0])
+    return written
 
 
 def in_both_formats(case):
