@@ -117,6 +117,7 @@ class LoneLog : public Store {
     if (const auto lost = store->lost_batches(); lost != 0)
       log_.warn("{} has lost both copies of {} batches", path.string(), lost);
     sync_directory(folder_);  // The last process may have been killed between a rename and its flush.
+    for (const char* converted : {kSqliteWriteAheadLog, kExpectedFile}) remove_file(folder_ / converted);
     note_founded_log(config_, 0);
     return store;
   }
@@ -161,7 +162,6 @@ class LoneLog : public Store {
       rename_durably(file, folder_ / kept);
       log_.warn("{} was damaged, and is kept as {}", file.string(), kept);
     }
-    for (const char* name : {kSqliteWriteAheadLog, kExpectedFile}) remove_file(folder_ / name);
   }
 
   const Config& config_;
