@@ -8,8 +8,8 @@ CASES ?=
 # A compiler takes up to 1.5 GiB on the largest files, so memory bounds the jobs as well as cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1572864); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 
-# The audit upgrades from these: 0.3.0 to 0.6.0.
-RELEASES ?= 792eef5 20f0a64 77715f5 3d2c0ce8
+# The audit upgrades from these: 0.3.0 to 0.7.0.
+RELEASES ?= 792eef5 20f0a64 77715f5 3d2c0ce8 4456271c
 
 BUILD := build/$(PRESET)
 LAST := build/source-$(lastword $(RELEASES))

@@ -64,7 +64,8 @@ TEST_P(Upgrade, EveryRuleIsKeptAndTheLogGoesOn) {
 INSTANTIATE_TEST_SUITE_P(Samples, Upgrade,
                          testing::Values("8e7dd89-cluster", "8e7dd89-one-host", "792eef5-cluster",
                                          "792eef5-one-host", "20f0a64-cluster", "20f0a64-one-host",
-                                         "77715f5-cluster", "77715f5-one-host"));
+                                         "77715f5-cluster", "77715f5-one-host", "4456271c-cluster",
+                                         "4456271c-one-host"));
 
 }  // namespace
 }  // namespace gracetree::cluster
