@@ -6,3 +6,5 @@
 - **Fix:** The server answers the root's questions in the client's place, as long as only expiries have changed the table.
 - **Test:** tests/cases/remote/expiries-refuse-an-old-clients-load.
 - **Cost:** A call for the agent's status at each question.
+
+**Since 0.8.0** the server no longer has the calls that asked no questions, so this code and its case are gone. A client of 0.6.0 gets `UNIMPLEMENTED`, and changes nothing.

@@ -7,3 +7,5 @@
 - **Test:** tests/cases/remote/killed-old-clients-load-overwrites-later-edit.
 - **Cost:** A client of 0.6.0 cannot load, roll back or delete a table that others keep changing. It is told to upgrade. The server keeps 16 bytes a table for each of 8,192 sessions.
 - **Why the cost stays:** To replace an edit, the server needs a sign of life that the edit precedes, and such a client's calls say nothing after the request. Its HTTP/2 pings do go on, but gRPC shows them to no handler. They also come once a second, so every writer would be held for two.
+
+**Since 0.8.0** the server no longer has the calls that asked no questions, so this code and its case are gone. A client of 0.6.0 gets `UNIMPLEMENTED`, and changes nothing.

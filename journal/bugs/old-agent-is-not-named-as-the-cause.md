@@ -13,3 +13,5 @@ should](change-rejected-before-upgrade-takes-effect-after.md).
 
 **Cost.** They still time out, and a program that uses the library is told no cause. An upgraded host whose disk is full gets the remark
 too.
+
+**Since 0.8.0** the remark and its case are gone. It guessed a running agent's release from the version of its folder, and agents of 0.7.0 now work with the new commands.

@@ -11,3 +11,5 @@
 **Test.** `tests/cases/operator/old-agent-is-not-named-as-the-cause`.
 
 **Cost.** None.
+
+**Since 0.8.0** the remark and its case are gone. It guessed a running agent's release from the version of its folder, and agents of 0.7.0 now work with the new commands.

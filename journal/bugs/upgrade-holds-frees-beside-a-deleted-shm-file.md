@@ -11,3 +11,5 @@
 **Test.** `tests/cases/members/upgrade-holds-frees-beside-a-deleted-shm-file`.
 
 **Cost.** That count reads `/proc`. Such a domain that is removed by hand, beside another user's deleted file, still needs a fence.
+
+**Since 0.8.0** the agent no longer counts the inodes of `/dev/shm`. Any domain of 0.6.0 or earlier that is removed with no note needs a fence.

@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "cli/command.hpp"
-#include "cluster/agent/identity/folder.hpp"
 #include "cluster/agent/identity/silence.hpp"
 
 namespace gracetree::cli {
@@ -107,14 +106,6 @@ RulesSession::RulesSession(const RulesOptions& options)
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
   try {
-    // The client sends such an agent no record, and a receipt cannot say why.
-    const auto folder = cluster::FolderIdentity::read_own(config, host);
-    if (folder && folder->is_of_earlier_release()) {
-      std::cerr << fmt::format(
-          "gracetree: an earlier release wrote the folder of {}. If its agent still runs, changes are "
-          "refused until the cluster's agents have been restarted\n",
-          config.members[host].name);
-    }
     service_ = service::connect_to_host(config, host, options.timeout(), options.scope);
   } catch (const cluster::Error& error) {
     throw Broken(error.what());

@@ -3,7 +3,6 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
-#include "cluster/agent/identity/folder.hpp"
 #include "cluster/config/relative_paths.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/io/lock.hpp"
@@ -40,19 +39,6 @@ cluster::Config make_config(const Arguments& arguments) {
   return config;
 }
 
-/// A coordinator of this release has brought its folder up to date by the time that it is ready.
-void warn_of_earlier_agents(const cluster::Config& config) {
-  for (cluster::MemberIndex member = 0; member < config.coordinator_count(); ++member) {
-    const auto folder = cluster::FolderIdentity::read_own(config, member);
-    if (!folder || !folder->is_of_earlier_release()) continue;
-    fmt::print(stderr,
-               "gracetree: {} still runs an earlier release, so this release's changes time out; run "
-               "`gracetree down`, and then `gracetree up`\n",
-               config.members[member].name);
-    return;
-  }
-}
-
 void up(const Arguments& arguments) {
   cluster::refuse_broken_link(arguments.file);
   // A second `up` would start the same members, and fail on those that were refused.
@@ -82,7 +68,6 @@ void up(const Arguments& arguments) {
   }
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));
-  warn_of_earlier_agents(config);
   if (arguments.reclaim) cluster::Client(config, 0).set_setting("reclaim", to_string(*arguments.reclaim));
   if (coordinators == 1) {
     fmt::print("1 host is up, with domain {}\n", config.members.back().domain);

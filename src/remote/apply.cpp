@@ -75,7 +75,6 @@ void apply(ServedHost& host, Call& call, grpc::ServerReaderWriter<v1::Receipts, 
   v1::Changes in;
   if (!stream.Read(&in)) return;
   const ServedHost::Service service = host.open(call, in.scope(), Need::kWrite);
-  const std::uint64_t session = in.scope().session();
   in.clear_scope();
   stream.SendInitialMetadata();
   service::ReceiptQueue queue;
@@ -104,7 +103,6 @@ void apply(ServedHost& host, Call& call, grpc::ServerReaderWriter<v1::Receipts, 
   } while (stream.Read(&in));
   call.require_wanted();
   answerer = {};
-  host.sessions().note_answer(session, *service);
 }
 
 }  // namespace gracetree::remote

@@ -183,12 +183,8 @@ ChangeReceipt Link::receive(const v1::Receipt& receipt) {
 
 ChangeReceipt Link::lose(const grpc::Status& status, const grpc::ClientContext& context) {
   wants_to_move_ = true;
-  if (const std::optional<Rejection> rejection = rejection_of(status, context)) {
-    const bool is_older = status.error_code() == StatusCode::UNIMPLEMENTED;
-    return {.effect = Effect::kRefused,
-            .rejection = *rejection,
-            .reason = is_older ? "the server is of an earlier release" : status.error_message()};
-  }
+  if (const std::optional<Rejection> rejection = rejection_of(status, context))
+    return {.effect = Effect::kRefused, .rejection = *rejection, .reason = status.error_message()};
   has_unknown_ = true;
   return {.reason = "contact with the server was lost: " + status.error_message()};
 }

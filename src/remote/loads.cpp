@@ -6,7 +6,6 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/table/directory.hpp"
-#include "host/os/clock.hpp"
 #include "remote/convert.hpp"
 
 namespace gracetree::remote {
@@ -14,15 +13,14 @@ namespace {
 
 using namespace classifier;
 
-using Clock = std::chrono::steady_clock;
+// Returns once the client has shown that it still wants the change.
+using Confirm = std::function<void()>;
 using Switch = std::function<ChangeReceipt(const LoadOptions&)>;
 // Gives a load's next piece, or false at the stream's end.
 using ReadPiece = std::function<bool(v1::LoadPiece&)>;
 
 // With a vector's spare room.
 constexpr std::uint64_t kBytesOfLine = 2 * sizeof(RuleLine);
-
-class Overtaken : public std::exception {};
 
 class NoRoom : public std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -76,68 +74,13 @@ ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confi
     call.note_progress();
   };
   options.confirm = [&] {
-    if (confirm) confirm();
+    confirm();
     call.require_wanted();
   };
   call.begin_change();
   return change(options);
 } catch (const Stranger& error) {
   return {.effect = Effect::kUnknown, .reason = error.what()};  // The switch may have been on its way.
-}
-
-ChangeReceipt overtaken(Effect effect) {
-  return {
-      .effect = effect,
-      .reason =
-          "another writer may have changed the table since this was sent, and this client cannot show that "
-          "it still wants it; send it again under a new session, or upgrade the client"};
-}
-
-// A refusal, unless the session's caller has outlived every writer's change to the table.
-ChangeReceipt check_outlived(ServedHost& host, service::HostService& service, std::uint64_t session) {
-  ChangeReceipt latest = service.client().catch_up();
-  if (!latest) latest.effect = Effect::kRefused;
-  return latest && host.sessions().first_later_change(session, service) ? overtaken(Effect::kRefused)
-                                                                        : latest;
-}
-
-// Until the host has applied each record that its agent knows of. This logs nothing, as writers may be held.
-void await_replica(Call& call, cluster::Client& agent, std::chrono::milliseconds timeout) {
-  const auto deadline = Clock::now() + timeout;
-  const cluster::Progress first = agent.status().local.progress;
-  for (auto applied = first.applied; applied < first.accepted;
-       applied = agent.status().local.progress.applied) {
-    call.require_wanted();
-    if (Clock::now() > deadline) throw cluster::Error("the server's host does not catch up");
-    gracetree::host::sleep_for(std::chrono::milliseconds(1));
-  }
-}
-
-// As while_wanted(). For a caller that cannot confirm, the server does, while no other writer changes the
-// table.
-ChangeReceipt switch_for(ServedHost& host, Call& call, service::HostService& service, const v1::Scope& scope,
-                         const LoadOptions& options, const Confirm& confirm, const Switch& change) {
-  const std::uint64_t session = scope.session();
-  const bool stands_in = !confirm && !options.if_revision && session != 0;
-  if (stands_in) {
-    if (ChangeReceipt checked = check_outlived(host, service, session); !checked) return checked;
-  }
-  bool has_confirmed = false;
-  std::optional<ChangeKind> obstacle;
-  const Confirm stand_in = [&] {
-    await_replica(call, service.client().cluster(), timeout_of(scope));
-    obstacle = host.sessions().first_later_change(session, service);
-    if (obstacle) throw Overtaken();
-    has_confirmed = true;
-  };
-  try {
-    ChangeReceipt receipt = while_wanted(call, options, stands_in ? stand_in : confirm, change);
-    host.sessions().note_answer(session, service);
-    return receipt;
-  } catch (const Overtaken&) {
-    // The switch cannot follow an edit that was not confirmed. But it may be the obstacle itself.
-    return overtaken(has_confirmed && obstacle != ChangeKind::kEdits ? Effect::kUnknown : Effect::kRefused);
-  }
 }
 
 // Confirms until the answer is newer than the last change to the table of that name. Nothing holds the
@@ -164,13 +107,12 @@ std::optional<TableInfo> confirm_unless_busy(service::HostService& service, std:
 v1::Receipt change_tables(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm,
                           TableOperation operation) {
   const ServedHost::Service service = host.open_main(call, scope, Need::kAdminister);
-  const auto busy = confirm ? confirm_unless_busy(*service, scope.table(), confirm) : std::nullopt;
+  const auto busy = confirm_unless_busy(*service, scope.table(), confirm);
   v1::Receipt out;
   fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& guarded) {
          if (operation == TableOperation::kCreate) return service->create_table(scope.table());
          return busy ? service->client().delete_table(*busy, guarded) : service->delete_table(scope.table());
        }));
-  host.sessions().note_answer(scope.session(), *service);
   return out;
 }
 
@@ -192,9 +134,9 @@ v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first,
                             .rule_bytes = asked.rule_bytes() != 0 ? asked.rule_bytes() : kMinRuleBytes,
                             .allow_empty = asked.allow_empty()};
   if (!asked.dry_run()) {
-    fill(*out.mutable_receipt(),
-         switch_for(host, call, *service, asked.scope(), options, confirm,
-                    [&](const LoadOptions& guarded) { return service->load(lines, guarded, nullptr); }));
+    fill(*out.mutable_receipt(), while_wanted(call, options, confirm, [&](const LoadOptions& guarded) {
+      return service->load(lines, guarded, nullptr);
+    }));
     return out;
   }
   call.hold_memory(call.memory() + memory_of_listing(service->table()), timeout_of(asked.scope()));
@@ -210,48 +152,17 @@ v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first,
   return out;
 }
 
-}  // namespace
-
-v1::Loaded load(ServedHost& host, Call& call, grpc::ServerReader<v1::LoadPiece>& reader) {
-  const auto read = [&](v1::LoadPiece& piece) {
-    if (!reader.Read(&piece)) return false;
-    if (v1::LoadPiece more; piece.last() && reader.Read(&more)) throw InputError("a piece follows the last");
-    return true;
-  };
-  v1::LoadPiece first;
-  read(first);
-  return load_pieces(host, call, first, read, {});
-}
-
 v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& request,
                       const Confirm& confirm) {
   const ServedHost::Service service = host.open(call, request.scope(), Need::kWrite);
   v1::Receipt out;
   const LoadOptions options{.if_revision = if_revision_of(request), .allow_empty = request.allow_empty()};
-  fill(out, switch_for(host, call, *service, request.scope(), options, confirm,
-                       [&](const LoadOptions& guarded) { return service->roll_back(guarded); }));
+  fill(out, while_wanted(call, options, confirm,
+                         [&](const LoadOptions& guarded) { return service->roll_back(guarded); }));
   return out;
 }
 
-v1::Receipt create_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
-  return change_tables(host, call, scope, confirm, TableOperation::kCreate);
-}
-
-v1::Receipt delete_table(ServedHost& host, Call& call, const v1::Scope& scope, const Confirm& confirm) {
-  ChangeReceipt outlived{.effect = Effect::kApplied};
-  if (!confirm && scope.session() != 0 && scope.table() != kMainTableName &&
-      TableName::is_valid(scope.table())) {
-    try {
-      outlived = check_outlived(host, *host.open(call, scope, Need::kAdminister), scope.session());
-    } catch (const NoTable& error) {
-      outlived = {.effect = Effect::kRefused, .rejection = Rejection::kNoTable, .reason = error.what()};
-    }
-  }
-  if (outlived) return change_tables(host, call, scope, confirm, TableOperation::kDelete);
-  v1::Receipt out;
-  fill(out, outlived);
-  return out;
-}
+}  // namespace
 
 void switch_table(ServedHost& host, Call& call,
                   grpc::ServerReaderWriter<v1::SwitchReply, v1::SwitchRequest>& stream) {
@@ -277,9 +188,11 @@ void switch_table(ServedHost& host, Call& call,
   } else if (first.has_roll_back()) {
     *loaded.mutable_receipt() = roll_back(host, call, first.roll_back(), confirm);
   } else if (first.has_create_table()) {
-    *loaded.mutable_receipt() = create_table(host, call, first.create_table(), confirm);
+    *loaded.mutable_receipt() =
+        change_tables(host, call, first.create_table(), confirm, TableOperation::kCreate);
   } else if (first.has_delete_table()) {
-    *loaded.mutable_receipt() = delete_table(host, call, first.delete_table(), confirm);
+    *loaded.mutable_receipt() =
+        change_tables(host, call, first.delete_table(), confirm, TableOperation::kDelete);
   } else {
     throw InputError("the stream must begin with a piece, a rollback or a table");
   }

@@ -5,7 +5,7 @@
 #include <gracetree.pb.h>
 
 #include "remote/calls.hpp"
-#include "remote/sessions.hpp"
+#include "service/service.hpp"
 
 namespace gracetree::remote {
 
@@ -31,7 +31,6 @@ class ServedHost {
 
   // The heap may have been raised since the server read its cluster file.
   std::uint64_t heap_bytes() const;
-  Sessions& sessions() { return sessions_; }
 
   // These three admit the call. The table is the one of the scope's id, or else the one that has its name
   // once the host has caught up.
@@ -73,7 +72,6 @@ class ServedHost {
   const cluster::MemberIndex host_;
   const std::string& name_ = config_.members[host_].name;
   Callers& callers_;
-  Sessions sessions_;
   cluster::Session agent_{config_, host_, {}};
   cluster::Position applied_{};  // as refresh() last saw it
   std::atomic<Clock::time_point> advanced_at_{};

@@ -83,7 +83,6 @@ class Server final : public v1::Rules::Service {
       if (receipt.rejection == Rejection::kMalformed) throw InputError("there is no such session");
       if (!receipt) throw cluster::Error(receipt.reason);
       out->set_id(static_cast<std::uint64_t>(receipt.position));
-      host_.sessions().note_answer(out->id(), *service);
       if (scope.table().empty() || scope.has_table_id()) return;
       // The host has just applied a record, so it has caught up.
       for (const TableInfo& table : service->tables_here()) {
@@ -101,15 +100,6 @@ class Server final : public v1::Rules::Service {
   grpc::Status Switch(ServerContext* context,
                       grpc::ServerReaderWriter<v1::SwitchReply, v1::SwitchRequest>* stream) override {
     return answer(context, [&](Call& call) { switch_table(host_, call, *stream); });
-  }
-
-  grpc::Status Load(ServerContext* context, grpc::ServerReader<v1::LoadPiece>* reader,
-                    v1::Loaded* out) override {
-    return answer(context, [&](Call& call) { *out = load(host_, call, *reader); });
-  }
-
-  grpc::Status RollBack(ServerContext* context, const v1::RollBackRequest* in, v1::Receipt* out) override {
-    return answer(context, [&](Call& call) { *out = roll_back(host_, call, *in); });
   }
 
   grpc::Status Wait(ServerContext* context, const v1::WaitRequest* in, v1::Waited* out) override {
@@ -211,14 +201,6 @@ class Server final : public v1::Rules::Service {
         table.set_used_bytes(info.used_bytes);
       }
     });
-  }
-
-  grpc::Status CreateTable(ServerContext* context, const v1::Scope* scope, v1::Receipt* out) override {
-    return answer(context, [&](Call& call) { *out = create_table(host_, call, *scope); });
-  }
-
-  grpc::Status DeleteTable(ServerContext* context, const v1::Scope* scope, v1::Receipt* out) override {
-    return answer(context, [&](Call& call) { *out = delete_table(host_, call, *scope); });
   }
 
   grpc::Status GetSettings(ServerContext* context, const v1::Scope* scope, v1::Settings* out) override {

@@ -2,6 +2,7 @@
 """The remote API, with two hosts that each have a server. Usage: remote_test.py BUILD [TEST...]"""
 import json
 import os
+import queue
 import shutil
 import signal
 import socket
@@ -30,6 +31,15 @@ def run(*words, text=None):
     """The output, or the exit code and the error."""
     done = subprocess.run([GRACETREE, *words], input=text, capture_output=True, text=True, timeout=200)
     return done.stdout if done.returncode == 0 else f"exit {done.returncode}: {done.stdout}{done.stderr}"
+
+
+def switch(link, **step):
+    """Calls Switch as a client in another language would, and returns the receipt."""
+    requests = queue.SimpleQueue()
+    requests.put(message("SwitchRequest", **step))
+    for reply in link.call("Switch", iter(requests.get, None)):
+        requests.put(None if reply.HasField("loaded") else message("SwitchRequest", answer=reply.question))
+    return reply.loaded.receipt
 
 
 class Fleet(unittest.TestCase):
@@ -226,18 +236,17 @@ class Failover(Fleet):
     def test_an_ended_session_changes_nothing_through_any_server(self):
         link = self.link("boss")
         old = {**link.scope, "session": link.call("Begin", message("Scope", **link.scope)).id}
-        load = message("LoadPiece", options={"scope": old}, text=b"any\n", last=True)
-        self.assertEqual(link.call("Load", iter([load])).receipt.revision, 1)
+        load = {"options": {"scope": old}, "text": b"any\n", "last": True}
+        self.assertEqual(switch(link, piece=load).revision, 1)
         link.move()
         link.call("Begin", message("Scope", **old))
         link.move()
         changes = message("Changes", scope=old, changes=[{"edits": ["delete 1"]}])
-        for receipt in (next(link.call("Apply", iter([changes]))).receipts[0], link.call("Load", iter([load])).receipt,
-                        link.call("RollBack", message("RollBackRequest", scope=old)),
-                        link.call("DeleteTable", message("Scope", **old))):
+        for receipt in (next(link.call("Apply", iter([changes]))).receipts[0], switch(link, piece=load),
+                        switch(link, roll_back={"scope": old}), switch(link, delete_table=old)):
             self.assertEqual(receipt.rejection, receipt.SESSION_ENDED)
-        load.last, load.options.scope.session = False, 0
-        self.assertRaisesRegex(Exception, "before its last piece", link.call, "Load", iter([load]))
+        cut_short = message("SwitchRequest", piece={"options": {"scope": link.scope}, "text": b"any\n"})
+        self.assertRaisesRegex(Exception, "before its last piece", list, link.call("Switch", iter([cut_short])))
         self.assertEqual(self.remote("revision"), "1\n")
 
     def test_a_client_cannot_end_anothers_session(self):

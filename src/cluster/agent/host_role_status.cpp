@@ -30,8 +30,6 @@ std::map<MemberId, std::string> HostRole::host_names() const {
   std::map<MemberId, std::string> names;
   for (const protocol::Unlist& removed : ledger->roster().removed()) names[removed.id] = removed.name;
   for (const auto& [id, host] : ledger->roster().hosts()) names[id] = host.name;
-  // The roster lacks those that joined under an earlier release.
-  for (const auto& each : ledger->members()) names.emplace(each.identity.address, each.identity.name);
   return names;
 }
 

@@ -203,11 +203,8 @@ std::optional<std::string> Evidence::doubt_of_segment(const Evidence& earlier, c
     if (found != all.end() && !found->in_use) return std::nullopt;
     return fmt::format("a process still has its domain {} open", name);
   }
-  if (!earlier.home) {
-    if (lacks_inode(place, earlier.segment)) return std::nullopt;
-    return "its removed domain may have readers that do not lock its directory, as an earlier release's: a "
-           "deleted file there is still open, or cannot be ruled out";
-  }
+  if (!earlier.home)
+    return "its removed domain may have readers that do not lock its directory, as an earlier release's";
   if (host::Home::is_locked(place, *earlier.home, std::strtoll(earlier.lock.c_str(), nullptr, 10)))
     return "a process still has its removed domain open";
   return std::nullopt;

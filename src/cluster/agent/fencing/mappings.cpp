@@ -2,11 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -97,42 +94,6 @@ bool has_inode(const std::string& segment, ino_t inode) {
   return segment.ends_with(fmt::format(":{}", inode));
 }
 
-/// Of the directory, and of what this user can see under it on the same file system.
-std::set<ino_t> named_inodes(const fs::path& directory) {
-  struct stat top {};
-  if (::stat(directory.c_str(), &top) != 0) throw_errno("examine", directory);
-  std::set<ino_t> inodes{top.st_ino};
-  for (const auto& entry :
-       fs::recursive_directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
-    struct stat status {};
-    if (::lstat(entry.path().c_str(), &status) == 0 && status.st_dev == top.st_dev)
-      inodes.insert(status.st_ino);
-  }
-  return inodes;
-}
-
-/// The same, with the deleted files there that are open or mapped in a process which this user may examine.
-std::set<ino_t> findable_inodes(const fs::path& directory) {
-  auto inodes = named_inodes(directory);
-  struct stat top {};
-  if (::stat(directory.c_str(), &top) != 0) throw_errno("examine", directory);
-  const auto device = fmt::format("{:02x}:{:02x}:", major(top.st_dev), minor(top.st_dev));
-  for (const auto& process : fs::directory_iterator("/proc")) {
-    for (const auto& mapping : mappings_of(process)) {
-      if (mapping.file.starts_with(device)) inodes.insert(mapping.inode);
-    }
-    std::error_code gone;
-    for (fs::directory_iterator file(process.path() / "fd", gone), end; file != end; file.increment(gone)) {
-      // The path comes first, since a file elsewhere may be on a server that does not answer.
-      if (!fs::read_symlink(*file, gone).string().starts_with(directory.string())) continue;
-      struct stat status {};
-      if (::stat(file->path().c_str(), &status) == 0 && status.st_dev == top.st_dev)
-        inodes.insert(status.st_ino);
-    }
-  }
-  return inodes;
-}
-
 /// One byte of a segment's file, past those that the host library locks.
 struct flock agent_byte() {
   return {
@@ -158,19 +119,6 @@ std::vector<std::string> names_of(const std::string& segment, const fs::path& di
     }
   }
   return names;
-}
-
-// A tmpfs gives out no number twice, so an inode that is found before and after the count was counted.
-bool lacks_inode(const fs::path& directory, const std::string& segment) {
-  const auto finds_all = [&](const auto find) {
-    const auto before = find(directory);
-    struct statfs system {};
-    if (::statfs(directory.c_str(), &system) != 0) throw_errno("examine", directory);
-    const auto others = std::ranges::count_if(
-        find(directory), [&](ino_t inode) { return before.contains(inode) && !has_inode(segment, inode); });
-    return system.f_type == TMPFS_MAGIC && std::cmp_equal(others, system.f_files - system.f_ffree);
-  };
-  return finds_all(named_inodes) || finds_all(findable_inodes);
 }
 
 std::optional<AgentLock> AgentLock::await(const Domain& domain, bool (*is_free)(const File& file)) {

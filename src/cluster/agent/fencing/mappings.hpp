@@ -17,10 +17,6 @@ std::filesystem::path directory_of(const Domain& domain);
 /// The names in `directory` of the file that `segment` describes. Throws Error if a call fails.
 std::vector<std::string> names_of(const std::string& segment, const std::filesystem::path& directory);
 
-/// Whether `directory` is a tmpfs whose every inode this user can find, and none is the one that `segment`
-/// describes. Throws std::runtime_error if a call fails.
-bool lacks_inode(const std::filesystem::path& directory, const std::string& segment);
-
 /// Shows that an agent is using a domain, to every process that could open it, for as long as this lives.
 class AgentLock {
  public:

@@ -96,8 +96,6 @@ std::optional<FolderIdentity> FolderIdentity::read_own(const fs::path& folder, s
   return identity;
 }
 
-bool FolderIdentity::is_of_earlier_release() const { return version < kVersion; }
-
 void FolderIdentity::check_application(std::string_view name, const fs::path& folder) const {
   if (!application || *application == name) return;
   throw Error(

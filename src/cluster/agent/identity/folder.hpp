@@ -38,8 +38,6 @@ struct FolderIdentity {
   /// Of the file that this was read from.
   int version = 0;
 
-  [[nodiscard]] bool is_of_earlier_release() const;
-
   /// Empty if the folder has no identity file. Throws Error if the file cannot be read or understood.
   static std::optional<FolderIdentity> read(const fs::path& folder);
   /// As read(), of a member's folder. Also throws Error, naming the owner, if the folder is another's.

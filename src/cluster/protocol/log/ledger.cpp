@@ -294,8 +294,7 @@ void Ledger::reassign_handlers(Incarnation lost) {
 std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
   constexpr std::size_t kSitesUnderRoot = 5;
   const std::string& site = member.identity.site;
-  // In an upgrade, the roster has yet to list some members. They have no site.
-  const std::size_t hosts = roster_.count_in(site) + (site.empty() ? seating_.count_earlier() : 0);
+  const std::size_t hosts = roster_.count_in(site);
   TreeShape shape = config.fanout_grows
                         ? shape_for(hosts, site)
                         : TreeShape{site.empty() ? config.fanout : Seating::kGateways, config.fanout};

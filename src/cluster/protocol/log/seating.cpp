@@ -182,13 +182,11 @@ void Seating::swap_seats(Site& site, std::size_t a, std::size_t b) {
 
 void Seating::count_in(const Member& member) {
   names_.emplace(member.identity.name, member.slot);
-  if (member.identity.is_of_earlier_release()) ++earlier_;
   if (member.identity.heap_bytes != 0) ++heaps_[member.identity.heap_bytes];
 }
 
 void Seating::count_out(const Member& member) {
   names_.erase({member.identity.name, member.slot});
-  if (member.identity.is_of_earlier_release()) --earlier_;
   const auto heap = heaps_.find(member.identity.heap_bytes);
   if (heap == heaps_.end()) return;
   --heap->second;

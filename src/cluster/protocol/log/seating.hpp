@@ -67,8 +67,6 @@ class Seating {
   /// rest.
   [[nodiscard]] std::vector<Address> detours(const Member& member) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
-  /// Members whose sessions began under an earlier release.
-  [[nodiscard]] std::size_t count_earlier() const { return earlier_; }
   /// Zero if no member has told its heap.
   [[nodiscard]] std::uint64_t smallest_heap() const { return heaps_.empty() ? 0 : heaps_.begin()->first; }
 
@@ -103,7 +101,6 @@ class Seating {
   std::unordered_map<std::uint64_t, MemberBit> slot_of_incarnation_;
   std::set<std::pair<std::string, MemberBit>> names_;
   std::map<std::uint64_t, std::size_t> heaps_;  ///< How many members have each size.
-  std::size_t earlier_ = 0;
 };
 
 }  // namespace gracetree::protocol

@@ -43,7 +43,7 @@ def rules(host="host0"):
     return rule_lines(gt("rules", "list", "--table", "ddos", "--host", host, "--timeout", 60, show=False).stdout)
 
 
-def python_caller(address, call, prefix=os.environ["PREFIX"], before="", client="boss"):
+def python_caller(address, call, before="", client="boss"):
     """Starts a program with a session, which makes the call once it is given a line, and prints the result."""
     program = f"""
 import gracetree
@@ -55,7 +55,7 @@ input()
 print({call}, flush=True)
 """
     caller = spawn("python", sys.executable, "-c", program, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                   env={**os.environ, "PYTHONPATH": prefix + "/share/gracetree/python"})
+                   env={**os.environ, "PYTHONPATH": os.environ["PREFIX"] + "/share/gracetree/python"})
     need(line(caller, 60) == "applied", "Python has no session")
     return caller
 
