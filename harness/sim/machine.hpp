@@ -72,6 +72,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] bool refuses_connections() const { return powered_ && !host_; }
   [[nodiscard]] HostState state() const { return state_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  [[nodiscard]] Session session() const { return session_; }
+  /// Null on a host, and while the agent is down.
+  Coordinator* coordinator() { return coordinator_.get(); }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   [[nodiscard]] const Replica& cache() const { return disk_.cache; }
   /// How far the replica has been told to free.

@@ -7,6 +7,7 @@
 #include "harness/sim/measure.hpp"
 #include "harness/sim/overload.hpp"
 #include "harness/sim/slowdowns.hpp"
+#include "harness/sim/upgrade.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -50,6 +51,7 @@ int run(const Options& options) {
   for (std::uint64_t seed = options.setup.seed; seed < options.setup.seed + options.seeds; ++seed) {
     Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
     if (options.mode == "age") setup = ageing_setup(options.setup.hosts);
+    if (options.mode == "upgrade") setup = upgrade_setup(seed, options.setup.hosts);
     setup.seed = seed;
     setup.sites = options.setup.sites;
     setup.writers = std::min(setup.writers, setup.hosts);
@@ -58,6 +60,8 @@ int run(const Options& options) {
     try {
       if (options.mode == "chaos") {
         run_chaos(world, std::chrono::seconds(options.seconds));
+      } else if (options.mode == "upgrade") {
+        run_upgrade(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
         run_drills(world, options.drills, worst);
       } else if (options.mode == "age") {
@@ -113,8 +117,8 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(
-          CLI::IsMember({"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "growth", "age"}));
+      ->check(CLI::IsMember(
+          {"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "growth", "age", "upgrade"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
@@ -145,7 +149,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
-  CLI::App& tuning = *app.add_option_group("For all but chaos and age");
+  CLI::App& tuning = *app.add_option_group("For all but chaos, age and upgrade");
   app.add_option("--sites", setup.sites, "Deal the hosts to this many sites, 20 ms apart");
   tuning.add_option("--writers", setup.writers)->check(CLI::PositiveNumber);
   tuning.add_flag("--writers-near-root", setup.writers_near_root);

@@ -106,6 +106,7 @@ void Store::put(const std::string& key, const Frame& value) {
   require(whole.size() == 1, "a deposed root's pieces were left in the store");
   const std::shared_ptr<const Batch> batch = open_batch(key == of_batch ? value : whole.front());
   world_.oracle.committed(Delivery(batch));
+  if (on_commit) on_commit(*batch);
   for (const Control& control : batch->controls) {
     if (const auto* remove = std::get_if<Remove>(&control)) removed_.insert(remove->incarnation);
     if (const auto* stage = std::get_if<Stage>(&control)) world_.oracle.staged(stage->load);

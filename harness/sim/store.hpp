@@ -38,6 +38,7 @@ class Store {
   /// as many of the reads that may be stale are.
   double flakiness = 0;
   Duration allowance{};  ///< What the coordinators make of their disks' flush times.
+  std::function<void(const Batch&)> on_commit;
 
  private:
   [[nodiscard]] bool linked(Address a, Address b) const;

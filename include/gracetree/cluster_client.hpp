@@ -111,6 +111,14 @@ class Client {
   std::map<std::string, std::string> settings();
   /// Returns once the log has the value. Each member acts on it when it gets that far.
   void set_setting(std::string_view key, std::string_view value);
+  /// Every host that this member knows of, in order of id. Like the next two, it needs a root and asks each
+  /// member.
+  std::vector<ListedHost> list_hosts();
+  UpgradeStatus upgrade_status();
+  /// Raises the feature level, after which no member can go back to an earlier release. Every coordinator and
+  /// joined host must answer, with this release. If the result is not `finished`, it says why. The call may
+  /// be repeated.
+  [[nodiscard]] UpgradeStatus finish_upgrade();
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of every host in this member's log, along a tree. It needs no root.

@@ -261,6 +261,38 @@ struct Status {
   /// The cluster's settings, spelled as in the cluster file, and how many times they have been set.
   std::map<std::string, std::string> settings;
   std::uint64_t settings_version = 0;
+  FeatureLevel feature_level{};
+};
+
+/// Such as "0.8".
+std::string to_string(FeatureLevel level);
+
+struct MemberRelease {
+  std::string name;
+  std::string release;  ///< Such as "0.8.0". Empty if the member does not answer, as is the next.
+  std::string level;    ///< The feature level that it has applied.
+};
+
+struct UpgradeStatus {
+  std::string level;  ///< The cluster's feature level.
+  bool finished =
+      false;           ///< That is the newest level, and every member has just said that it has applied it.
+  std::string advice;  ///< Otherwise what stands in the way, and what to do, for people.
+  /// The coordinators, and then each incarnation of a host that has joined and has not left or been fenced.
+  std::vector<MemberRelease> members;
+};
+
+struct ListedHost {
+  std::string name;
+  std::string address;
+  std::uint16_t port = 0;
+  std::string site;
+  /// "joined", or as in HostStatus "behind", "slow" or "silent". A host that is no member is "new" if it has
+  /// never joined, and "left" if it has left or been fenced.
+  std::string state;
+  std::string release;  ///< Empty if it is no member, or does not answer.
+  /// As Staleness::get() there. Release 0.7.0 does not say.
+  std::optional<std::chrono::microseconds> staleness;
 };
 
 }  // namespace gracetree::cluster

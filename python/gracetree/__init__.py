@@ -6,6 +6,7 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Unavailable, Waited
+from .values import Count, Counters, Error, Event, Host, Listing, Member, Receipt, Table, Unavailable, Upgrade, Waited
 
-__all__ = ["Client", "Count", "Counters", "Error", "Event", "Listing", "Receipt", "Table", "Unavailable", "Waited"]
+__all__ = ["Client", "Count", "Counters", "Error", "Event", "Host", "Listing", "Member", "Receipt", "Table", "Unavailable",
+           "Upgrade", "Waited"]

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import grpc
 
 from .link import Link, ends_watch, message, value_of
-from .values import Count, Counters, Error, Event, Listing, Receipt, Table, Waited
+from .values import Count, Counters, Error, Event, Host, Listing, Member, Receipt, Table, Upgrade, Waited
 
 T = TypeVar("T")
 
@@ -72,6 +72,10 @@ def in_batches(changes: Iterable[Any]) -> list[Any]:
         batches[-1].changes.append(change)
         size += change.ByteSize() + 2
     return batches
+
+
+def upgrade_of(answer: Any) -> Upgrade:
+    return Upgrade(answer.level, answer.finished, answer.advice, [value_of(Member, member) for member in answer.members])
 
 
 class Client:
@@ -201,6 +205,17 @@ class Client:
 
     def delete_table(self, name: str) -> Receipt:
         return self._change_tables("delete_table", name)
+
+    def hosts(self) -> list[Host]:
+        return [value_of(Host, host) for host in self._ask("ListHosts").hosts]
+
+    def upgrade_status(self) -> Upgrade:
+        return upgrade_of(self._ask("GetUpgrade"))
+
+    def finish_upgrade(self) -> Upgrade:
+        """As `gracetree upgrade finish`, after which no member can go back. It may be repeated, also after Unavailable,
+        which here leaves open whether the level was raised."""
+        return upgrade_of(self._ask("FinishUpgrade"))
 
     def _ask(self, method: str, kind: str = "", **fields: Any) -> Any:
         request = message(kind, scope=self._link.scope, **fields) if kind else message("Scope", **self._link.scope)

@@ -39,6 +39,8 @@ def message(kind: str, **fields: Any) -> Any:
 def value_of(kind: type[T], given: Any) -> T:
     """Fills a dataclass from the message's fields of the same names."""
     def field(name: str) -> Any:
+        if given.DESCRIPTOR.fields_by_name[name].containing_oneof is not None and not given.HasField(name):
+            return None
         value, enumeration = getattr(given, name), given.DESCRIPTOR.fields_by_name[name].enum_type
         if enumeration is not None:
             named = enumeration.values_by_number.get(value)

@@ -69,3 +69,33 @@ class Table:
     name: str
     revision: int
     rules: int
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    address: str
+    port: int
+    site: str
+    state: Literal["joined", "behind", "slow", "silent", "new", "left"]
+    release: str
+    staleness_us: int | None
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    release: str
+    level: str
+
+
+@dataclass(frozen=True)
+class Upgrade:
+    """True if the upgrade is finished. Otherwise `advice` says what stands in the way."""
+    level: str
+    finished: bool
+    advice: str
+    members: list[Member]
+
+    def __bool__(self) -> bool:
+        return self.finished

@@ -7,6 +7,7 @@
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/host_list.hpp"
 #include "cli/host_roster.hpp"
 
 namespace gracetree::cli {
@@ -108,7 +109,8 @@ void fence(const Arguments& arguments) {
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
-  auto* host = app.add_subcommand("host", "Change which hosts the cluster waits for")->require_subcommand(1);
+  auto* host = app.add_subcommand("host", "List the hosts, or change which ones the cluster waits for")
+                   ->require_subcommand(1);
   const auto arguments = std::make_shared<Arguments>();
   const auto add = [&](const char* verb, const char* summary) {
     auto* command = host->add_subcommand(verb, summary);
@@ -140,6 +142,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->excludes("name", "--incarnation");
   command->callback([arguments] { arguments->site.empty() ? fence(*arguments) : fence_site(*arguments); });
   add_roster_commands(*host);
+  add_list_command(*host);
 });
 
 }  // namespace

@@ -14,13 +14,6 @@ namespace {
 // Longer lists are cut to this. The JSON form has them whole.
 constexpr std::size_t kListedItems = 10;
 
-// Escapes control characters and broken UTF-8, and leaves quotation marks alone.
-std::string printable(std::string_view text) {
-  const std::string quoted = fmt::format("{:?}", text);
-  static const std::regex escaped_mark(R"(\\")");
-  return std::regex_replace(quoted.substr(1, quoted.size() - 2), escaped_mark, "\"");
-}
-
 std::string time_text(std::chrono::nanoseconds time) {
   const double length = seconds(time);
   if (length >= 0.9995) return fmt::format("{:.1f} s", length);
@@ -273,6 +266,12 @@ const Counters* counters_in(const Sample* sample, const std::string& name) {
 }
 
 }  // namespace
+
+std::string printable(std::string_view text) {
+  const std::string quoted = fmt::format("{:?}", text);
+  static const std::regex escaped_mark(R"(\\")");
+  return std::regex_replace(quoted.substr(1, quoted.size() - 2), escaped_mark, "\"");
+}
 
 std::string size_text(std::uint64_t bytes) {
   if (bytes < 1024) return fmt::format("{} B", bytes);

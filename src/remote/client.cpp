@@ -162,6 +162,14 @@ class GrpcClient final : public Client {
     return change_tables(&v1::SwitchRequest::mutable_delete_table, name);
   }
 
+  std::vector<cluster::ListedHost> list_hosts() override {
+    return value_of(ask(&Stub::ListHosts, link_.scope()));
+  }
+  cluster::UpgradeStatus upgrade_status() override { return value_of(ask(&Stub::GetUpgrade, link_.scope())); }
+  cluster::UpgradeStatus finish_upgrade() override {
+    return value_of(ask(&Stub::FinishUpgrade, link_.scope()));
+  }
+
   Texts settings() override {
     const v1::Settings out = ask(&Stub::GetSettings, link_.scope());
     return {out.values().begin(), out.values().end()};

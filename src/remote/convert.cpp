@@ -114,4 +114,46 @@ service::PrintedChange value_of(const v1::Watched::Event& event) {
           {event.edits().begin(), event.edits().end()}};
 }
 
+void fill(v1::Hosts& out, std::span<const cluster::ListedHost> hosts) {
+  for (const cluster::ListedHost& host : hosts) {
+    v1::Hosts::Host& added = *out.add_hosts();
+    added.set_name(host.name);
+    added.set_address(host.address);
+    added.set_port(host.port);
+    added.set_site(host.site);
+    added.set_state(host.state);
+    added.set_release(host.release);
+    if (host.staleness) added.set_staleness_us(static_cast<std::uint64_t>(host.staleness->count()));
+  }
+}
+
+std::vector<cluster::ListedHost> value_of(const v1::Hosts& hosts) {
+  std::vector<cluster::ListedHost> list;
+  for (const v1::Hosts::Host& host : hosts.hosts()) {
+    list.push_back({host.name(), host.address(), static_cast<std::uint16_t>(host.port()), host.site(),
+                    host.state(), host.release()});
+    if (host.has_staleness_us()) list.back().staleness = std::chrono::microseconds(host.staleness_us());
+  }
+  return list;
+}
+
+void fill(v1::Upgrade& out, const cluster::UpgradeStatus& status) {
+  out.set_level(status.level);
+  out.set_finished(status.finished);
+  out.set_advice(status.advice);
+  for (const cluster::MemberRelease& member : status.members) {
+    v1::Upgrade::Member& added = *out.add_members();
+    added.set_name(member.name);
+    added.set_release(member.release);
+    added.set_level(member.level);
+  }
+}
+
+cluster::UpgradeStatus value_of(const v1::Upgrade& upgrade) {
+  cluster::UpgradeStatus status{upgrade.level(), upgrade.finished(), upgrade.advice()};
+  for (const v1::Upgrade::Member& member : upgrade.members())
+    status.members.push_back({member.name(), member.release(), member.level()});
+  return status;
+}
+
 }  // namespace gracetree::remote

@@ -23,6 +23,12 @@ classifier::WidePacket value_of(const v1::Packet& packet);
 void fill(v1::Watched::Event& out, const service::PrintedChange& change);
 service::PrintedChange value_of(const v1::Watched::Event& event);
 
+void fill(v1::Hosts& out, std::span<const cluster::ListedHost> hosts);
+std::vector<cluster::ListedHost> value_of(const v1::Hosts& hosts);
+
+void fill(v1::Upgrade& out, const cluster::UpgradeStatus& status);
+cluster::UpgradeStatus value_of(const v1::Upgrade& upgrade);
+
 template <typename Message>
 std::optional<std::uint64_t> if_revision_of(const Message& message) {
   return message.has_if_revision() ? std::optional(message.if_revision()) : std::nullopt;

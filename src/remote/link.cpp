@@ -131,7 +131,9 @@ void Link::ask(const Attempt& attempt, std::size_t rounds) {
     current_.compare_exchange_strong(place, (place + 1) % servers());
     if (tries >= rounds * servers() && Clock::now() >= deadline) {
       if (!too_old.ok()) fail(too_old);
-      throw cluster::Error(fmt::format("no server can answer; {}: {}", address, status.error_message()));
+      const bool lacks_call = status.error_code() == StatusCode::UNIMPLEMENTED;
+      throw cluster::Error(fmt::format("no server can answer; {}: {}", address,
+                                       lacks_call ? "its release lacks this call" : status.error_message()));
     }
     // A channel makes its connection again only while some thread waits in gRPC.
     if (tries >= servers()) {

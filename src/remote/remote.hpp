@@ -17,6 +17,9 @@ class Client : public service::Service {
 
   virtual Texts settings() = 0;
   virtual void set_setting(std::string_view key, std::string_view value) = 0;
+  virtual std::vector<cluster::ListedHost> list_hosts() = 0;
+  virtual cluster::UpgradeStatus upgrade_status() = 0;
+  virtual cluster::UpgradeStatus finish_upgrade() = 0;
   // Gives the new hosts' files, by name.
   virtual Texts add_hosts(std::span<const cluster::Member> hosts) = 0;
 };

@@ -5,6 +5,7 @@
 #include <gracetree.grpc.pb.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "cluster/client/members.hpp"
 #include "cluster/client/settings.hpp"
 #include "cluster/config/settings.hpp"
 #include "host/os/clock.hpp"
@@ -228,6 +229,28 @@ class Server final : public v1::Rules::Service {
       if (outcome == cluster::SetOutcome::kUnknown) throw cluster::Error(cluster::kSettingIsUnknown);
       if (outcome == cluster::SetOutcome::kOtherVersion)
         throw Failure(StatusCode::ABORTED, "the settings are at another version; read them again");
+    });
+  }
+
+  grpc::Status ListHosts(ServerContext* context, const v1::Scope* scope, v1::Hosts* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
+      fill(*out, cluster::list_hosts(agent));
+    });
+  }
+
+  grpc::Status GetUpgrade(ServerContext* context, const v1::Scope* scope, v1::Upgrade* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
+      fill(*out, cluster::upgrade_status(agent));
+    });
+  }
+
+  grpc::Status FinishUpgrade(ServerContext* context, const v1::Scope* scope, v1::Upgrade* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, *scope, Need::kAdminister);
+      call.begin_change();
+      fill(*out, cluster::finish_upgrade(agent));
     });
   }
 

@@ -22,7 +22,7 @@ class Upgrade : public Commands, public testing::WithParamInterface<const char*>
     const auto coordinators = config.coordinator_count();
     config.members = Config::loopback(config.members.size() - coordinators, folder, coordinators).members;
     config.save(file_);
-    if (coordinators == 1) {
+    if (fs::exists(config.directory_of(0) / "log.sqlite")) {
       EXPECT_THAT(run({"up"}), HasSubstr("cannot show that it is whole"));
       replace_file(config.directory_of(0) / "log.sqlite-accepted", "1\n");
     }

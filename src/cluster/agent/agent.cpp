@@ -14,6 +14,7 @@
 #include "cluster/agent/log_sink.hpp"
 #include "cluster/agent/proposer.hpp"
 #include "cluster/agent/survey.hpp"
+#include "cluster/agent/upgrader.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 #include "cluster/config/settings.hpp"
@@ -120,6 +121,8 @@ class Agent::Impl {
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
+    upgrader_.emplace(context_, folder_, claim_.resume, surveyor_,
+                      coordinator_ ? &coordinator_->machine() : nullptr);
     serve_verbs();
     serve_revocations(context_);
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
@@ -178,6 +181,7 @@ class Agent::Impl {
 
   void poll() {
     if (proposer_) proposer_->poll();
+    if (upgrader_) upgrader_->poll();
     auto next = host_.poll();
     if (coordinator_) next = std::min(next, coordinator_->machine().poll(now()));
     next = std::min(next, next_tick());
@@ -307,6 +311,7 @@ class Agent::Impl {
   protocol::Time ticked_at_;
   protocol::Time stirred_at_ = now();
   std::optional<Proposer> proposer_;
+  std::optional<Upgrader> upgrader_;
 
   mutable std::mutex status_mutex_;
   NodeStatus status_;  // As of the last tick.

@@ -150,6 +150,7 @@ Status CoordinatorRole::public_status() const {
   status.healthy_through = to_public(status_.healthy_through);
   for (const auto& [key, value] : status_.settings) status.settings[key] = spell_setting(key, value);
   status.settings_version = status_.sets;
+  if (const protocol::Ledger* ledger = coordinator_->ledger()) status.feature_level = ledger->feature_level();
   status.last_host = status_.last_host;
   for (const protocol::Address other : status_.silent_coordinators)
     status.silent_coordinators.push_back(name_of(other));

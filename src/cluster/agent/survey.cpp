@@ -40,25 +40,43 @@ Survey decode(const Requests::Reply& reply, MemberId from) try {
   return {.silent = {from}};
 }
 
+const protocol::Ledger& current_ledger(const Context& context) {
+  const protocol::Ledger* const ledger = context.current_ledger();
+  if (ledger == nullptr)
+    throw Error(context.member().name + " has not caught up with the log, so it does not know the hosts");
+  return *ledger;
+}
+
 }  // namespace
 
 Surveyor::Surveyor(Context& context, Domain domain, const Replica& replica)
     : context_(context), domain_(std::move(domain)), replica_(replica) {
   context.requests.serve(Service::kSurvey, std::bind_front(&Surveyor::answer, this));
   context.verbs["hosts-to-survey"] = [this](const nlohmann::json& /*request*/, const GiveResult& give) {
-    const protocol::Ledger* const ledger = context_.current_ledger();
-    if (ledger == nullptr)
-      throw Error(context_.member().name + " has not caught up with the log, so it does not know the hosts");
+    const protocol::Ledger& ledger = current_ledger(context_);
     std::map<MemberId, std::string> names;
     // A host that has left keeps its counts. A log that was put back may list a name under an older id too.
     std::map<std::string_view, MemberId> left;
-    for (const auto& [id, host] : ledger->roster().hosts()) {
+    for (const auto& [id, host] : ledger.roster().hosts()) {
       if (host.has_joined) left[host.name] = id;
     }
-    for (const protocol::Member& host : ledger->members()) left.erase(host.identity.name);
+    for (const protocol::Member& host : ledger.members()) left.erase(host.identity.name);
     for (const auto& [name, id] : left) names[id] = name;
-    for (const protocol::Member& host : ledger->members()) names[host.identity.address] = host.identity.name;
+    for (const protocol::Member& host : ledger.members()) names[host.identity.address] = host.identity.name;
     give(names);
+  };
+  context.verbs["known-hosts"] = [this](const nlohmann::json& /*request*/, const GiveResult& give) {
+    const protocol::Roster::Hosts& listed = current_ledger(context_).roster().hosts();
+    auto hosts = nlohmann::json::array();
+    for (const Member& host : context_.directory().hosts()) {
+      hosts.push_back({{"id", host.id},
+                       {"name", host.name},
+                       {"address", host.address},
+                       {"port", host.port},
+                       {"site", host.site},
+                       {"has_joined", listed.contains(host.id) && listed.at(host.id).has_joined}});
+    }
+    give(hosts);
   };
   context.verbs["survey"] = [this](const nlohmann::json& request, const GiveResult& give) {
     ask(request.at("subject"), request.at("hosts").get<std::vector<MemberId>>(), {}, give);
@@ -78,7 +96,7 @@ void Surveyor::answer(std::string_view request, Requests::Respond respond) {
       respond(std::nullopt);
     }
   };
-  if (subject == Survey::kProcessors) return work();
+  if (subject >= Survey::kProcessors) return work();
   try {
     (worker_ ? *worker_ : worker_.emplace("gt-survey", 1)).post(work);
   } catch (const std::system_error&) {
@@ -87,7 +105,9 @@ void Surveyor::answer(std::string_view request, Requests::Respond respond) {
 }
 
 std::vector<Tally> Surveyor::own_tallies(std::uint64_t subject) const {
-  if (subject != Survey::kProcessors) return replica_.tallies(static_cast<std::uint32_t>(subject));
+  if (subject < Survey::kProcessors) return replica_.tallies(static_cast<std::uint32_t>(subject));
+  if (subject == Survey::kMembers) return describe_self();
+  if (subject != Survey::kProcessors) return {};
   const auto processors = domain_.snapshot().processors;
   const auto in = [&](Mode mode) {
     return static_cast<std::uint64_t>(std::ranges::count(processors, mode, &ProcessorInfo::mode));

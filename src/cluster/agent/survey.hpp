@@ -15,15 +15,19 @@ namespace gracetree::cluster {
 
 class Surveyor {
  public:
-  Surveyor(Context& context, Domain domain, const Replica& replica);
-
- private:
   using Done = std::function<void(const Survey&)>;
 
-  void answer(std::string_view request, Requests::Respond respond);
-  [[nodiscard]] std::vector<Tally> own_tallies(std::uint64_t subject) const;
+  Surveyor(Context& context, Domain domain, const Replica& replica);
+
   /// Adds the figures of `hosts` to `start`.
   void ask(std::uint64_t subject, std::span<const MemberId> hosts, Survey start, Done done);
+
+  /// Gives this member's figures for Survey::kMembers, on the event loop.
+  std::function<std::vector<Tally>()> describe_self;
+
+ private:
+  void answer(std::string_view request, Requests::Respond respond);
+  [[nodiscard]] std::vector<Tally> own_tallies(std::uint64_t subject) const;
 
   Context& context_;
   const Domain domain_;

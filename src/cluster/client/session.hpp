@@ -78,6 +78,8 @@ class Session {
   [[nodiscard]] bool domain_admits_readers() const;
   [[nodiscard]] bool is_stopped() const { return stop_.stop_requested(); }
   [[nodiscard]] const ClientOptions& options() const { return options_; }
+  /// Their names, by id.
+  [[nodiscard]] const std::vector<std::string>& coordinators() const { return coordinators_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -114,6 +116,7 @@ class Session {
   std::string domain_;
   Owner owner_;
   bool on_coordinator_;
+  std::vector<std::string> coordinators_;
   /// Only thread_ writes it. Writers read it for each record, so it lies among what never changes.
   std::atomic<Incarnation> trusted_incarnation_{};
   /// After a send, further requests gather for a SendGap, up to this. A steady writer then wakes nobody.

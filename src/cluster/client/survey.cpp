@@ -5,9 +5,8 @@
 #include "cluster/client/session.hpp"
 
 namespace gracetree::cluster {
-namespace {
 
-/// Each round hears from, or names as silent, at least the first host of each group.
+// Each round hears from, or names as silent, at least the first host of each group.
 Survey survey(Session& session, std::uint64_t subject, const std::vector<MemberId>& hosts) {
   const auto deadline =
       std::chrono::steady_clock::now() + std::min(session.options().timeout, Client::kForever);
@@ -24,8 +23,6 @@ Survey survey(Session& session, std::uint64_t subject, const std::vector<MemberI
   all.silent.insert(all.silent.end(), unasked.begin(), unasked.end());
   return all;
 }
-
-}  // namespace
 
 void Survey::add(const Survey& other) {
   answered.insert(answered.end(), other.answered.begin(), other.answered.end());

@@ -202,6 +202,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_by
                                                 held_for, latency_buckets, times, last_host,
                                                 silent_coordinators, mean_times, log_lost, report_counts,
                                                 host_count, silent_count, behind_count, healthy_through,
-                                                settings, settings_version)
+                                                settings, settings_version, feature_level)
 
 }  // namespace gracetree::cluster

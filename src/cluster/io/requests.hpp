@@ -22,6 +22,7 @@ enum class Service : std::uint8_t {
   kFlushTime,
   kProposal,
   kDetour,
+  kFinishUpgrade,
 };
 
 class Requests {

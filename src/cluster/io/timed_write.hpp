@@ -17,14 +17,16 @@ class TimedWrite {
  public:
   /// Throws what `write` throws, or Error if the disk hangs. In that case the write may still take effect,
   /// and a later call with the same `contents` takes its result, so that retries succeed on a slow disk.
+  /// Unless it `waits`, it also throws Error while a write is merely under way.
   template <typename Write>
-  void run(const std::string& contents, Write write) {
-    if (result_.valid()) require_end_within({});
+  void run(const std::string& contents, Write write, bool waits = true) {
+    if (result_.valid()) require_end(waits);
     if (!result_.valid() || contents != contents_) {
       const SignalsBlocked blocked;
       result_ = std::async(std::move(write));  // On this thread, if the system has no other.
       contents_ = contents;
-      require_end_within(kDiskHangsAfter);
+      hangs_at_ = Clock::now() + kDiskHangsAfter;
+      require_end(waits);
     }
     std::exchange(result_, {}).get();
   }
@@ -37,12 +39,16 @@ class TimedWrite {
   }
 
  private:
-  void require_end_within(std::chrono::milliseconds limit) const {
-    if (result_.wait_for(limit) == std::future_status::timeout) throw Error("the disk does not answer");
+  using Clock = std::chrono::steady_clock;
+
+  void require_end(bool waits) const {
+    if (result_.wait_until(waits ? hangs_at_ : Clock::now()) == std::future_status::timeout)
+      throw Error("the disk does not answer");
   }
 
   std::shared_future<void> result_;
   std::string contents_;
+  Clock::time_point hangs_at_;
 };
 
 }  // namespace gracetree::cluster

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "harness/sim/campaigns.hpp"
+#include "harness/sim/upgrade.hpp"
 
 namespace gracetree::sim {
 namespace {
@@ -35,6 +36,13 @@ TEST(ProtocolChaosRun, RepeatsExactlyFromItsSeed) {
   };
   EXPECT_EQ(final_point(7), final_point(7));
   EXPECT_NE(final_point(7), final_point(8));
+}
+
+TEST(ProtocolUpgrade, TheLevelRisesOnlyOnceEveryMemberIsUpgraded) {
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    World world(upgrade_setup(seed, 6));
+    ASSERT_NO_THROW(run_upgrade(world, 20s)) << "gracetree-sim upgrade --trace --hosts 6 --seed " << seed;
+  }
 }
 
 class ProtocolDrill : public testing::TestWithParam<int> {};

@@ -1,4 +1,5 @@
 // How the root logs the feature level, and what a release that lacks it would find.
+#include "cluster/protocol/coordinator/feature_gate.hpp"
 #include "cluster/protocol/root_rig.hpp"
 
 namespace gracetree::protocol {
@@ -78,6 +79,16 @@ TEST_F(ProtocolFeatureLevel, IsNotRaisedAfterAHostHasRestartedSinceItsAnswer) {
   request(Join{restarted, ledger.point().position, ""});
   propose(late);
   expect_only_earlier_formats();
+}
+
+TEST_F(ProtocolFeatureLevel, IsProposedOnlyIfEveryCoordinatorAndLoggedSessionHasAnswered) {
+  start_as_earlier_release();
+  const auto proposes = [&](const RollCall& roll) { return raise_after(roll, ledger, 1).has_value(); };
+  EXPECT_TRUE(proposes({{0, {}}, {1, {{1}, {1}}}}));
+  EXPECT_FALSE(proposes({{0, {}}}));
+  EXPECT_FALSE(proposes({{1, {{1}, {1}}}}));
+  EXPECT_FALSE(proposes({{0, {}}, {1, {{2}, {1}}}})) << "another incarnation of that host";
+  EXPECT_FALSE(proposes({{0, {}}, {1, {{1}, {2}}}})) << "an agent that has yet to join";
 }
 
 TEST_F(ProtocolFeatureLevel, IsNotRaisedInTheBatchOfAJoin) {

@@ -58,6 +58,11 @@ set(drills drills --hosts 14 --fanout 2 --batch-interval-us 20000 --seeds 5)
 plant_bug(skips_silent_host coordinator/root.cpp
   "complete_through(ledger, std::move(claims), complete_)" "std::max(complete_, children.claim().passed)"
   "freed early" ${chaos})
+plant_bug(raises_past_a_host_that_went_back coordinator/feature_gate.cpp
+  "answer->second != std::pair(member.identity.incarnation, member.identity.session)" "false"
+  "the feature level rose past a host" upgrade --hosts 6 --seeds 300)
+plant_bug(raises_in_the_batch_of_a_join coordinator/feature_gate.cpp "awaits_answers || " ""
+  "the feature level rose past a host" upgrade --hosts 6 --seeds 1000)
 plant_bug(claims_before_grace_period host/host.cpp "std::max(feed_.passed()," "std::max(feed_.applied().position,"
   "freed early" ${chaos})
 plant_bug(takes_itself_for_the_only_member host/host.cpp "if (is_only_member()) note_complete" "note_complete"

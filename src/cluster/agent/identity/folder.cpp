@@ -19,6 +19,8 @@ namespace {
 /// and the log's third format, 5 the lone log's segments, the leave's term and the log's lineage, and 6
 /// records in pieces and etcd's ancestry. An earlier release refuses a later version.
 constexpr int kVersion = 6;
+/// The same file, on a coordinator of a cluster that has reached feature level 0.8.
+constexpr int kNewestVersion = 7;
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kLockFile = "lock";
 
@@ -38,8 +40,8 @@ bool skip(std::istream& in, std::string_view expected) {
 
 std::string text_of(const FolderIdentity& identity) {
   std::ostringstream out;
-  out << fmt::format("gracetree folder {}\ncluster {:016x}\nmember {}\ntoken {:016x}\n", kVersion,
-                     identity.cluster, identity.member, identity.token);
+  out << fmt::format("gracetree folder {}\ncluster {:016x}\nmember {}\ntoken {:016x}\n",
+                     std::max(identity.version, kVersion), identity.cluster, identity.member, identity.token);
   out << "domain " << std::quoted(identity.domain) << '\n';
   out << "left " << identity.left << '\n';
   out << "term " << std::hex << identity.leave_term.id << ' ' << std::quoted(identity.leave_term.boot)
@@ -64,7 +66,8 @@ std::optional<FolderIdentity> FolderIdentity::read(const fs::path& folder) {
   FolderIdentity identity;
   int& version = identity.version;
   bool sound = skip(in, "gracetree") && skip(in, "folder") && in >> version;
-  if (sound && version > kVersion) throw Error(fmt::format("{} is of a later release", folder.string()));
+  if (sound && version > kNewestVersion)
+    throw Error(fmt::format("{} is of a later release", folder.string()));
   sound = sound && skip(in, "cluster") && in >> std::hex >> identity.cluster && skip(in, "member") &&
           in >> identity.member && skip(in, "token") && in >> identity.token && identity.token != 0;
   if (sound && version >= 3) {
@@ -94,6 +97,10 @@ std::optional<FolderIdentity> FolderIdentity::read_own(const fs::path& folder, s
         folder.string(), identity->member, identity->cluster, name, cluster));
   }
   return identity;
+}
+
+FeatureLevel FolderIdentity::feature_level() const {
+  return version == kNewestVersion ? FeatureLevel::k0_8 : FeatureLevel::k0_7;
 }
 
 void FolderIdentity::check_application(std::string_view name, const fs::path& folder) const {
@@ -140,14 +147,14 @@ Folder::Folder(const Config& config, MemberIndex member, std::string_view applic
 }
 
 void Folder::save(FolderIdentity identity, Wait wait) {
-  identity.version = kVersion;
+  identity.version = std::max(identity.version, kVersion);
   if (identity != identity_) write(std::move(identity), wait);
 }
 
 void Folder::write(FolderIdentity identity, Wait wait) {
   const auto replace = [file = path_ / kIdentityFile, text = text_of(identity)] { replace_file(file, text); };
-  if (wait == Wait::kUnlessDiskHangs) {
-    timed_write_.run(text_of(identity), replace);
+  if (wait != Wait::kUntilWritten) {
+    timed_write_.run(text_of(identity), replace, wait == Wait::kUnlessDiskHangs);
   } else {
     timed_write_.finish();
     replace();
@@ -186,6 +193,12 @@ void Folder::set_left(bool left) {
     may_say_left_ = may_say_left_ || timed_write_.has_left_one_behind();
     throw;
   }
+}
+
+void Folder::note_newest_feature_level() {
+  auto identity = identity_;
+  identity.version = kNewestVersion;
+  save(std::move(identity), Wait::kNever);
 }
 
 void Folder::set_leave_term(const LeaveTerm& term) {

@@ -5,6 +5,7 @@
 #include "cluster/io/files.hpp"
 #include "cluster/io/timed_write.hpp"
 #include "gracetree/cluster_config.hpp"
+#include "gracetree/feature_level.hpp"
 
 namespace gracetree::cluster {
 
@@ -38,6 +39,9 @@ struct FolderIdentity {
   /// Of the file that this was read from.
   int version = 0;
 
+  /// The level whose formats the folder may hold. A release that lacks that level refuses the folder.
+  [[nodiscard]] FeatureLevel feature_level() const;
+
   /// Empty if the folder has no identity file. Throws Error if the file cannot be read or understood.
   static std::optional<FolderIdentity> read(const fs::path& folder);
   /// As read(), of a member's folder. Also throws Error, naming the owner, if the folder is another's.
@@ -64,6 +68,8 @@ class Folder {
   void set_domain(std::string_view domain);
   void set_application(std::string_view application, std::uint64_t lineage);
   void set_left(bool left);
+  /// Does not wait for the disk. It throws Error until a later call finds the write done.
+  void note_newest_feature_level();
   /// If this cannot be written now, it is written with the leave itself.
   void set_leave_term(const LeaveTerm& term);
 
@@ -87,7 +93,7 @@ class Folder {
   };
 
   /// A host that is leaving still holds frees, so its agent must not hang with the disk.
-  enum class Wait : std::uint8_t { kUntilWritten, kUnlessDiskHangs };
+  enum class Wait : std::uint8_t { kUntilWritten, kUnlessDiskHangs, kNever };
 
   void save(FolderIdentity identity, Wait wait = Wait::kUntilWritten);
   void write(FolderIdentity identity, Wait wait);

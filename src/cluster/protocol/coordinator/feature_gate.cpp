@@ -2,6 +2,20 @@
 
 namespace gracetree::protocol {
 
+std::optional<Raise> raise_after(const RollCall& roll, const Ledger& ledger, std::size_t coordinators) {
+  for (Address coordinator = 0; coordinator < coordinators; ++coordinator) {
+    if (!roll.contains(coordinator)) return std::nullopt;
+  }
+  for (const Member& member : ledger.members()) {
+    const auto answer = roll.find(member.identity.address);
+    if (answer == roll.end() ||
+        answer->second != std::pair(member.identity.incarnation, member.identity.session))
+      return std::nullopt;
+  }
+  const Raise raise{kNewestFeatureLevel, ledger.members_changed_at()};
+  return ledger.accepts(raise) ? std::optional(raise) : std::nullopt;
+}
+
 void set_feature_level(BatchBody& batch, const Ledger& ledger, const Config& config) {
   std::vector<Control>& controls = batch.controls;
   if (ledger.point().batches == 0) controls.insert(controls.begin(), Raise{config.first_feature_level});
@@ -14,7 +28,7 @@ void set_feature_level(BatchBody& batch, const Ledger& ledger, const Config& con
     return is_raise(each) && (awaits_answers || !ledger.accepts(each));
   });
   // In front, nothing else in the batch can change what the ledger makes of it.
-  std::ranges::stable_partition(controls, is_raise);
+  std::stable_partition(controls.begin(), controls.end(), is_raise);
 
   const Raise* raise = controls.empty() ? nullptr : std::get_if<Raise>(&controls.front());
   batch.feature_level = raise != nullptr ? raise->level : ledger.feature_level();

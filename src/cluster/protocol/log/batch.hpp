@@ -226,7 +226,7 @@ struct Standing {
 /// Raises the cluster's feature level, from the start of its batch. See feature_gate.hpp.
 struct Raise {
   FeatureLevel level{};
-  /// Ledger::members_changed_at() when the members were asked whether they know that level.
+  /// Ledger::members_changed_at() when the root had found that every member knows that level.
   Position members_at;
 
   static void fields(auto& self, auto& visit) { visit(self.level, self.members_at); }
