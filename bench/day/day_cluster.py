@@ -13,6 +13,8 @@ from typing import Any
 
 RECORDS = Path("/dev/shm/day")
 PATIENCE_S = 120
+MOST_PACKETS = 1 << 22
+BURST_RULES = 25_000
 
 
 class Failure(Exception):
@@ -38,6 +40,10 @@ def index_of(host: str) -> int:
     return int(host.removeprefix("host"))
 
 
+def depth(parents: dict[str, str | None], host: str | None) -> int:
+    return 0 if host is None else 1 + depth(parents, parents[host])
+
+
 class Cluster:
     _started: list[subprocess.Popen[str]] = []
 
@@ -59,6 +65,9 @@ class Cluster:
         self.agents: dict[str, subprocess.Popen[str]] = {}
         self.readers: dict[str, subprocess.Popen[str]] = {}
         self.writers: dict[str, subprocess.Popen[str]] = {}
+        self.crowd: dict[str, subprocess.Popen[str]] = {}
+        self.afterwards: list[Callable[[], None]] = []  # Work that would disturb the day.
+        self.flushes: list[tuple[int, int]] = []
         self.faults: list[tuple[str, int, int]] = []
 
     def set_up(self) -> None:
@@ -73,6 +82,18 @@ class Cluster:
         for host in self.hosts:
             self.readers[host] = self._start_client("read", host, "trace", pause)
         self._await_clients(self.readers)
+        if self.options.busy_readers:
+            self.crowd["host0"] = self._start_client("crowd", "host0", "trace", self.options.busy_readers, self.options.service_cores)
+            self._await_clients(self.crowd)
+
+    def busy_reads(self) -> tuple[int, int]:
+        """The busy readers' answers so far, and how many were wrong."""
+        crowd = self.crowd.get("host0")
+        if crowd is None or crowd.stdin is None or crowd.stdout is None:
+            return 0, 0
+        print(file=crowd.stdin, flush=True)
+        reads, wrong = map(int, crowd.stdout.readline().split())
+        return reads, wrong
 
     def start_writers(self) -> None:
         """They are on leaves, under as many different relays as there are."""
@@ -99,7 +120,9 @@ class Cluster:
         wrong += [f"{host} gave {said[1]} wrong answers" for host, said in totals.items() if said[1] != "0"]
         wrong += ["the hosts' tables differ"] if len({said[2] for said in totals.values()}) > 1 else []
         wrong += [f"the agent of {name} died" for name, agent in self.agents.items() if agent.poll() is not None]
-        return sum(int(said[0]) for said in totals.values()), wrong
+        reads, misread = self.busy_reads()
+        wrong += [f"the busy readers gave {misread} wrong answers"] if misread else []
+        return reads + sum(int(said[0]) for said in totals.values()), wrong
 
     def start(self, name: str) -> None:
         self.agents[name] = self._spawn(name, "nsenter", f"--net=/run/netns/{name}", "gracetree", "agent", "--name", name)
@@ -200,7 +223,8 @@ class Cluster:
     def _write_file(self) -> None:
         run("gracetree", "init", ".", "--coordinators", ",".join(self.addresses[name] for name in self.coordinators),
             "--hosts", ",".join(self.addresses[name] for name in self.hosts), "--state", Path("state").absolute(),
-            "--heap", self.options.heap, "--max-processors", 16, "--reclaim", self.options.reclaim)
+            "--heap", self.options.heap, "--max-processors", 16 + 2 * self.options.busy_readers,
+            "--reclaim", self.options.reclaim)
         file = Path("cluster.toml")
         file.write_text("".join(setting + "\n" for setting in self.options.set) + file.read_text())
         if self.options.hosts_in_memory:
@@ -209,18 +233,19 @@ class Cluster:
                 run("mount", "-t", "tmpfs", "-o", "mode=700", "state", f"state/{host}")
 
     def _load_tables(self) -> None:
-        generate = ["gracetree", "rules", "generate", "--seed", self.options.seed, "--count"]
-        Path("rules").write_text(run(*generate, self.options.rules, "--actions"))
-        Path("trace").write_text(run(*generate, self.options.rules, "--trace"))
-        Path("bulk").write_text(run(*generate, max(self.options.load, self.options.rules), "--actions"))
-        waiting = ["--wait", "--timeout", PATIENCE_S, "--host", self.observer()]
-        for table in "bulk", *(f"table{each}" for each in range(self.options.tables)):
+        options = self.options
+        generate = f"gracetree rules generate --seed {options.seed} --count"
+        run("sh", "-ec", f"{generate} {options.rules} --actions >rules; {generate} {options.load} --actions >bulk; "
+                         f"{generate} {options.rules} --trace | head -n {MOST_PACKETS} >trace; head -n {BURST_RULES} bulk >few")
+        waiting = ["--wait", "--timeout", 5 * PATIENCE_S, "--host", self.observer()]
+        for table, file in ("bulk", "few"), *((f"table{each}", "rules") for each in range(options.tables)):
             run("gracetree", "tables", "create", table, *waiting)
-            run("gracetree", "rules", "load", "rules", "--table", table, "--rule-bytes", self.options.rule_bytes, *waiting)
+            run("gracetree", "rules", "load", file, "--table", table, "--rule-bytes", options.rule_bytes, *waiting)
 
     def _spawn(self, log: str, *words: object) -> subprocess.Popen[str]:
         with open(log + ".log", "a") as errors:
-            self._started.append(subprocess.Popen([str(word) for word in words], stdout=subprocess.PIPE, stderr=errors, text=True))
+            self._started.append(subprocess.Popen([str(word) for word in words], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                                  stderr=errors, text=True))
         return self._started[-1]
 
     def _start_client(self, command: str, host: str, *words: object) -> subprocess.Popen[str]:

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from day_cluster import PATIENCE_S, Cluster, Failure, index_of, run
+from day_cluster import BURST_RULES, PATIENCE_S, Cluster, Failure, depth, index_of, run
+from day_profile import profile
 
 MOST_RESTARTS = 6
 
@@ -87,11 +88,8 @@ def restart_hosts(cluster: Cluster) -> str:
     """In a large cluster, only some of each level."""
     parents = cluster.parents()
 
-    def depth(host: str | None) -> int:
-        return 0 if host is None else 1 + depth(parents[host])
-
     def place_in_level(host: str) -> int:
-        return [each for each in cluster.hosts if depth(each) == depth(host)].index(host)
+        return [each for each in cluster.hosts if depth(parents, each) == depth(parents, host)].index(host)
 
     for host in sorted(cluster.hosts, key=place_in_level)[:MOST_RESTARTS]:
         with cluster.faulty(host):
@@ -158,7 +156,8 @@ def slow_root_disk(cluster: Cluster) -> str:
 
 def burst(cluster: Cluster) -> str:
     began = time.monotonic()
-    applied = run(*cluster.client, "burst", *cluster.shape, index_of(cluster.observer()), cluster.options.burst)
+    applied = run(*cluster.client, "burst", *cluster.shape, index_of(cluster.observer()), cluster.options.burst,
+                  min(BURST_RULES, cluster.options.load))
     return f"{applied.strip()} in {time.monotonic() - began:.2f} s"
 
 
@@ -182,4 +181,5 @@ EVENTS: dict[str, Callable[[Cluster], str]] = {
     "slow-root-disk": slow_root_disk,
     "burst": burst,
     "load": load,
+    "profile": profile,
 }

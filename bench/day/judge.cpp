@@ -1,9 +1,9 @@
 // judge HOSTS: joins the writers' and the readers' records, and prints a line of JSON for each period.
 //
-// Standard input has lines `writer HOST`, `fault HOST FROM TO` and `period NAME FROM TO`. A change belongs to
-// each period in which it was due. A host is excused from a change that was due before its fault was mended,
-// and that it lacked when the fault began. Every other host is healthy. A change counts only if its writer's
-// host is.
+// Standard input has lines `writer HOST`, `fault HOST FROM TO`, `period NAME FROM TO`, and `flush - FROM TO`
+// in order. A change belongs to each period in which it was due. A host is excused from a change that was due
+// before its fault was mended, and that it lacked when the fault began. Every other host is healthy. A change
+// counts only if its writer's host is.
 #include <algorithm>
 #include <iostream>
 #include <limits>
@@ -16,6 +16,15 @@ namespace gracetree::day {
 namespace {
 
 constexpr Time kNever = std::numeric_limits<Time>::max();
+
+float milliseconds(Time time) { return static_cast<float>(time) / 1e6F; }
+
+// It reorders the times.
+float quantile(std::vector<float>& times, double share) {
+  const auto nth = times.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(times.size() - 1));
+  std::ranges::nth_element(times, nth);
+  return *nth;
+}
 
 struct Span {
   Time from = 0, to = 0;
@@ -73,6 +82,10 @@ class Judge {
   }
 
   void add_fault(unsigned host, Span span) { hosts_.at(host).faults.push_back(span); }
+  void add_flush(Span span) {
+    if (flushes_.empty() || flushes_.back().to < span.from) flushes_.push_back(span);
+    flushes_.back().to = std::max(flushes_.back().to, span.to);
+  }
   void add_period(std::string name, Span span) {
     periods_.emplace_back(std::move(name), Period{span, {}, {}, {}});
   }
@@ -98,14 +111,12 @@ class Judge {
     for (auto& [name, period] : periods_) {
       std::cout << R"({"name": ")" << name << '"';
       for (const auto& [what, count] : period.counts) std::cout << R"(, ")" << what << R"(": )" << count;
+      print_means(period, "mean_of_most_", 0, 0.9);
+      print_means(period, "mean_of_slowest_", 0.99, 1);
       for (auto& [what, times] : period.times) {
         std::cout << R"(, ")" << what << R"(": [)";
-        for (const double share : {0.5, 0.99, 0.999, 1.0}) {
-          const auto nth =
-              times.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(times.size() - 1));
-          std::ranges::nth_element(times, nth);
-          std::cout << *nth << (share < 1 ? ", " : "]");
-        }
+        for (const double share : {0.5, 0.99, 0.999, 1.0})
+          std::cout << quantile(times, share) << (share < 1 ? ", " : "]");
       }
       std::cout << R"(, "last_hosts": [)";
       for (std::size_t host = 0; host < hosts_.size(); ++host)
@@ -151,10 +162,39 @@ class Judge {
     return false;
   }
 
-  static void count(Period& period, const Change& change, const Spread& spread, bool named) {
+  // How long a coordinator's flush was under way between these times.
+  Time flushing(Time from, Time to) const {
+    Time total = 0;
+    for (auto flush = std::ranges::lower_bound(flushes_, from, {}, &Span::to);
+         flush != flushes_.end() && flush->from < to; ++flush)
+      total += std::min(flush->to, to) - std::max(flush->from, from);
+    return total;
+  }
+
+  // Each step's mean time, for the changes whose time until in force lies between two shares of all.
+  static void print_means(const Period& period, const char* name, double from, double to) {
+    const auto whole = period.times.find("in_force");
+    if (whole == period.times.end()) return;
+    std::vector<float> sorted = whole->second;
+    const float least = quantile(sorted, from);
+    const float most = quantile(sorted, to);
+    for (const auto& [step, times] : period.times) {
+      double sum = 0;
+      double count = 0;
+      for (std::size_t change = 0; change < times.size(); ++change) {
+        if (whole->second[change] < least || whole->second[change] > most) continue;
+        sum += times[change];
+        ++count;
+      }
+      std::cout << R"(, ")" << name << step << R"(": )" << sum / count;
+    }
+  }
+
+  void count(Period& period, const Change& change, const Spread& spread, bool named) const {
     ++period.counts["changes"];
     if (!change.applied) return void(++period.counts["refused"]);
-    if (spread.last == kNever || change.healthy == 0) return void(++period.counts["unfinished"]);
+    if (spread.last == kNever || change.healthy == 0 || change.in_force == 0)
+      return void(++period.counts["unfinished"]);
     if (spread.one_lacked_it) ++period.counts["lacked"];
     if (named) ++period.counts["named"];
     if (named || spread.one_lacked_it) ++period.counts["left_out"];
@@ -163,14 +203,15 @@ class Judge {
                                                   {"first", spread.first},     {"half", spread.half},
                                                   {"most", spread.most},       {"readers", spread.last},
                                                   {"healthy", change.healthy}, {"in_force", change.in_force}};
-    for (const auto& [step, time] : steps) {
-      if (time != 0) period.times[step].push_back(static_cast<float>(time - change.due) / 1e6F);
-    }
+    for (const auto& [step, time] : steps) period.times[step].push_back(milliseconds(time - change.due));
+    period.times["flushing"].push_back(
+        milliseconds(flushing(change.sent, std::min(spread.first, change.verdict))));
   }
 
   const Shape& shape_;
   std::vector<Host> hosts_;
   std::vector<std::pair<std::string, Period>> periods_;
+  std::vector<Span> flushes_;  // in order, and apart
   std::vector<Time> arrivals_;
 };
 
@@ -184,6 +225,7 @@ int run_judge(const Shape& shape, std::span<const std::string> words) {
     if (kind != "writer") std::cin >> span.from >> span.to;
     if (kind == "writer") writers.push_back(static_cast<unsigned>(std::stoul(subject)));
     if (kind == "fault") judge.add_fault(static_cast<unsigned>(std::stoul(subject)), span);
+    if (kind == "flush") judge.add_flush(span);
     if (kind == "period") judge.add_period(subject, span);
   }
   for (const unsigned host : writers) judge.judge_writer(host);

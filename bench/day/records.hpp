@@ -96,6 +96,7 @@ struct Shape {
 
 // Each takes the words after the shape, and returns the exit status.
 int run_reader(const Shape& shape, std::span<const std::string> words);
+int run_crowd(const Shape& shape, std::span<const std::string> words);
 int run_writer(const Shape& shape, std::span<const std::string> words);
 int run_burst(const Shape& shape, std::span<const std::string> words);
 int run_judge(const Shape& shape, std::span<const std::string> words);

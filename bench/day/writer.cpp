@@ -1,6 +1,6 @@
 // write HOST RATE INDEX WRITERS SEED: replaces rules until SIGTERM, and records each change's times.
-// burst HOST COUNT: submits that many replacements to the table `bulk` at once, and prints how many were
-// applied.
+// burst HOST COUNT RULES: submits that many replacements to the table `bulk` at once, and prints how many
+// were applied.
 //
 // Arrivals are Poisson, and do not wait for earlier changes. Tables and rules are drawn by Zipf's law. Each
 // rule has one writer, so that its versions rise.
@@ -138,14 +138,15 @@ int run_writer(const Shape& shape, std::span<const std::string> words) {
   return writer.finish() ? 0 : 1;
 }
 
-int run_burst(const Shape& shape, std::span<const std::string> words) {
-  if (words.size() != 2) throw std::invalid_argument("burst needs HOST COUNT");
+int run_burst(const Shape& /*shape*/, std::span<const std::string> words) {
+  if (words.size() != 3) throw std::invalid_argument("burst needs HOST COUNT RULES");
+  const auto rules = static_cast<std::uint32_t>(std::stoul(words[2]));
   const auto count = static_cast<std::uint32_t>(std::stoul(words[1]));
   std::atomic<std::uint32_t> applied = 0;
   std::latch verdicts(count);
   const auto client = connect(static_cast<unsigned>(std::stoul(words[0])), "bulk");
   for (std::uint32_t sent = 0; sent < count; ++sent) {
-    const RuleEdit edit = edit_of(sent % shape.rules + 1, sent + 2);
+    const RuleEdit edit = edit_of(sent % rules + 1, sent + 2);
     client->submit({&edit, 1}, [&](const ChangeReceipt& receipt) {
       if (receipt) ++applied;
       verdicts.count_down();
