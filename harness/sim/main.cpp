@@ -19,6 +19,7 @@ struct Options {
   unsigned seconds = 20;
   std::uint64_t clients = 1'000'000;
   std::uint32_t newcomers = 99;
+  bool root_apart = false;
   std::vector<double> rates{50'000};
   Tenants tenants{.usual_share = 0.04, .usual_slice = 40ms, .victim_every = 5s};
   std::vector<std::string> drills;  ///< Empty for all.
@@ -83,7 +84,7 @@ int run(const Options& options) {
         std::cout << black_out(world) << '\n';
         world.drain(30s);
       } else {
-        std::cout << measure(world, std::chrono::seconds(options.seconds)) << '\n';
+        std::cout << measure(world, std::chrono::seconds(options.seconds), options.root_apart) << '\n';
       }
     } catch (const Violation& violation) {
       world.trace_state();
@@ -185,6 +186,17 @@ int main(int argc, char** argv) {
   add_duration(tuning, "--submit-interval-us", setup.config.submit_interval, "");
   add_duration(tuning, "--writer-period-us", setup.writer_period, "");
   add_duration(tuning, "--latency-us", setup.weather.latency, "One way");
+  add_duration(tuning, "--farthest-site-us", setup.weather.farthest_site,
+               "Spread the sites over a map this wide, one way");
+  tuning
+      .add_option_function<std::vector<std::uint32_t>>(
+          "--coordinators-apart-us",
+          [&setup](const auto& counts) {
+            setup.weather.coordinators_apart = std::vector<Duration>(counts.begin(), counts.end());
+          },
+          "How far the later ones are from the first, one way")
+      ->delimiter(',');
+  tuning.add_flag("--root-apart", options.root_apart, "For measure: move the store's leader off the root");
   add_duration(tuning, "--jitter-us", setup.weather.jitter, "");
   add_duration(tuning, "--commit-us", setup.commit_time, "");
   add_duration(tuning, "--grace-period-us", setup.grace_period, "The longest local one");

@@ -3,8 +3,30 @@
 #include <ostream>
 
 #include "harness/sim/machine.hpp"
+#include "harness/sim/store.hpp"
 
 namespace gracetree::sim {
+namespace {
+
+/// For each writer, in order.
+std::vector<Duration> least_times(World& world) {
+  expect(world.root() != nullptr, "stuck: there is no root");
+  const Address root = world.root()->address();
+  const auto round_trip = [&](Address to) {
+    return 2 * (world.distance(root, to) + world.setup.weather.latency);
+  };
+  Duration wave{};
+  for (std::uint32_t host = 0; host < world.setup.hosts; ++host)
+    wave = std::max(wave, round_trip(world.host(host).address()));
+  std::vector<Duration> times(world.setup.writers,
+                              world.store_trip(root, root) + 2 * world.setup.weather.latency + wave);
+  for (std::uint32_t writer = 0; writer < world.setup.writers; ++writer)
+    times[writer] += round_trip(world.host(writer).address());
+  std::ranges::sort(times);
+  return times;
+}
+
+}  // namespace
 
 Setup modelled_fleet(std::uint32_t hosts) {
   return {.hosts = hosts,
@@ -21,10 +43,11 @@ Setup modelled_fleet(std::uint32_t hosts) {
           .kilobyte_cost = 20us};
 }
 
-Measurement measure(World& world, Duration span) {
+Measurement measure(World& world, Duration span, bool root_apart) {
   Measurement result;
   world.start();
   result.joined = world.now().time_since_epoch();
+  if (root_apart && world.store().leader() == world.root()->address()) world.store().move_leader();
   world.run_for(span);
   world.retire_to_free.clear();
   for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
@@ -38,6 +61,9 @@ Measurement measure(World& world, Duration span) {
   std::sort(samples.begin(), samples.end());
   result.p50 = samples[samples.size() / 2];
   result.p99 = samples[samples.size() * 99 / 100];
+  const std::vector<Duration> least = least_times(world);
+  result.least_p50 = least[least.size() / 2];
+  result.least_p99 = least[least.size() * 99 / 100];
   result.freed_per_second = static_cast<double>(samples.size()) / seconds;
   result.batches_per_second = batches / seconds;
   for (Address address = 0; address < world.size(); ++address) {
@@ -90,8 +116,9 @@ std::ostream& operator<<(std::ostream& out, const Blackout& blackout) {
 std::ostream& operator<<(std::ostream& out, const Measurement& measurement) {
   return out << "joined_ms " << milliseconds(measurement.joined) << " p50_ms "
              << milliseconds(measurement.p50) << " p99_ms " << milliseconds(measurement.p99)
-             << " freed_per_s " << measurement.freed_per_second << " batches_per_s "
-             << measurement.batches_per_second << " busiest_frames_per_batch "
+             << " least_p50_ms " << milliseconds(measurement.least_p50) << " least_p99_ms "
+             << milliseconds(measurement.least_p99) << " freed_per_s " << measurement.freed_per_second
+             << " batches_per_s " << measurement.batches_per_second << " busiest_frames_per_batch "
              << measurement.busiest_frames_per_batch << " alerts " << measurement.alerts;
 }
 

@@ -11,6 +11,10 @@ struct Measurement {
   Duration joined{};
   Duration p50{};
   Duration p99{};
+  /// What the distances alone allow, for the middle writer and the farthest: its round trip to the root, the
+  /// root's to a majority, and the root's to the farthest host.
+  Duration least_p50{};
+  Duration least_p99{};
   double freed_per_second = 0;
   double batches_per_second = 0;
   double busiest_frames_per_batch = 0;
@@ -22,7 +26,8 @@ struct Measurement {
 Setup modelled_fleet(std::uint32_t hosts);
 
 /// Starts the cluster, lets it settle, measures for `span`, and then checks that it drains.
-Measurement measure(World& world, Duration span);
+/// With `root_apart`, the store's leader is moved off the root before it settles.
+Measurement measure(World& world, Duration span, bool root_apart = false);
 
 struct Blackout {
   Duration freeing{};           ///< From the new root's start until every host is a member and frees.

@@ -69,7 +69,8 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
     if (chance.chance(flakiness)) reply = {.id = request.id, .error = "timed out"};
     if (chance.chance(available ? flakiness : 0.5)) return;
     const Duration back = chance.chance(flakiness) ? chance.between(0s, 3s) : usual / 4;
-    chance.after(back, [answer, reply = std::move(reply)] { answer(reply); });
+    chance.after(back + world_.store_trip(from, leader_),
+                 [answer, reply = std::move(reply)] { answer(reply); });
   });
 }
 

@@ -14,7 +14,11 @@ constexpr Duration kIdleLinkLife = 10s;
 }  // namespace
 
 World::World(const Setup& chosen)
-    : setup(chosen), events(chosen.seed), oracle(chosen.config), store_(std::make_unique<Store>(*this)) {
+    : setup(chosen),
+      events(chosen.seed),
+      oracle(chosen.config),
+      geography_(chosen.sites, chosen.weather.farthest_site, chosen.weather.coordinators_apart),
+      store_(std::make_unique<Store>(*this)) {
   const Address count = setup.config.coordinators + setup.hosts;
   if (setup.hosts >= SharedLedgers::kFewestHosts) ledgers.emplace();
   for (Address host = setup.config.coordinators; host < count; ++host) setup.config.hosts.push_back(host);
@@ -97,6 +101,26 @@ bool World::passes(Address from, Address to, bool for_store) const {
   return cut_ == (cut_off_[from] ? Cut::kInbound : Cut::kOutbound);
 }
 
+Duration World::distance(Address from, Address to) const {
+  const auto place = [this](Address address) {
+    return address < setup.config.coordinators ? geography_.of_coordinator(address)
+                                               : geography_.of_site(site_of(address));
+  };
+  const bool crosses_sites = setup.weather.farthest_site == 0us && site_of(from) != site_of(to);
+  return crosses_sites ? setup.weather.between_sites : Geography::between(place(from), place(to));
+}
+
+Duration World::store_trip(Address from, Address leader) const {
+  std::vector<Duration> voters;
+  for (Address voter = 0; voter < setup.config.coordinators; ++voter) {
+    if (voter == leader || (machines_[voter]->running() && passes(leader, voter, true)))
+      voters.push_back(distance(leader, voter));
+  }
+  std::ranges::sort(voters);
+  return 2 * (distance(from, leader) +
+              voters[std::min<std::size_t>(setup.config.coordinators / 2, voters.size() - 1)]);
+}
+
 Time World::connect(Address from, Address to, Time departure, Duration one_way) {
   const auto [link, is_new] = connected_at_.try_emplace(std::minmax(from, to));
   const auto back = last_arrival_[to].find(from);
@@ -114,9 +138,9 @@ void World::transmit(Address from, Address to, Frame frame, Time departure) {
     events.after(2 * weather.latency, [this, from, to] { machine(from).unreachable(to); });
     return;
   }
-  const Duration distance = site_of(from) != site_of(to) ? weather.between_sites : 0us;
-  if (weather.handshakes && from != to) departure = connect(from, to, departure, distance + weather.latency);
-  departure += distance;
+  const Duration way = distance(from, to);
+  if (weather.handshakes && from != to) departure = connect(from, to, departure, way + weather.latency);
+  departure += way;
   Time& last = last_arrival_[from][to];
   Time arrival = std::max(last, departure + weather.latency + events.between(0us, weather.jitter));
   if (const std::uint64_t rate = machine(to).link_bytes_per_second)

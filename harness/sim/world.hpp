@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
+#include "harness/sim/geography.hpp"
 #include "harness/sim/oracle.hpp"
 #include "harness/sim/shared_ledgers.hpp"
 
@@ -19,6 +20,10 @@ struct Weather {
   double reordering = 0;  ///< Such a frame is held for up to `hold`, and others pass it.
   Duration hold = 30ms;
   Duration between_sites = 10ms;  ///< One way, on top of `latency`.
+  /// If set, sites lie at unequal distances of up to this, one way, in place of `between_sites`. See
+  /// Geography.
+  Duration farthest_site = 0us;
+  std::vector<Duration> coordinators_apart;  ///< How far the later ones are from the first, one way.
   /// A link that is new, reset or long unused first takes two round trips, for TCP and TLS.
   bool handshakes = false;
 };
@@ -85,6 +90,11 @@ class World {
     const Address first = setup.config.coordinators;
     return setup.sites == 0 || address < first ? 0 : (address - first) % setup.sites;
   }
+  /// One way, on top of the weather's latency and jitter.
+  [[nodiscard]] Duration distance(Address from, Address to) const;
+  /// What distance adds to a request of the store: the way to its leader and back, and the leader's to a
+  /// majority.
+  [[nodiscard]] Duration store_trip(Address from, Address leader) const;
   Store& store() { return *store_; }
   /// The running root with the highest epoch, if any.
   Machine* root();
@@ -132,6 +142,7 @@ class World {
   /// When a frame that is sent at `departure` has a connection to go by.
   Time connect(Address from, Address to, Time departure, Duration one_way);
 
+  Geography geography_;
   std::unique_ptr<Store> store_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<bool> cut_off_;

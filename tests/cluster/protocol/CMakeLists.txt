@@ -11,5 +11,6 @@ gracetree_add_test(protocol_test SOURCES campaign_test.cpp catch_up_test.cpp cod
                                          detour_test.cpp starvation_test.cpp
                    LIBRARIES protocol_sim protocol_fuzz_targets LABELS no-tsan)
 gracetree_add_test(protocol_scale_test SOURCES overload_test.cpp scale_test.cpp LIBRARIES protocol_sim LABELS release-only)
+gracetree_add_test(protocol_distance_test SOURCES distance_test.cpp LIBRARIES protocol_sim LABELS no-tsan)
 
 include(planted_bugs.cmake)
