@@ -62,6 +62,12 @@ def whole_lines(source: Iterable[T]) -> list[T]:
     return lines
 
 
+def with_condition(edit: str, revision: int) -> str:
+    """The condition is in the text, so that a server which does not know it refuses the edit."""
+    end = comment.end() - 1 if (comment := COMMENTED.match(edit)) else len(edit)
+    return f"{edit[:end].rstrip()} if-unchanged-since {revision:d} {edit[end:]}"
+
+
 def in_batches(changes: Iterable[Any]) -> list[Any]:
     batches: list[Any] = []
     size = BATCH_BYTES
@@ -102,8 +108,14 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def change(self, *edits: str, if_revision: int | None = None, emergency: bool = False) -> Receipt:
-        """Makes the edits as one change."""
+    def change(self, *edits: str, if_revision: int | None = None, if_unchanged_since: int | None = None,
+               emergency: bool = False) -> Receipt:
+        """Makes the edits as one change.
+
+        With `if_unchanged_since`, it is refused if a change after that revision has touched any of the edits' rules.
+        """
+        if if_unchanged_since is not None:
+            edits = tuple(with_condition(edit, if_unchanged_since) for edit in edits)
         return self._apply([{"edits": edits, "if_revision": if_revision, "emergency": emergency}])[0]
 
     def apply(self, changes: Iterable[str | Sequence[str]]) -> list[Receipt]:

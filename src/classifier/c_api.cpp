@@ -62,6 +62,8 @@ Edit exact_edit(const char* text) {
   RuleEdit edit = parse_edit(text != nullptr ? text : "");
   const bool replaces = edit.operation == Operation::kReplace;
   if (replaces && !edit.action) throw InputError("a replacement in a table of your own needs its action");
+  if (edit.if_unchanged_since)
+    throw InputError("only a cluster's table takes if-unchanged-since; give if_revision");
   return {edit.operation,
           {edit.number, edit.match.value_or(Match{})},
           edit.action.value_or(0),

@@ -39,8 +39,11 @@ constexpr std::array<Verb, 3> kVerbs = {{
 }};
 
 void change(const Arguments& arguments, const Verb& verb) {
-  const RuleEdit edit = parse_typed_edit(
-      {.operation = verb.operation, .number = arguments.number, .action = arguments.action}, arguments.words);
+  const RuleEdit edit = parse_typed_edit({.operation = verb.operation,
+                                          .number = arguments.number,
+                                          .action = arguments.action,
+                                          .if_unchanged_since = arguments.if_unchanged_since},
+                                         arguments.words);
   RulesSession session(arguments);
   ChangeReceipt receipt = session.service().change(edit, session.edit_options());
   if (receipt.rejection == Rejection::kAbsent) {

@@ -58,7 +58,8 @@ bool print_verdicts(Verdicts& verdicts, RulesSession& session) {
 
 ChangeReceipt naming_edit(ChangeReceipt receipt) {
   const Rejection why = receipt.rejection;
-  if (why == Rejection::kExists || why == Rejection::kAbsent || why == Rejection::kAmbiguous) {
+  if (why == Rejection::kExists || why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
+      why == Rejection::kChanged || why == Rejection::kTooOld) {
     receipt.reason = fmt::format("edit {}: {}", receipt.edit + 1, receipt.reason);
   }
   return receipt;
@@ -81,6 +82,12 @@ void submit(RulesSession& session, Verdicts& verdicts, const StreamedChange& cha
   }
 }
 
+// An edit that states a revision of its own keeps it.
+StreamedChange with_condition(StreamedChange change, std::uint64_t revision) {
+  for (RuleEdit& edit : change.edits) edit.if_unchanged_since = edit.if_unchanged_since.value_or(revision);
+  return change;
+}
+
 void apply_file(const RulesOptions& options, const std::string& file) {
   Verdicts verdicts;  // outlives the client, which fills it
   RulesSession session(options);
@@ -94,7 +101,10 @@ void apply_file(const RulesOptions& options, const std::string& file) {
     }
   });
   try {
-    for_each_change(text.blocks(), [&](const StreamedChange& change) { submit(session, verdicts, change); });
+    for_each_change(text.blocks(), [&](const StreamedChange& change) {
+      if (!options.if_unchanged_since) return submit(session, verdicts, change);
+      submit(session, verdicts, with_condition(change, *options.if_unchanged_since));
+    });
   } catch (...) {
     verdicts.close();
     printed.get();

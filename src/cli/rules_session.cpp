@@ -86,6 +86,10 @@ CLI::App& RulesOptions::add_edit(CLI::App& rules, const std::string& name, const
   CLI::App& command = add_change(rules, name, help);
   command.add_flag("--emergency", emergency,
                    "Use the room that is kept back while other changes are refused at a cap");
+  command
+      .add_option("--if-unchanged-since", if_unchanged_since,
+                  "Refuse an edit if a change after this revision has touched its rule")
+      ->type_name("REVISION");
   return command;
 }
 

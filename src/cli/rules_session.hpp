@@ -17,13 +17,14 @@ struct RulesOptions {
   bool wait = false;
   bool wait_healthy = false;
   bool emergency = false;
+  std::optional<std::uint64_t> if_unchanged_since;
 
   std::chrono::milliseconds timeout() const {
     return std::chrono::milliseconds(static_cast<long>(timeout_seconds * 1000));
   }
 
   // These add a command with the options. Only a change has --wait and --author, and only an edit
-  // --emergency.
+  // --emergency and --if-unchanged-since.
   CLI::App& add_query(CLI::App& rules, const std::string& name, const std::string& help);
   CLI::App& add_change(CLI::App& rules, const std::string& name, const std::string& help);
   CLI::App& add_edit(CLI::App& rules, const std::string& name, const std::string& help);

@@ -7,7 +7,7 @@ namespace {
 
 using namespace classifier;
 
-static_assert(static_cast<int>(Rejection::kSessionEnded) == v1::Receipt::SESSION_ENDED &&
+static_assert(static_cast<int>(Rejection::kTooOld) == v1::Receipt::TOO_OLD &&
               static_cast<int>(ChangeKind::kRollback) == v1::Watched::Event::ROLLBACK);
 
 std::string bytes_of(Address address, bool ipv6) {

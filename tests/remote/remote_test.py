@@ -115,6 +115,23 @@ class Commands(Fleet):
             self.assertRegex(run("rules", "lookup", "cut.pcap", "--table", "ddos"), answer)
             self.assertRegex(self.remote("lookup", "cut.pcap"), answer)
 
+    def test_an_edit_can_ask_that_its_rule_is_unchanged(self):
+        local = lambda *words, **more: run("rules", *words, "--table", "ddos", **more)
+        for rules in local, self.remote:
+            rules("load", "-", text="1 dport 1\n2 dport 2\n")
+            seen = rules("revision").strip()
+            self.assertRegex(rules("replace", "1", "--action", "5", "--if-unchanged-since", seen), "^replaced")
+            self.assertRegex(rules("delete", "1", "--if-unchanged-since", seen), "^exit 1: .*the rule has changed since")
+            self.assertRegex(rules("insert", "3", "any", "--if-unchanged-since", "99"), "^exit 1: .*is at revision")
+            self.assertRegex(rules("delete", "2", "if-unchanged-since", seen, "--if-unchanged-since", seen), "^exit 2: .*twice")
+            edits = f"begin\ndelete 2\ndelete 1\ncommit\ndelete 2\ndelete 1 if-unchanged-since {int(seen) + 1}\n"
+            self.assertRegex(rules("apply", "-", "--if-unchanged-since", seen, text=edits),
+                             r"^exit 1: refused edit 2: the rule has changed.*\nok \d+\nok \d+\n$")
+        client = self.connect()
+        self.assertEqual(next(client.watch(2)).edits, ["delete 2"])
+        self.assertEqual(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=7).rejection, "changed")
+        self.assertTrue(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=8))
+
     def test_text_that_is_not_utf8_is_a_mistake(self):
         self.assertRegex(self.remote("insert", "1", "any", "--author", b"\xe9"), "^exit 2: .*an author is")
         self.assertRegex(run("tables", "create", b"\xe9", *self.as_client("boss")), "^exit 2: .*a table's name")

@@ -53,7 +53,9 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_TABLE_EXISTS,
   GRACETREE_REJECTED_TOO_MANY_TABLES,
   GRACETREE_REJECTED_TOO_MANY_COUNTERS,
-  GRACETREE_REJECTED_SESSION_ENDED /* this client has an outdated table, so connect again */
+  GRACETREE_REJECTED_SESSION_ENDED, /* this client has an outdated table, so connect again */
+  GRACETREE_REJECTED_CHANGED,
+  GRACETREE_REJECTED_TOO_OLD
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.
@@ -78,7 +80,13 @@ gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree
 void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
                             const uint64_t* if_revision,
                             void (*done)(const gracetree_receipt*, void* context), void* context);
-/* These two take edits as text, such as "insert 7 dst 2001:db8::/48 sport 53,123 action 0". */
+/* As gracetree_rules_change(), but refused if a change after `revision` has touched any of the edits' rules.
+ */
+gracetree_receipt gracetree_rules_change_if_unchanged(gracetree_rules* rules,
+                                                      const gracetree_rule_edit* edits, size_t count,
+                                                      uint64_t revision);
+/* These two take edits as text, such as "insert 7 dst 2001:db8::/48 sport 53,123 action 0" or
+ * "delete 7 if-unchanged-since 41". */
 gracetree_receipt gracetree_rules_change_text(gracetree_rules* rules, const char* const* edits, size_t count,
                                               const uint64_t* if_revision);
 void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edits, size_t count,

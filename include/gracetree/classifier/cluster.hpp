@@ -34,7 +34,7 @@ enum class Rejection : std::uint8_t {
   kAbsent = 3,         // it has no rule to replace or erase
   kAmbiguous = 4,      // several rules have the number, and none has the edit's match
   kNoRoom = 5,         // the heap would not hold the result
-  kOtherRevision = 6,  // the table is not at `if_revision`
+  kOtherRevision = 6,  // the table is not at `if_revision`, or has yet to reach `if_unchanged_since`
   kOvertaken = 7,      // another load came before this rollback
   kOutgrown = 8,       // a rule's block was made larger while the change was on its way; it may be sent again
   kNoTable = 9,        // the table does not exist, or has been deleted
@@ -42,6 +42,8 @@ enum class Rejection : std::uint8_t {
   kTooManyTables = 11,    // see kMaxNamedTables
   kTooManyCounters = 12,  // see kMaxCounters
   kSessionEnded = 13,     // this client has an ended session or an outdated table, so make another
+  kChanged = 14,          // a change after RuleEdit::if_unchanged_since has touched the rule
+  kTooOld = 15,           // the table no longer knows whether one has; read the rule again
 };
 
 enum class Effect : std::uint8_t {
@@ -222,6 +224,7 @@ class RuleClient {
   struct Encoded {
     std::string update;
     std::uint32_t retired_bytes = 0;
+    cluster::FeatureLevel needs = cluster::FeatureLevel::k0_7;
   };
   Encoded encode(std::span<const RuleEdit> edits, std::optional<std::uint64_t> if_revision = {}) const;
   static ChangeReceipt interpret(const cluster::Receipt& receipt);

@@ -41,6 +41,9 @@ struct RuleEdit {
   std::optional<std::uint32_t> bytes{};    // of the new block; by default the old one's, or kMinRuleBytes
   // The terms of a wide match, and notes. A replacement keeps the notes that these do not state.
   Details details{};
+  // Refuses the whole change if a change after this revision has inserted, replaced or deleted a rule with
+  // the number, or was a load or a rollback. See docs/rules.md.
+  std::optional<std::uint64_t> if_unchanged_since{};
 
   bool operator==(const RuleEdit&) const = default;
 };
@@ -58,7 +61,8 @@ std::string format_rule(const Rule& rule);
 RuleLine parse_rule_line(std::string_view text);
 std::string format_rule_line(const RuleLine& line);
 
-// "insert NUMBER RULE [action A]", "replace NUMBER [RULE] [action A]" or "delete NUMBER [RULE]".
+// "insert NUMBER RULE [action A]", "replace NUMBER [RULE] [action A]" or "delete NUMBER [RULE]". Each may end
+// with "if-unchanged-since REVISION".
 RuleEdit parse_edit(std::string_view text);
 std::string format_edit(const RuleEdit& edit);
 

@@ -45,13 +45,16 @@ inline constexpr auto kFlagNames = std::to_array<Name>({{"none", 0},
 inline constexpr auto kFragmentNames =
     std::to_array<Name>({{"no", 1}, {"first", 2}, {"later", 4}, {"yes", 6}});
 
+inline constexpr std::string_view kIfUnchangedSince = "if-unchanged-since";
+
 // All that a line says after its rule's number.
 struct RuleText {
   std::optional<Match> match;
   Details details;
   std::optional<std::uint32_t> action;
   std::optional<std::uint32_t> version;
-  std::optional<std::uint32_t> id;  // Some ClassBench sets have it in place of the flags.
+  std::optional<std::uint64_t> if_unchanged_since;  // Only an edit may have it.
+  std::optional<std::uint32_t> id;                  // Some ClassBench sets have it in place of the flags.
 };
 
 // IPv4 unless the source is IPv6.
@@ -61,6 +64,9 @@ inline WidePacket packet_between(const IpAddress& source, const IpAddress& desti
 }
 
 bool begins_with_column_or_term(std::string_view text);
+
+// What follows kIfUnchangedSince.
+std::uint64_t read_revision(Fields& fields);
 
 // These read to the end of the line.
 RuleText read_rule_text(Fields& fields);

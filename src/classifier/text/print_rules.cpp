@@ -202,6 +202,7 @@ std::string format_edit(const RuleEdit& edit) {
     writer.add_after_match(edit.action, edit.version.value_or(0), edit.details.get());
   if (edit.operation == Operation::kReplace && writer.text().size() == bare)
     writer.add(FMT_COMPILE("version next "));
+  if (edit.if_unchanged_since) writer.add(FMT_COMPILE("{} {} "), kIfUnchangedSince, *edit.if_unchanged_since);
   return std::string(writer.text());
 }
 

@@ -14,14 +14,28 @@ bool says_more_than_match(const RuleText& text) {
   return text.action || text.version || text.details.has_notes();
 }
 
+RuleText read_rule(Fields& fields) {
+  RuleText text = read_rule_text(fields);
+  if (text.if_unchanged_since) throw InputError("if-unchanged-since is for an edit, and not for a rule");
+  return text;
+}
+
+void add_condition(RuleEdit& edit, std::optional<std::uint64_t> revision) {
+  if (edit.if_unchanged_since && revision) throw InputError("if-unchanged-since is given twice");
+  if (revision) edit.if_unchanged_since = revision;
+}
+
 // How format_edit() writes a replacement that names nothing new.
-bool is_next_version(Fields fields) {
-  return fields.skip_word("version") && fields.skip_word("next") && fields.done();
+bool read_next_version(Fields fields, RuleEdit& edit) {
+  if (!fields.skip_word("version") || !fields.skip_word("next")) return false;
+  if (fields.skip_word(kIfUnchangedSince)) add_condition(edit, read_revision(fields));
+  return fields.done();
 }
 
 RuleEdit read_edit(Fields& fields, RuleEdit edit, std::string_view action_word) {
-  if (edit.operation == Operation::kReplace && is_next_version(fields)) return edit;
+  if (edit.operation == Operation::kReplace && read_next_version(fields, edit)) return edit;
   RuleText text = read_rule_text(fields);
+  add_condition(edit, text.if_unchanged_since);
   if (edit.operation == Operation::kInsert) required_match(text);
   if (edit.action && text.action) throw InputError("the action is given twice");
   if (text.action) edit.action = text.action;
@@ -44,7 +58,7 @@ RuleEdit read_edit(Fields& fields, RuleEdit edit, std::string_view action_word) 
 
 Match parse_match(std::string_view text) {
   Fields fields(text);
-  const RuleText read = read_rule_text(fields);
+  const RuleText read = read_rule(fields);
   if (says_more_than_match(read))
     throw InputError("a match has no action, version or note; use parse_rule_line()");
   const Match& match = required_match(read);
@@ -56,7 +70,7 @@ Match parse_match(std::string_view text) {
 RuleLine parse_rule_line(std::string_view text) {
   Fields fields(text);
   const std::uint32_t number = fields.at_plain_number() ? fields.rule_number() : 0;
-  RuleText read = read_rule_text(fields);
+  RuleText read = read_rule(fields);
   return {{number, required_match(read)}, read.action, read.version.value_or(0), std::move(read.details)};
 }
 

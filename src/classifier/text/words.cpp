@@ -2,6 +2,7 @@
 #include <netinet/in.h>
 
 #include <bitset>
+#include <charconv>
 
 #include "classifier/details/details.hpp"
 #include "classifier/text/grammar.hpp"
@@ -26,11 +27,12 @@ enum Term : std::uint8_t {
   kCounter,
   kNoCounter,
   kComment,
+  kCondition,
   kTerms
 };
 constexpr std::array<std::string_view, kTerms - kSource> kOtherWords = {
-    "src",    "dst",     "tcp-flags",  "fragment", "ipv4",    "ipv6",       "any",
-    "action", "version", "expires-in", "until",    "counter", "no-counter", "comment"};
+    "src",        "dst",   "tcp-flags", "fragment",   "ipv4",    "ipv6",           "any", "action", "version",
+    "expires-in", "until", "counter",   "no-counter", "comment", kIfUnchangedSince};
 
 std::string_view word_of(std::size_t term) {
   return term < kSource ? kFieldWords[term] : kOtherWords[term - kSource];
@@ -146,6 +148,9 @@ class WordReader {
         return;
       case kComment:
         return read_comment();
+      case kCondition:
+        text_.if_unchanged_since = read_revision(fields_);
+        return;
       default:
         return read_values(static_cast<Field>(term));
     }
@@ -291,6 +296,16 @@ bool begins_with_column_or_term(std::string_view text) {
   return fields.at_columns() || term_named(fields.word_before("\"", "term")) != kTerms;
 }
 
+std::uint64_t read_revision(Fields& fields) {
+  const std::string_view word = fields.word_before("", "revision after if-unchanged-since");
+  const char* const end = word.data() + word.size();
+  std::uint64_t revision = 0;
+  if (const auto [next, error] = std::from_chars(word.data(), end, revision);
+      error != std::errc{} || next != end)
+    throw InputError(fmt::format("if-unchanged-since takes a revision in decimal, and not {}", quoted(word)));
+  return revision;
+}
+
 RuleText read_rule_text(Fields& fields) {
   RuleText text;
   const std::unique_ptr<WideMatch> ipv6_columns = fields.at_columns() ? read_columns(fields, text) : nullptr;
@@ -312,7 +327,7 @@ WidePacket read_packet_words(Fields& fields, const std::optional<WidePacket>& co
     words.match.family = columns->family;
   }
   words.read_all();
-  if (text.action || text.version || words.notes != Notes{} || words.has(kAny))
+  if (text.action || text.version || text.if_unchanged_since || words.notes != Notes{} || words.has(kAny))
     throw InputError("a packet takes only the terms of a match, and not `any`");
 
   const WideMatch& given = words.match;

@@ -28,6 +28,9 @@ static int edit_and_load(gracetree_rules* rules, const char* rule_file, gracetre
   receipt = gracetree_rules_change_text(rules, texts, 3, NULL);
   CHECK(receipt.rejection == GRACETREE_REJECTED_MALFORMED && receipt.edit == 2);
   CHECK(gracetree_rules_change_text(rules, texts, 2, NULL).revision == 4);
+  const gracetree_rule_edit erase = {GRACETREE_ERASE, 9, NULL, NULL, 0, 0};
+  CHECK(gracetree_rules_change_if_unchanged(rules, &erase, 1, 3).rejection == GRACETREE_REJECTED_CHANGED);
+  CHECK(gracetree_rules_change_if_unchanged(rules, &erase, 1, 4).rejection == GRACETREE_REJECTED_ABSENT);
   CHECK(strstr(gracetree_rules_domain(rules), "host0") != NULL);
   return 0;
 }

@@ -151,7 +151,7 @@ TEST_P(CompactReplicaOnRandomLogs, GivesAHostsVerdictsAndSnapshots) {
   EXPECT_GT(verdicts[Rejection::kNone], 1000U);
   EXPECT_GE(verdicts.size(), 5U);
   ASSERT_TRUE(coordinator->load(image_of({})).took_effect());
-  EXPECT_EQ(live_blocks(coordinator->domain), 2U) << "a root and a leaf";
+  EXPECT_EQ(live_blocks(coordinator->domain), 3U) << "a root, a leaf and a page of remembered edits";
 }
 
 // Each round edits first ahead of the reader, and then beside it.
@@ -327,9 +327,9 @@ TEST(CompactReplica, IsWholeWhereverItsAgentIsKilled) {
   last.position = finished + 1;
   ASSERT_TRUE(last.load(image_of({})).took_effect());
   // The last agent's drafts return only when a housekeeper has found it dead.
-  for (int tries = 0; tries < 2000 && live_blocks(last.domain) != 2; ++tries)
+  for (int tries = 0; tries < 2000 && live_blocks(last.domain) != 3; ++tries)
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  EXPECT_EQ(live_blocks(last.domain), 2U);
+  EXPECT_EQ(live_blocks(last.domain), 3U) << "a root, a leaf and a page of remembered edits";
 
   Member host;
   for (const RuleClient::Listing& listing : after_kills) {

@@ -112,6 +112,47 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
   last.expect_no_leak();
 }
 
+// Each rule is new and lasts for one change, so the pages of remembered edits keep filling. Every third
+// change asks about a revision near the horizon, or about a rule near its last change.
+std::vector<RuleEdit> churn_at(std::uint64_t position) {
+  constexpr std::uint32_t kRules = 3000;
+  const auto first = static_cast<std::uint32_t>(position * kRules);
+  if (position % 3 == 0) {
+    const std::uint64_t revision = position / 3 * 2, back = std::min(revision, mix(position) % 80);
+    const std::uint32_t number =
+        first -
+        static_cast<std::uint32_t>(mix(position + 1) % std::min<std::uint64_t>(position, 100)) * kRules;
+    return {{Operation::kInsert, number, Match{}, {}, {}, {}, {}, revision - back}, {Operation::kErase, 1}};
+  }
+  std::vector<RuleEdit> edits;
+  for (std::uint32_t number = first; number < first + kRules; ++number) {
+    edits.push_back({Operation::kInsert, number, host_match(number)});
+    edits.push_back({Operation::kErase, number});
+  }
+  return edits;
+}
+
+void serve_churn(const Domain& domain, Progress& progress, std::uint64_t last) {
+  AnyMember member(domain, {.threads = 1, .compact = true});
+  for (bool interrupted = true; progress.position < last; interrupted = false) {
+    member.position = progress.position;
+    const std::uint64_t position = member.position + 1;
+    const Verdict verdict =
+        member.decide({.update = encode_change(kAmpleRoom, churn_at(position)), .interrupted = interrupted});
+    progress.verdicts[position % 2] = digest(progress.verdicts[(position - 1) % 2], verdict);
+    progress.position = position;
+  }
+}
+
+TEST(Crash, AKilledAgentsSuccessorRemembersTheSameEdits) {
+  const Domain tended = kill_agents(serve_churn), calm = small_domain();
+  const Progress& progress = progress_in(tended);
+  serve_churn(calm, progress_in(calm), progress.position);
+  EXPECT_EQ(progress.verdicts[progress.position % 2], progress_in(calm).verdicts[progress.position % 2]);
+  EXPECT_TRUE(AnyMember(tended, {}).snapshot() == AnyMember(calm, {}).snapshot());
+  EXPECT_NE(SharedState::of(tended).last_edits.horizon, 0) << "no page was replaced";
+}
+
 // Mostly replacements, of so few rules that one batch replaces and moves each several times. Now and then a
 // number gets a second rule, which makes its replacements ambiguous, or a rule gets another size.
 RuleEdit single_edit_at(std::uint64_t position) {

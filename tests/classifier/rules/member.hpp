@@ -5,6 +5,7 @@
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
 #include "classifier/table/layout.hpp"
 
 namespace gracetree::classifier {
@@ -104,10 +105,12 @@ struct Member : AnyMember {
     replica->release(Position{position});
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
     // The compiler's thread may begin to hold drafts at any moment, so the reading that ends the wait counts.
+    const std::uint64_t pages =
+        LastEdits(domain, SharedState::of(domain).last_edits).bytes() / LastEdits::kPageBytes;
     std::int64_t unlinked = 0;
     do {
       ASSERT_EQ(domain.barrier(), Status::ok);
-      unlinked = static_cast<std::int64_t>(domain.census().live_blocks - table.summary().blocks);
+      unlinked = static_cast<std::int64_t>(domain.census().live_blocks - table.summary().blocks - pages);
     } while (unlinked != 0 && std::chrono::steady_clock::now() < deadline);
     EXPECT_EQ(unlinked, 0);
   }

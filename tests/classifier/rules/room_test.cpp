@@ -351,6 +351,7 @@ TEST(Room, IsCountedFromTheFirstRecordThatAsksForIt) {
   for (std::uint32_t number = 1; number <= 500; ++number) first.change({{Operation::kErase, number}}, {});
   const std::string snapshot = first.snapshot();
   std::istringstream image(snapshot);
+  TableList::skip(image);
   EXPECT_FALSE(ImageReader(image).sizes()) << "as in the earlier release's format";
   SizedMember second(64 * kMiB);
   second.restore(snapshot);

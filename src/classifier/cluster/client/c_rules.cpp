@@ -24,6 +24,7 @@ static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
               static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN &&
               static_cast<int>(Rejection::kTooManyCounters) == GRACETREE_REJECTED_TOO_MANY_COUNTERS &&
               static_cast<int>(Rejection::kSessionEnded) == GRACETREE_REJECTED_SESSION_ENDED &&
+              static_cast<int>(Rejection::kTooOld) == GRACETREE_REJECTED_TOO_OLD &&
               static_cast<int>(ChangeKind::kRollback) == GRACETREE_ROLLBACK);
 
 gracetree_receipt to_c(const ChangeReceipt& receipt) {
@@ -139,6 +140,16 @@ gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree
                                          size_t count, const uint64_t* if_revision) {
   return receipt_of(
       [&] { return rules->client.submit(edits_from_c(edits, count), {if_given(if_revision)}); });
+}
+
+gracetree_receipt gracetree_rules_change_if_unchanged(gracetree_rules* rules,
+                                                      const gracetree_rule_edit* edits, size_t count,
+                                                      uint64_t revision) {
+  return receipt_of([&] {
+    std::vector<RuleEdit> converted = edits_from_c(edits, count);
+    for (RuleEdit& edit : converted) edit.if_unchanged_since = revision;
+    return rules->client.submit(converted);
+  });
 }
 
 void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,

@@ -53,6 +53,13 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
       return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
     case Rejection::kSessionEnded:
       return "the writer's session has ended; send the change again";
+    case Rejection::kChanged:
+      return fmt::format("the rule has changed since that revision; the table is now at {}", revision);
+    case Rejection::kTooOld:
+      return fmt::format(
+          "that revision is too old to tell whether the rule has changed; read the rule again, at revision "
+          "{} or later",
+          revision);
     default:
       return "the change is not valid";
   }
@@ -376,7 +383,7 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
   const auto place = impl_->unanswered.put(
       {impl_.get(), std::move(done), impl_->encoder.on_their_way.add(edits), first_invalid(edits)});
   impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
-                        steps_of(edits), options.emergency},
+                        steps_of(edits), options.emergency, change.needs},
                        [place](const cluster::Receipt& receipt) {
                          const Impl::Unanswered own = place.take();
                          const ChangeReceipt answer =
@@ -388,9 +395,10 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = impl_->encoder.encode(edits, options);
   const BlocksOnTheirWay::Blocks blocks = impl_->encoder.on_their_way.add(edits);
-  return impl_->receive(impl_->client.submit({change.update, change.retired_bytes, options.handler,
-                                              options.payload, steps_of(edits), options.emergency}),
-                        blocks, first_invalid(edits));
+  return impl_->receive(
+      impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
+                            steps_of(edits), options.emergency, change.needs}),
+      blocks, first_invalid(edits));
 }
 
 ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {

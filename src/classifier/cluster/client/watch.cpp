@@ -101,7 +101,10 @@ class RuleWatch::Impl {
     if (head.kind == ChangeKind::kExpiry) change.author = "expiry@";
     if (!author.empty() && is_printable(author)) (change.author = author) += '@';
     change.author += name_of(head.origin);
-    for (RuleEdit& edit : change.edits) fix_deadline(edit.match.value_or(Match{}), edit.details, change.time);
+    for (RuleEdit& edit : change.edits) {
+      fix_deadline(edit.match.value_or(Match{}), edit.details, change.time);
+      edit.if_unchanged_since.reset();  // It would mean nothing to a table that copies this one.
+    }
     return change;
   }
 

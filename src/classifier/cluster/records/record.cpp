@@ -12,6 +12,7 @@ constexpr unsigned kFormat = 3 << 2;
 constexpr unsigned kFormatWithSizes = 4 << 2;
 constexpr unsigned kFormatWithDetails = 5 << 2;
 constexpr unsigned kFormatWithCount = 6 << 2;
+constexpr unsigned kFormatWithConditions = 7 << 2;
 constexpr unsigned kHasRevision = 1;
 constexpr unsigned kHasRoom = 2;
 constexpr std::uint32_t kBlockUnit = 16;
@@ -30,22 +31,26 @@ constexpr unsigned kHasAction = 8;
 constexpr unsigned kHasVersion = 16;
 constexpr unsigned kHasBytes = 32;
 constexpr unsigned kHasNotes = 64;
+constexpr unsigned kHasCondition = 128;  // from format 7
 
 void encode_edit(Encoder& out, const RuleEdit& edit) {
   out.byte(static_cast<unsigned>(std::ranges::find(kOperations, edit.operation) - kOperations.begin()) |
            (edit.match ? kHasMatch : 0) | (edit.action ? kHasAction : 0) | (edit.version ? kHasVersion : 0) |
-           (edit.bytes ? kHasBytes : 0) | (edit.details.has_notes() ? kHasNotes : 0));
+           (edit.bytes ? kHasBytes : 0) | (edit.details.has_notes() ? kHasNotes : 0) |
+           (is_conditional(edit) ? kHasCondition : 0));
   out.number(edit.number);
   if (edit.match) out.match(edit.match->canonical(), edit.details.get());
   if (edit.action) out.number(*edit.action);
   if (edit.version) out.number(*edit.version);
   if (edit.bytes) out.number(*edit.bytes);
   if (edit.details.has_notes()) out.notes(*edit.details);
+  if (edit.if_unchanged_since) out.number(*edit.if_unchanged_since);
 }
 
-void decode_edit(Decoder& in, RuleEdit& edit) {
+void decode_edit(Decoder& in, unsigned format, RuleEdit& edit) {
   const unsigned has = in.byte();
-  require_format(has < 2 * kHasNotes && (has & 3) < kOperations.size(), "an edit is of an unknown kind");
+  require_format((has < kHasCondition || format == kFormatWithConditions) && (has & 3) < kOperations.size(),
+                 "an edit is of an unknown kind");
   edit.operation = kOperations[has & 3];
   edit.number = in.number();
   if ((has & kHasMatch) != 0) in.match(edit.match.emplace(), edit.details);
@@ -53,6 +58,7 @@ void decode_edit(Decoder& in, RuleEdit& edit) {
   if ((has & kHasVersion) != 0) edit.version = in.number();
   if ((has & kHasBytes) != 0) edit.bytes = in.number();
   if ((has & kHasNotes) != 0) in.notes(edit.match.value_or(Match{}), edit.details);
+  if ((has & kHasCondition) != 0) edit.if_unchanged_since = in.number<std::uint64_t>();
   require_format(is_valid(edit), "an edit is not valid");
 }
 
@@ -113,15 +119,17 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
   std::string record;
   Encoder out(record);
-  const bool has_count = conditions.counted_beyond != 0;
+  const bool has_conditions = std::ranges::any_of(edits, is_conditional);
+  const bool has_count = has_conditions || conditions.counted_beyond != 0;
   const bool has_details =
       has_count || table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
   const bool has_sizes = has_details || conditions.retired_reserve || conditions.assumed_block != 0;
   const bool has_room = has_sizes ? conditions.retired_reserve.has_value() : conditions.room != 0;
-  out.byte((has_count     ? kFormatWithCount
-            : has_details ? kFormatWithDetails
-            : has_sizes   ? kFormatWithSizes
-                          : kFormat) |
+  out.byte((has_conditions ? kFormatWithConditions
+            : has_count    ? kFormatWithCount
+            : has_details  ? kFormatWithDetails
+            : has_sizes    ? kFormatWithSizes
+                           : kFormat) |
            (conditions.revision ? kHasRevision : 0) | (has_room ? kHasRoom : 0));
   if (conditions.revision) out.number(*conditions.revision);
   if (has_room) out.number(conditions.room / kRoomUnit);
@@ -157,7 +165,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
     Decoder in(record);
     const unsigned has = in.byte();
     const unsigned format = has & ~(kHasRevision | kHasRoom);
-    require_format(format >= kFormat && format <= kFormatWithCount, "the record has another format");
+    require_format(format >= kFormat && format <= kFormatWithConditions, "the record has another format");
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
     if (format >= kFormatWithSizes) {
@@ -165,7 +173,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
       conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
     }
     if (format >= kFormatWithDetails) {
-      if (format == kFormatWithCount) conditions.counted_beyond = in.number();
+      if (format >= kFormatWithCount) conditions.counted_beyond = in.number();
       in.speak(Vocabulary::kDetails);
       decode_table_and_author(in, conditions);
     }
@@ -174,7 +182,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
       if (conditions.operation == TableOperation::kExpire) [[unlikely]] {
         decode_expired(in, edits.emplace_back());
       } else {
-        decode_edit(in, edits.emplace_back());
+        decode_edit(in, format, edits.emplace_back());
       }
     }
     return true;

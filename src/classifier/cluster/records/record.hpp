@@ -51,6 +51,8 @@ struct Conditions {
 };
 
 bool is_valid(const RuleEdit& edit);
+// Such an edit gives its record format 7, which needs FeatureLevel::k0_8.
+inline bool is_conditional(const RuleEdit& edit) { return edit.if_unchanged_since.has_value(); }
 // Whether the change can make the table larger or needs many blocks at once, so that it must carry the room.
 inline bool needs_room(std::span<const RuleEdit> edits) {
   return edits.size() > 1 ||

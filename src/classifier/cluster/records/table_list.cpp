@@ -1,5 +1,6 @@
 #include "classifier/cluster/records/table_list.hpp"
 
+#include <algorithm>
 #include <istream>
 #include <ostream>
 
@@ -12,6 +13,7 @@ namespace {
 // These stand where an image has its own format.
 constexpr int kFormatWithoutCounters = 64;
 constexpr int kFormat = 65;
+constexpr int kFormatWithExtras = 66;
 constexpr int kLengthBytes = 3;
 
 void encode(Encoder& out, const SessionList& list) {
@@ -65,11 +67,89 @@ std::vector<HeldSpans> decode_held(Decoder& in, std::size_t most) {
   return held;
 }
 
+// In order of number, so that all the replicas write the same bytes.
+void encode(Encoder& out, const EditedRules& edited) {
+  out.number(edited.horizon);
+  out.number(edited.pages.size());
+  for (EditedRules::Page page : edited.pages) {
+    std::ranges::sort(page.entries, {}, &EditedRules::Entry::number);
+    out.number(page.base);
+    out.number(page.last - page.base);
+    out.number(page.entries.size());
+    for (std::uint32_t before = 0; const auto [number, offset] : page.entries) {
+      out.number(number - std::exchange(before, number));
+      out.number(offset);
+    }
+  }
+}
+
+EditedRules decode_edited(Decoder& in) {
+  EditedRules edited{in.number<std::uint64_t>()};
+  const std::uint32_t pages = in.number();
+  require_format(pages <= EditedRules::kMostPages, "too many edits are remembered");
+  for (std::uint64_t before = edited.horizon; edited.pages.size() < pages;) {
+    EditedRules::Page& page = edited.pages.emplace_back(EditedRules::Page{in.number<std::uint64_t>()});
+    page.last = page.base + in.number();
+    const std::uint32_t count = in.number();
+    require_format(page.base >= std::exchange(before, page.last) && page.last > page.base &&
+                       count <= EditedRules::kNumbersInPage,
+                   "a page of edits is not valid");
+    for (std::uint32_t number = 0; page.entries.size() < count;) {
+      const std::uint32_t rise = in.number(), offset = in.number();
+      require_format(
+          rise != 0 && rise <= kMaxRuleNumber - number && offset != 0 && offset <= page.last - page.base,
+          "a remembered edit is not valid");
+      page.entries.push_back({number += rise, offset});
+    }
+  }
+  return edited;
+}
+
+void write_part(std::ostream& out, std::string_view bytes) {
+  for (int byte = 0; byte < kLengthBytes; ++byte) out.put(static_cast<char>(bytes.size() >> 8 * byte));
+  out << bytes;
+}
+
+std::string read_part(std::istream& in) {
+  std::size_t length = 0;
+  for (int byte = 0; byte < kLengthBytes; ++byte)
+    length |= static_cast<std::size_t>(in.get() & 0xFF) << 8 * byte;
+  std::string bytes(length, '\0');
+  require_format(in.read(bytes.data(), std::ssize(bytes)).good(), "the list of tables ends early");
+  return bytes;
+}
+
+// Each table's extras are a part of their own, and an empty part ends them.
+void write_extras(std::ostream& out, const std::map<TableId, TableExtras>& all) {
+  constexpr std::size_t kLongestEntry = 10, kLongestRest = 1000;
+  static_assert(EditedRules::kMostPages * EditedRules::kNumbersInPage * kLongestEntry + kLongestRest <
+                1 << 8 * kLengthBytes);
+  for (const auto& [id, extras] : all) {
+    std::string part;
+    Encoder encoder(part);
+    encoder.number(id);
+    encode(encoder, extras.edited);
+    write_part(out, part);
+  }
+  write_part(out, {});
+}
+
+void read_extras(std::istream& in, TableList& list) {
+  for (std::string part; !(part = read_part(in)).empty();) {
+    Decoder decoder(part);
+    const TableId id = decoder.number();
+    TableExtras& extras = list.extras[id];
+    extras.edited = decode_edited(decoder);
+    require_format(decoder.done() && (id == kMainTable || list.names.contains(id)),
+                   "a table's extras are not valid");
+  }
+}
+
 }  // namespace
 
 void TableList::write(std::ostream& out) const {
   if (last_id == kMainTable && ended_sessions.by_owner.empty() && counters.empty() && old_tables.empty() &&
-      old_blocks.empty())
+      old_blocks.empty() && extras.empty())
     return;
   std::string body;
   Encoder encoder(body);
@@ -91,28 +171,24 @@ void TableList::write(std::ostream& out) const {
     encoder.number(id);
     encoder.text(name);
   }
-  out.put(kFormat);
-  for (int byte = 0; byte < kLengthBytes; ++byte) out.put(static_cast<char>(body.size() >> 8 * byte));
-  out << body;
+  out.put(static_cast<char>(extras.empty() ? kFormat : kFormatWithExtras));
+  write_part(out, body);
+  if (!extras.empty()) write_extras(out, extras);
 }
 
 void TableList::skip(std::istream& in) {
-  if (in.peek() == kFormat) read(in);
+  if (in.peek() == kFormat || in.peek() == kFormatWithExtras) read(in);
 }
 
 TableList TableList::read(std::istream& in) {
   const int format = in.peek();
-  if (format != kFormat && format != kFormatWithoutCounters) return {};
+  if (format < kFormatWithoutCounters || format > kFormatWithExtras) return {};
   in.ignore();
-  std::size_t length = 0;
-  for (int byte = 0; byte < kLengthBytes; ++byte)
-    length |= static_cast<std::size_t>(in.get() & 0xFF) << 8 * byte;
-  std::string body(length, '\0');
-  require_format(in.read(body.data(), std::ssize(body)).good(), "the list of tables ends early");
+  const std::string body = read_part(in);
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
   list.ended_sessions = decode_sessions(decoder);
-  if (format == kFormat) {
+  if (format >= kFormat) {
     list.counters = decode_counters(decoder);
     list.old_tables = decode_held(decoder, kMostOldTables);
     for (std::uint32_t left = decoder.number(); left > 0; --left) {
@@ -127,6 +203,7 @@ TableList TableList::read(std::istream& in) {
                    "a table is not valid");
   }
   require_format(list.names.size() <= list.peak && list.peak <= kMaxNamedTables, "there are too many tables");
+  if (format == kFormatWithExtras) read_extras(in, list);
   return list;
 }
 

@@ -1,6 +1,6 @@
-// What a snapshot starts with if the cluster has counters or held room, has had a named table, or has ended a
-// session. The image of `main` follows, and then those of the listed tables. Any other snapshot is just the
-// image of `main`.
+// What a snapshot starts with if the cluster has counters or held room, has had a named table, has ended a
+// session, or remembers edits. The image of `main` follows, and then those of the listed tables. Any other
+// snapshot is just the image of `main`.
 #pragma once
 
 #include <iosfwd>
@@ -23,6 +23,32 @@ struct SessionList {
 // The revision of its table at which each counter began, by CounterName::hash(). Any other is unknown.
 using FirstRevisions = std::map<std::uint64_t, std::uint64_t>;
 
+// See LastEdits.
+struct EditedRules {
+  static constexpr std::size_t kMostPages = 16;
+  static constexpr std::uint32_t kNumbersInPage = 100'000;
+
+  struct Entry {
+    std::uint32_t number = 0;
+    std::uint32_t offset = 0;  // of its revision from the page's base
+  };
+  struct Page {
+    std::uint64_t base = 0;
+    std::uint64_t last = 0;
+    std::vector<Entry> entries = {};  // in any order
+  };
+
+  std::uint64_t horizon = 0;
+  std::vector<Page> pages = {};  // from the oldest
+};
+
+// What a table has beside its image. Only FeatureLevel::k0_8 gives it any of this.
+struct TableExtras {
+  EditedRules edited = {};
+
+  bool empty() const { return edited.pages.empty(); }
+};
+
 struct TableList {
   static constexpr std::size_t kMostOldTables = 8;
 
@@ -35,6 +61,7 @@ struct TableList {
   // See HeldRoom.
   std::vector<HeldSpans> old_tables = {};
   std::map<TableId, std::vector<HeldSpans>> old_blocks = {};
+  std::map<TableId, TableExtras> extras = {};  // none is empty
 
   void write(std::ostream& out) const;
   // Throws FormatError.

@@ -206,7 +206,8 @@ class DomainReplica final : public cluster::Replica {
       fetched_ += count;
     }
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.end - decoded.first);
-    if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision) {
+    if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision &&
+        !is_conditional(edits.front())) {
       if (const std::uint64_t revision = table.replace(record, conditions, edits.front()))
         return {0, revision};
     }

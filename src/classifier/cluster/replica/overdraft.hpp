@@ -22,10 +22,12 @@ inline bool has_overdraft(const Domain& domain) {
 inline void open_overdraft(const Domain& domain) { allow_overdraft(domain, host::MemoryLimits().room() / 2); }
 
 // A small load counts on a quarter of the heap being at least the smallest table. A lesser heap always
-// borrows that much.
-inline std::uint64_t close_overdraft(const Domain& domain) {
+// borrows that much. The pages of LastEdits, which take `for_pages`, are borrowed for good, so that they cost
+// the rules none of their room.
+inline std::uint64_t close_overdraft(const Domain& domain, std::uint64_t for_pages = 0) {
   const bool is_tiny = host::Attachment::of(domain).tracker.heap.capacity() / 4 < kSmallestTable;
-  return allow_overdraft(domain, is_tiny ? kSmallestTable : 0);
+  const std::uint64_t spans = (for_pages + kExtentUnitBytes - 1) / kExtentUnitBytes;
+  return allow_overdraft(domain, spans * kExtentUnitBytes + (is_tiny ? kSmallestTable : 0));
 }
 
 }  // namespace gracetree::classifier

@@ -10,6 +10,7 @@
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
 #include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -50,6 +51,12 @@ void TableReplica::account() {
   const std::optional<BlockSizes>& sizes = sizes_.get();
   const Totals live = totals();
   charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), sizes);
+  charge_pages();
+}
+
+void TableReplica::charge_pages() {
+  const std::uint64_t bytes = last_edits_.bytes();
+  commons_.page_bytes += bytes - std::exchange(page_bytes_charged_, bytes);  // modulo 2^64
 }
 
 void TableReplica::charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes) {
@@ -105,7 +112,7 @@ void TableReplica::end_batch() {
 
 void TableReplica::release(Position through) {
   store_->release(through);
-  if (!commons_.build_overdraws) close_overdraft(commons_.domain);
+  if (!commons_.build_overdraws) close_overdraft(commons_.domain, commons_.page_bytes);
   commons_.counters.tend();
 }
 
@@ -116,7 +123,8 @@ void TableReplica::allow_counters() {
 void TableReplica::give_back(Position failed) {
   const std::optional<Status> refusal = store_->give_back();
   const bool lacked_counter = commons_.counters.take_shortage();
-  if (refusal == Status::heap_full || lacked_counter) return make_room(failed);
+  const bool lacked_page = std::exchange(lacked_page_, false);
+  if (refusal == Status::heap_full || lacked_counter || lacked_page) return make_room(failed);
   if (refusal == Status::memory_full) return free_memory(failed);
   if (refusal) drop_uncounted();
 }
@@ -171,14 +179,20 @@ std::uint64_t TableReplica::take_stock() {
   const std::uint64_t revision = store_->replace(conditions, edit, record);
   if (revision == 0) return 0;
   tell_observer(record.position, revision);
+  note_edits(record, {&edit, 1}, revision);
   remember(record, ChangeKind::kEdits, revision);
   return revision;
 }
 
 Verdict TableReplica::decide_change(const cluster::Record& record, const Conditions& conditions,
                                     std::span<RuleEdit> edits) {
-  if (has_taken_effect(record)) return remember(record, ChangeKind::kEdits, take_stock());
+  if (has_taken_effect(record)) {
+    const std::uint64_t revision = take_stock();
+    note_edits(record, edits, revision);
+    return remember(record, ChangeKind::kEdits, revision);
+  }
   if (edits.empty()) shared_.caught_up_at = record.time;
+  if (const auto refusal = find_changed(conditions, edits)) return *refusal;
   const auto has_notes = [](const RuleEdit& edit) { return needs_cluster(edit.details.get()); };
   if ((conditions.retired_reserve || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
     sizes_.begin_counting();
@@ -190,6 +204,38 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
   const Verdict verdict = judge_and_make(record, conditions, edits);
   return verdict.took_effect() && !edits.empty() ? remember(record, ChangeKind::kEdits, verdict.value)
                                                  : verdict;
+}
+
+// Each edit is judged by the table from before the change, so one change may edit a rule twice.
+std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
+                                                  std::span<const RuleEdit> edits) const {
+  if (std::ranges::none_of(edits, is_conditional)) return std::nullopt;
+  const std::uint64_t revision = store_->totals_in_batch().revision;
+  if (conditions.revision.value_or(revision) != revision)
+    return rejected(Rejection::kOtherRevision, revision);
+  for (std::uint32_t index = 0; index < edits.size(); ++index) {
+    const std::uint64_t since = edits[index].if_unchanged_since.value_or(revision);
+    if (since > revision) return rejected(Rejection::kOtherRevision, revision, index);
+    const LastEdits::Answer answer = since < shared_.last_switch
+                                         ? LastEdits::Answer::kChanged
+                                         : last_edits_.ask(edits[index].number, since, revision);
+    if (answer == LastEdits::Answer::kChanged) return rejected(Rejection::kChanged, revision, index);
+    if (answer == LastEdits::Answer::kForgotten) return rejected(Rejection::kTooOld, revision, index);
+  }
+  return std::nullopt;
+}
+
+void TableReplica::note_edits(const cluster::Record& record, std::span<const RuleEdit> edits,
+                              std::uint64_t revision) try {
+  if (record.feature_level < cluster::FeatureLevel::k0_8) return;
+  if (last_edits_.needs_page(edits, revision)) [[unlikely]] {
+    last_edits_.add_page(revision, store_->totals_in_batch().rules);
+    charge_pages();
+  }
+  last_edits_.note(edits, revision);
+} catch (const HeapFull&) {
+  lacked_page_ = true;
+  throw;
 }
 
 // The stored deadline is the condition, so a renewal that was logged first wins.
@@ -209,7 +255,8 @@ Verdict TableReplica::decide_expiry(const cluster::Record& record, HeldRule held
         {.operation = Operation::kErase, .number = key.number, .match = key.match, .details = details});
   if (due.empty()) return {0, totals().revision};
   if (for_lookups_) commons_.history.draft(encode_change({}, due));
-  const Verdict verdict = judge_and_make(record, {.held_rule = held_rule}, due);
+  const Verdict verdict =
+      judge_and_make(record, {.operation = TableOperation::kExpire, .held_rule = held_rule}, due);
   return verdict.took_effect() ? remember(record, ChangeKind::kExpiry, verdict.value) : verdict;
 }
 
@@ -256,6 +303,8 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   }
   const bool had_counters = counters_charged_ != 0;
   const std::uint64_t revision = verdict.value + 1;
+  const bool is_expiry = conditions.operation == TableOperation::kExpire;
+  if (is_expiry) note_edits(record, edits, revision);
   if (after.counters != 0) add_counters(change.steps, revision);
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
@@ -267,6 +316,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   if (had_counters || after.counters != 0) allow_counters();
   if (deadlines_) deadlines_->note(change.steps, after.deadlines);
   tell_observer(record.position, revision);
+  if (!is_expiry) note_edits(record, edits, revision);
   return {0, revision};
 }
 

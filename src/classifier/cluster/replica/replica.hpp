@@ -32,6 +32,7 @@ struct Commons {
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
+  std::uint64_t page_bytes = 0;               // of LastEdits
   std::atomic<bool> build_overdraws = false;  // The staging thread writes it.
   cluster::Position reclaimed{};              // of the last record that needed heap
   cluster::Position short_at{};               // the last record that found the heap or the memory full
@@ -50,10 +51,13 @@ class TableReplica {
   bool in_batch() const { return in_batch_; }
   // As RuleStore::begin_batch().
   void begin_batch(const std::function<void()>& before_waiting);
-  void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
+  void prefetch(std::span<const RuleEdit> edits) {
+    last_edits_.prefetch(edits);
+    store_->prefetch(edits);
+  }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);
-  // The short way for a record that has one edit that keeps_block(), and asks for no revision. As
+  // The short way for a record that has one edit that keeps_block(), and has no condition on revisions. As
   // RuleStore::replace().
   std::uint64_t replace(const cluster::Record& record, const Conditions& conditions, const RuleEdit& edit);
   cluster::Verdict decide_expiry(const cluster::Record& record, HeldRule held_rule,
@@ -83,6 +87,7 @@ class TableReplica {
 
   cluster::Verdict decide_switch(const cluster::Record& record);
   ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
+  TableExtras extras() const { return {last_edits_.copy()}; }
   void snapshot(std::ostream& out);
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
@@ -135,6 +140,13 @@ class TableReplica {
   void add_counter(const RuleKey& key, std::uint64_t revision);
   // The same for a change's steps. A count that one step ends and a later one begins starts from 0.
   void add_counters(std::span<const Step> steps, std::uint64_t revision);
+  // The refusal for the first edit that fails its RuleEdit::if_unchanged_since, if any.
+  std::optional<cluster::Verdict> find_changed(const Conditions& conditions,
+                                               std::span<const RuleEdit> edits) const;
+  // Follows the change that has given `revision`, but precedes an expiry, whose edits could not be found
+  // again if it were interrupted after taking effect. It may be repeated.
+  void note_edits(const cluster::Record& record, std::span<const RuleEdit> edits, std::uint64_t revision);
+  void charge_pages();
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
   // For a change that the judge has passed. Also notes the spans that it leaves held.
@@ -154,6 +166,7 @@ class TableReplica {
   Rejection judge_counters(const std::optional<Conditions>& conditions, const Totals& live,
                            const Stage& next) const;
   std::optional<Conditions> conditions_of(std::string_view header) const;
+  void restore_extras(const TableExtras& extras);
   void switch_to(Stage& stage, const Conditions& conditions, cluster::Position position);
   void publish(StagedRules& rules, const Terms& terms);
   void sweep_counters();
@@ -170,12 +183,15 @@ class TableReplica {
   const std::optional<Table> for_lookups_;
   KeptSizes sizes_{*store_, shared_};
   Judge judge_{*store_};
+  LastEdits last_edits_{commons_.domain, shared_.last_edits};
   const CounterKeeper::IsCounted is_counted_ = std::bind_front(&RuleStore::is_counted, store_.get());
   std::optional<Deadlines> deadlines_;
   // This table's part of the common sums.
   std::atomic<std::uint64_t> bytes_charged_ = 0;
   std::uint32_t counters_charged_ = 0;
+  std::uint64_t page_bytes_charged_ = 0;
   bool in_batch_ = false;
+  bool lacked_page_ = false;  // The record in hand found the heap full for one.
 
   mutable std::mutex stage_mutex_;  // Guards stage_ itself.
   std::shared_ptr<Stage> stage_;

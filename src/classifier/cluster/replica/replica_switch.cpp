@@ -58,10 +58,18 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
   if (sizes) sizes->notes = image.notes().counts;
   if (sizes && list.old_blocks.contains(id_)) sizes->held = list.old_blocks.at(id_);
   sizes_.set(sizes);
+  const auto extras = list.extras.find(id_);
+  restore_extras(extras != list.extras.end() ? extras->second : TableExtras{});
   shared_.last_switch = image.last_switch();
   shared_.recorded_revision = image.totals().revision;
   take_stock();
   if (auto all = image.take_deadlines()) deadlines_.emplace(*store_, std::move(*all));
+}
+
+void TableReplica::restore_extras(const TableExtras& extras) {
+  if (const std::uint64_t pages = extras.edited.pages.size(); pages != 0)
+    close_overdraft(commons_.domain, commons_.page_bytes + pages * LastEdits::kPageBytes);
+  last_edits_.restore(extras.edited);
 }
 
 void TableReplica::give_way() {
@@ -78,6 +86,8 @@ void TableReplica::hold_room(const cluster::Record& record, const Conditions& co
 
 void TableReplica::erase(const Disposal& disposal) {
   store_->erase_table(disposal);
+  last_edits_.free_pages();
+  charge_pages();
   charge(0, std::nullopt);
   sweep_counters();
 }
@@ -195,6 +205,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     switch_to(*stage, conditions.value_or(Conditions{}), record.position);
   }
   set_stage(nullptr);
+  last_edits_.forget();
   const std::uint64_t revision = shared_.last_switch = take_stock();
   if (stage->deadlines) deadlines_.emplace(*store_, *stage->deadlines);
   remember(record, record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad, revision);

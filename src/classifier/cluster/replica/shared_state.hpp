@@ -6,6 +6,7 @@
 
 #include "classifier/cluster/records/table_list.hpp"
 #include "classifier/cluster/replica/block_sizes.hpp"
+#include "classifier/cluster/replica/last_edits.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -129,6 +130,7 @@ struct SharedState {
   // The time of the last change with no edits, from which a client learns the root's clock.
   alignas(64) std::atomic<LogTime> caught_up_at;
   std::array<StoredHeldSpans<BlockSizes::kMost>, 2> held_spans;  // of each copy in `sizes`
+  StoredLastEdits last_edits;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -143,7 +143,9 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
 
 TableList TableSet::list() {
   TableList list{.ended_sessions = ended_sessions_.all(), .counters = commons_.counters.first_revisions()};
-  all();
+  for (const auto& [id, table] : all()) {
+    if (TableExtras extras = table->extras(); !extras.empty()) list.extras[id] = std::move(extras);
+  }
   commons_.held.list_in(list);
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
     list.last_id = directory->last_id;

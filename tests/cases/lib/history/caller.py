@@ -49,6 +49,7 @@ class Caller(Recorder):
     """One author, which uses one table. Each of its requests is noted before it is sent."""
 
     process = 0
+    revision = None  # of its table, as last heard
     _lives, _tags = itertools.count(), itertools.count(1)
 
     def __init__(self, host, table=None, **facts):
@@ -77,8 +78,15 @@ class Caller(Recorder):
             return f"replace {key} expires-in {random.randrange(1, 4000)}ms"
         return f"replace {key}{match}{self.action()}{notes(key, False)}"
 
+    def since(self):
+        """Now and then a revision for if-unchanged-since, which may be long past or yet to come."""
+        if self.revision is None or random.random() < 0.85:
+            return None
+        return max(0, self.revision + random.choice([1, 0, 0, 0, -1, -5, -30, -1000]))
+
     def change(self):
-        return {"lines": [self.edit(place == 0) for place in range(random.choice([0] + [1] * 10 + [2, 2, 2, 3, 5]))]}
+        lines = [self.edit(place == 0) for place in range(random.choice([0] + [1] * 10 + [2, 2, 2, 3, 5]))]
+        return {"lines": lines, "since": self.since()}
 
     def large_change(self, verb=None):
         verb = verb or random.choice(["insert", "insert", "replace", "delete"])

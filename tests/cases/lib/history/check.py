@@ -36,6 +36,7 @@ class Request:
     op: str
     table: str
     condition: int | None = None
+    since: int | None = None  # the if-unchanged-since of each of its `lines`
     allow_empty: bool = False  # for a rollback
     value: int | None = None  # a lookup's packet, or a setting
     done: int = NEVER

@@ -21,6 +21,8 @@ CAUSES = {
     "table has no room": Rejection.NO_ROOM,
     "is at revision": Rejection.OTHER_REVISION,
     "would empty it": Rejection.MALFORMED,
+    "has changed since": Rejection.CHANGED,
+    "too old to tell": Rejection.TOO_OLD,
     "came first": Rejection.OVERTAKEN,
     "has that name": Rejection.TABLE_EXISTS,
 }
@@ -115,10 +117,14 @@ class Command(Caller):
     def ask(self, card, **fixed):
         op, request = self.draw(card)
         request |= fixed
+        if card in ("edit", "stream") and random.random() < 0.5:
+            said = self.run("rules", "revision", *self.timed, "--table", self.table).stdout
+            self.revision = int(said) if said else None
         if card == "edit":
             text = self.edit()
             before, action, after = re.split(r" action (\d+)", text)
-            self.write("change", {"lines": [text]}, "rules", *(before + after).split(" ", 2), "--action", action)
+            condition = [] if (since := self.since()) is None else ["--if-unchanged-since", since]
+            self.write("change", {"lines": [text], "since": since}, "rules", *(before + after).split(" ", 2), "--action", action, *condition)
         elif card in ("stream", "large"):
             self.stream([request] if card == "large" else [self.change() for _ in range(random.randrange(1, 40))])
         elif op in ("load", "rollback"):

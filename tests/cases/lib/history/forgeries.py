@@ -133,9 +133,11 @@ def forgeries(record, h):
         "no rollback empties a table unasked": [
             lambda: f.entry_of("send", f.request("rollback", lambda r: not h.steps[r.landed].after.rules()), allow_empty=False)
         ],
+        "only a new feature waits for an upgrade": [lambda: f.receipt(f.request("load"), reason="run upgrade finish")],
         "a rejection's cause": [
             lambda: f.receipt(absent(), rejection=Rejection.EXISTS),
             lambda: f.receipt(absent(), edit=-1),
+            lambda: f.receipt(absent(), rejection=Rejection.CHANGED),
             lambda: f.receipt(absent(), rejection=Rejection.NO_TABLE),
             lambda: f.receipt(unconditional("create"), rejection=Rejection.TABLE_EXISTS),
         ],
@@ -148,6 +150,7 @@ def forgeries(record, h):
         "a rollback's count": [lambda: f.receipt(f.request("rollback"), discarded=10**9)],
         "an empty change's revision": [lambda: f.receipt(f.request("change", lambda r: not r.lines), revision=10**9)],
         "if-revision": [lambda: f.entry_of("send", r := made(), condition=r.revision)],
+        "if-unchanged-since": [lambda: f.entry_of("send", f.request("change", lambda r: r.since and r.landed), since=0)],
         "a client keeps to its table": [lambda: f.altered(made().client.name, lambda entry: entry["k"] == "bound", table_id=10**6)],
         "a command's exit code": [lambda: f.receipt(f.request("load", lambda r: r.code == 0), code=1)],
         "a stream's verdicts": [lambda: f.everywhere("stream", lambda entry: {"verdicts": ["ok"] * (entry["sent"] + 1)})],

@@ -58,8 +58,9 @@ def parse(text):
     return Edit(found[1], int(found[2]), {name.replace("_", "-"): readers.get(name, str)(word) for name, word in stated.items()})
 
 
-def lines_of(lines=(), bulk=None, **_):
+def lines_of(lines=(), bulk=None, since=None, **_):
     """A request's lines. The many of a large change or load are recorded as `bulk`."""
+    lines = lines if since is None else [f"{line} if-unchanged-since {since}" for line in lines]
     verb, first, count, rest = bulk or ("", 0, 0, "")
     head = lambda key: f"{key}" if verb in ("replace", "delete") else f"{key} {match_text(key)}"
     return [*lines, *(f"{verb} {head(key)}{rest}".strip() for key in range(first, first + count))]
@@ -101,6 +102,7 @@ class Table:
     counting: dict = field(default_factory=dict, repr=False)
     before_load: "Table | None" = field(default=None, repr=False)
     last_switch: int = 0
+    edited_at: dict = field(default_factory=dict, repr=False)  # for each of the few numbers, the revision of its last edit
 
     def rules(self):
         return self.few.rules() + self.many.rules()
@@ -130,7 +132,13 @@ class Table:
         numbers = [edit.number for edit in edits if edit.number < MANY]
         ends_count = lambda edit: edit.verb == "delete" or "match" in edit.stated or "counter" in edit.stated
         unsure = {edit.number for edit in edits if ends_count(edit) and numbers.count(edit.number) > 1}
-        return self._next(Part(self.few | few), Part(self.many | many) if many else self.many, unsure)
+        after = self._next(Part(self.few | few), Part(self.many | many) if many else self.many, unsure)
+        return replace(after, edited_at=self.edited_at | dict.fromkeys(numbers, after.revision))
+
+    def first_changed(self, lines, since):
+        """The place of the first line whose rule has changed after that revision, or None."""
+        last_changes = (max(self.last_switch, self.edited_at.get(parse(line).number, 0)) for line in lines)
+        return next((place for place, last in enumerate(last_changes) if last > since), None)
 
     def loaded(self, lines, ms):
         return self._switched(model.loaded(dict(enumerate(rule for _, rule in self.rules())), lines).items(), ms, self)

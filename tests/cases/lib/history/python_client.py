@@ -55,7 +55,7 @@ class Program(Caller):
             return self.client.load(lines_of(**request), if_revision=condition)
         if op == "rollback":
             return self.client.roll_back(condition, **request)
-        return self.client.change(*lines_of(**request), if_revision=condition)
+        return self.client.change(*lines_of(**request | {"since": None}), if_revision=condition, if_unchanged_since=request.get("since"))
 
     def read(self, op, request):
         if op == "list":
@@ -74,7 +74,7 @@ class Program(Caller):
             changes = [self.change() for _ in range(random.randrange(1, 30))]
             for each in changes:
                 self.send("change", **each)
-            for receipt in self.client.apply([each["lines"] for each in changes]):
+            for receipt in self.client.apply([lines_of(**each) for each in changes]):
                 self.receive(receipt)
         elif op == "change" or op in SWITCHES and not self.is_unsure:  # The witness could not tell two unknown ones apart.
             receipt, id, healthy = self.write(op, request), self.open[0], random.random() < 0.5

@@ -65,6 +65,7 @@ class Upgrade:
             self.c.start(root)
         if not until(lambda: self.run.tend() or self.c.cli("upgrade", "finish").returncode == 0, 60):
             self.run.event("stuck", what="upgrade finish", status=self.c.cli("upgrade", "status").stdout)
+        self.run.event("finished")
 
     def mixed_steps(self) -> Iterator[Callable[[], None]]:
         """Each release leads the other, and starts from what the other has stored."""

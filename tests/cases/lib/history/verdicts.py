@@ -5,13 +5,18 @@ from auditor.model import Change, Rejection
 from history.check import edits_of
 from history.record import APPLIED, NEVER, REFUSED, SECOND, UNKNOWN
 
-OK, TOO_LARGE, NOT_MEMBER, REJECTED = 0, 5, 6, 8  # of cluster::Outcome
+OK, TOO_LARGE, NOT_MEMBER, REJECTED, NEEDS_UPGRADE = 0, 5, 6, 8, 11  # of cluster::Outcome
 OF_EDITS = Rejection.EXISTS, Rejection.ABSENT, Rejection.AMBIGUOUS
 # These depend on what the record does not show, and the change may be sent again.
 PASSING_CAUSES = Rejection.NONE, Rejection.OUTGROWN, Rejection.SESSION_ENDED
 
 
-def is_cause(r, table):
+def is_too_old(h, r, table):
+    """No run edits so many rules that a table forgets any. So only revisions from before an upgrade's end may be."""
+    return any(r.since < h.revision_at(table.id, h.most(each["t"])) for each in h.seen["finished"])
+
+
+def is_cause(h, r, table):
     """Whether the request, judged on that table, has the rejection that it was given."""
     if r.rejection == Rejection.NO_TABLE or not table:
         return r.rejection == Rejection.NO_TABLE and not table
@@ -21,6 +26,13 @@ def is_cause(r, table):
         return False
     if r.condition not in (None, table.revision):
         return r.rejection == Rejection.OTHER_REVISION
+    if r.since is not None and r.lines:
+        if r.since > table.revision:
+            return r.rejection == Rejection.OTHER_REVISION
+        if r.rejection == Rejection.TOO_OLD:
+            return is_too_old(h, r, table)
+        if (place := table.first_changed(r.lines, r.since)) is not None:
+            return (r.rejection, r.edit) == (Rejection.CHANGED, place)
     verdict = r.op == "change" and table.judge(edits_of(r.content()))
     return not isinstance(verdict, Change) and verdict == (r.rejection, r.edit)
 
@@ -36,10 +48,13 @@ def rejections(h):
             earlier = [table.before_load for table in h.tables_met(r) if table and table.before_load]
             may_be_empty = any(all(rule.until for _, rule in table.rules()) for table in earlier)
             h.expect(may_be_empty and not r.allow_empty, "only a rollback to nothing is refused as such", r)
+        elif r.outcome == NEEDS_UPGRADE or "upgrade finish" in r.reason:
+            is_new = r.since is not None or r.op == "create"
+            h.expect(is_new and h.seen["finished"], "only a new feature waits for an upgrade", r)
         elif "is revoked" in r.reason:
             h.expect(r.client.credentials != "admin", "only a revoked client is called so", r)
         elif r.rejection not in PASSING_CAUSES:
-            h.expect(any(is_cause(r, table) for table in h.tables_met(r)), "a rejection's cause", r)
+            h.expect(any(is_cause(h, r, table) for table in h.tables_met(r)), "a rejection's cause", r)
 
 
 def receipts(h):
@@ -54,6 +69,9 @@ def receipts(h):
         elif r.effect == APPLIED and r.op in ("change", "revision"):
             right = r.condition in (None, r.revision) and any(table and table.revision == r.revision for table in h.tables_met(r))
             h.expect(right, "an empty change's revision", r)
+        if step and r.since is not None:
+            is_unchanged = r.since <= step.before.revision and step.before.first_changed(r.lines, r.since) is None
+            h.expect(is_unchanged, "if-unchanged-since", r, step)
         if step and r.op == "rollback":
             h.expect(r.allow_empty or step.after.rules(), "no rollback empties a table unasked", r, step)
         if step and r.op not in ("create", "delete"):
@@ -99,7 +117,7 @@ def library_clients(h):
         if r.op in ("change", "sync") and r.client.name in alive:
             h.expect(r.done != NEVER or alive[r.client.name] - r.sent < 16 * SECOND, "a receipt comes", r)
         if r.op == "change" and r.client.patience and r.effect != UNKNOWN:
-            waited = r.outcome in (OK, TOO_LARGE, NOT_MEMBER, REJECTED) or r.done - r.sent > r.client.patience / 2
+            waited = r.outcome in (OK, TOO_LARGE, NOT_MEMBER, REJECTED, NEEDS_UPGRADE) or r.done - r.sent > r.client.patience / 2
             h.expect(waited, "a patient writer waits for room", r)
     for each in h.seen["progress"]:
         limit = each["in_force" if h.settings["reclaim"] == "cluster" else "accepted"]

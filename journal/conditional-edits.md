@@ -1,0 +1,29 @@
+# Knowing whether a rule has changed since a revision
+
+**Problem.** An edit can reach the log long after it was sent, [even after its writer has died](bugs/dead-callers-edit-arrives-late.md), and then replaces a later change.
+`if_revision` prevents that, but any change of a busy table defeats it. A rule's version will not do, since users set it and a rule that is inserted again starts from 1.
+So each replica must know the revision of each rule's last change, alike in both stores and after a restore.
+
+Two limits shaped the design. 43 million rules of 256 bytes leave about 10 bytes a rule of a heap of 15 GiB. And a deleted rule needs a revision as much as a live one, or a late
+insertion would bring it back. Deleted numbers have no bound, so **every design in bounded memory must sometimes say that it no longer knows.** The choice is when.
+
+None of the designs that lost was built. Their figures are worked out from the layouts.
+
+| Option | Why or why not |
+|---|---|
+| A revision in each rule's block | It would cost a replacement nothing. But the 64 bytes are full. The only constant bits take part in the lookup's vector comparison, so a reader that was built with 0.7.0 would give wrong answers. It does nothing for deleted rules |
+| A hash table of every number | It takes 430 MB at 43 million rules, and about 200 MB more in each checkpoint. Each replacement gets one more miss to memory, growth needs a pause or a second table, and checkpoints need a copy on write |
+| An array of revisions, by the number modulo its size | It cannot tell a collision from a change, so it would call rules changed that are not |
+| A ring of the latest edits | Writes are sequential. But one busy rule pushes out all the others, so a table of ten rules would forget within seconds. A question needs a scan or a second index |
+| **Pages of 100,000 numbers, each a hash table** | A rule that is edited again takes no more memory, so a table in which at most 100,000 numbers are edited never forgets. Only the newest page is written, and its 1 MiB stays in the cache. Nothing is ever rehashed or moved |
+
+A table keeps two pages, and one more for each 100,000 rules, up to 16. Before the oldest page's revisions the verdict is `kTooOld`, which is a refusal of its own, so no verdict is ever wrong.
+With 50,000 replacements a second spread evenly over 43 million rules, the pages cover 30 s. A load or a rollback empties them, since it counts as a change of every rule.
+
+The pages are the same for both stores, and lie beside them. Only the count of numbers in a page decides when it is full, so each member may seed its own hash.
+
+**The room does not count the pages.** Counting them would have made the smallest table 10 MiB, which the smallest heap cannot hold, and would have put full tables past their room at `upgrade finish`. They are
+borrowed from the overdraft instead. A domain that has no overdraft takes them from what is set aside for a second index and for old versions.
+
+**Kills.** An edit is noted after it has taken effect, and again if its record is repeated. Noting it first would make a repeated record fail its own condition. An expiry is noted first,
+since its rules cannot be found again afterwards, and it has no such condition.

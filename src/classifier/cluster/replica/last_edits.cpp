@@ -1,0 +1,171 @@
+// Stored records are judged by when a page is full and by how many a table keeps, so those must never change.
+//
+// Throughout, release keeps the stores in program order for the successor of a killed agent.
+#include "classifier/cluster/replica/last_edits.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+
+#include "classifier/cluster/replica/rule_store.hpp"
+#include "classifier/index/rebuild.hpp"
+#include "classifier/table/directory.hpp"
+#include "classifier/table/heap_full.hpp"
+#include "gracetree/classifier/cluster.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr auto kRelease = std::memory_order_release;
+constexpr std::size_t kEditsTogether = 64;  // whose cache misses overlap
+
+static_assert(kMaxEditsInRecord <= EditedRules::kNumbersInPage, "a change fits in an empty page");
+
+// Enough for one edit of each rule, while the newest page is still empty.
+std::size_t pages_for(std::uint64_t rules) {
+  return std::min<std::uint64_t>(2 + rules / EditedRules::kNumbersInPage, EditedRules::kMostPages);
+}
+
+bool is_in_use(const StoredLastEdits::Page& page) { return page.last.load(kRelaxed) != 0; }
+
+}  // namespace
+
+LastEdits::Cell& LastEdits::Cells::cell_of(std::uint32_t number) const {
+  for (std::uint32_t place = home_of(number);; place = (place + 1) % kCells) {
+    const std::uint64_t held = first[place].load(kRelaxed);
+    if (held == 0 || held >> 32 == number) return first[place];
+  }
+}
+
+LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) const {
+  std::uint64_t horizon = revision;
+  for (const Page& page : stored_.pages) {
+    if (!is_in_use(page)) continue;
+    horizon = stored_.horizon;
+    if (page.last <= since) continue;
+    const std::uint64_t held = cells_of(page).cell_of(number).load(kRelaxed);
+    if (held != 0 && page.base + static_cast<std::uint32_t>(held) > since) return Answer::kChanged;
+  }
+  return since >= horizon ? Answer::kUnchanged : Answer::kForgotten;
+}
+
+void LastEdits::prefetch(std::span<const RuleEdit> edits) const {
+  if (newest_ == nullptr) return;
+  for (const RuleEdit& edit : edits) __builtin_prefetch(&cells_.first[cells_.home_of(edit.number)], 1);
+}
+
+// A page that has the revision already was found to have room before the change was interrupted.
+bool LastEdits::needs_page(std::span<const RuleEdit> edits, std::uint64_t revision) {
+  if (newest_ == nullptr) [[unlikely]]
+    find_newest();
+  if (newest_ == nullptr || revision - newest_->base.load(kRelaxed) > UINT32_MAX) return true;
+  const std::uint32_t left = EditedRules::kNumbersInPage - numbers_;
+  if (edits.size() <= left || newest_->last == revision) return false;
+  const auto is_new = [this](const RuleEdit& edit) {
+    return cells_.cell_of(edit.number).load(kRelaxed) == 0;
+  };
+  return std::cmp_greater(std::ranges::count_if(edits, is_new), left);
+}
+
+void LastEdits::add_page(std::uint64_t revision, std::uint64_t rules) {
+  if (newest_ == nullptr) stored_.horizon = revision - 1;
+  const auto age = [](const Page& page) { return is_in_use(page) ? page.last.load() : UINT64_MAX; };
+  while (std::cmp_greater_equal(std::ranges::count_if(stored_.pages, is_in_use), pages_for(rules))) {
+    Page& oldest = *std::ranges::min_element(stored_.pages, {}, age);
+    stored_.horizon = oldest.last.load();
+    oldest.last = 0;
+  }
+  begin_page(revision - 1, revision);
+}
+
+void LastEdits::note(std::span<const RuleEdit> edits, std::uint64_t revision) {
+  newest_->last.store(revision, kRelease);
+  const std::uint64_t offset = revision - newest_->base.load(kRelaxed);
+  for (std::size_t first = 0; first < edits.size(); first += kEditsTogether) {
+    const auto some = edits.subspan(first, std::min(kEditsTogether, edits.size() - first));
+    if (edits.size() > 1) prefetch(some);
+    for (const RuleEdit& edit : some) put(edit.number, offset);
+  }
+}
+
+void LastEdits::put(std::uint32_t number, std::uint64_t offset) {
+  Cell& cell = cells_.cell_of(number);
+  numbers_ += cell.load(kRelaxed) == 0 ? 1 : 0;
+  cell.store(std::uint64_t{number} << 32 | offset, kRelease);
+}
+
+void LastEdits::find_newest() {
+  Page& page =
+      *std::ranges::max_element(stored_.pages, {}, [](const Page& each) { return each.last.load(); });
+  if (!is_in_use(page)) return;
+  newest_ = &page;
+  cells_ = cells_of(page);
+  const auto is_taken = [](const Cell& cell) { return cell.load(kRelaxed) != 0; };
+  numbers_ = static_cast<std::uint32_t>(std::count_if(cells_.first, cells_.first + kCells, is_taken));
+}
+
+// Pages take their blocks in order and keep them, so the first that is not in use has one if any has.
+void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
+  Page& page = *std::ranges::find_if_not(stored_.pages, is_in_use);
+  if (const Ref block = page.cells.load()) std::memset(domain_.get<std::byte>(block), 0, kPageBytes);
+  give_zeroed_block(domain_, page.cells, kPageBytes);
+  page.seed = std::random_device()();
+  page.base = base;
+  page.last = last;
+  newest_ = &page;
+  cells_ = cells_of(page);
+  numbers_ = 0;
+}
+
+void LastEdits::forget() {
+  newest_ = nullptr;
+  for (Page& page : stored_.pages) page.last = 0;
+}
+
+EditedRules LastEdits::copy() const {
+  EditedRules edited;
+  for (const Page& page : stored_.pages) {
+    if (!is_in_use(page)) continue;
+    edited.horizon = stored_.horizon;
+    EditedRules::Page& copied = edited.pages.emplace_back(EditedRules::Page{page.base, page.last});
+    for (const Cell& cell : std::span(cells_of(page).first, kCells)) {
+      if (const std::uint64_t held = cell.load(kRelaxed); held != 0)
+        copied.entries.push_back({static_cast<std::uint32_t>(held >> 32), static_cast<std::uint32_t>(held)});
+    }
+  }
+  std::ranges::sort(edited.pages, {}, &EditedRules::Page::last);
+  return edited;
+}
+
+void LastEdits::restore(const EditedRules& edited) {
+  forget();
+  if (edited.pages.empty()) return;
+  stored_.horizon = edited.horizon;
+  for (const EditedRules::Page& page : edited.pages) {
+    begin_page(page.base, page.last);
+    for (const auto [number, offset] : page.entries) put(number, offset);
+  }
+}
+
+std::uint64_t LastEdits::bytes() const {
+  const auto has_block = [](const Page& page) { return static_cast<bool>(page.cells.load()); };
+  return kPageBytes * static_cast<std::uint64_t>(std::ranges::count_if(stored_.pages, has_block));
+}
+
+void LastEdits::free_pages() {
+  forget();
+  for (Page& page : stored_.pages) {
+    const Ref block = page.cells.load();
+    if (!block) continue;
+    Change how = local_retirement(domain_);
+    how.moved = true;  // so that Options::on_free does not take the cells for a rule
+    const Status status = replica_processor(domain_)->erase(page.cells, block, how);
+    if (status != Status::ok)
+      throw_refusal(status, fmt::format("cannot free a table's memory: {}", to_string(status)));
+  }
+}
+
+}  // namespace gracetree::classifier
