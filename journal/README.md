@@ -58,6 +58,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Batched lookups: page walks and instructions add up](classifier-lookups.md)
 - [Applying records quickly](classifier-replicas.md)
 - [A room that every replica can keep](room.md)
+- [Quotas, and a reserve for emergencies](quotas.md)
 - [Knowing whether a rule has changed since a revision](conditional-edits.md)
 - [Rules change by transaction](rule-transactions.md)
 - [A coordinator's replica](compact-replica.md)

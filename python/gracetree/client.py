@@ -20,6 +20,7 @@ PACKETS_IN_CALL = 4096
 PIECE_BYTES = 1 << 20
 BATCH_BYTES = 64 << 10
 MOST_CHANGE_BYTES = 62 << 20  # A message has 64 MiB.
+NO_QUOTA = (1 << 64) - 1
 TOO_LARGE = Receipt("refused", reason="the change's record is too long; make it in parts")
 
 KEYWORD = re.compile(r"\ufeff?\s*(begin|commit)\b", re.IGNORECASE)
@@ -209,11 +210,18 @@ class Client:
                 self._link.scope.setdefault("table_id", table.id)
         return [value_of(Table, table) for table in listed]
 
-    def create_table(self, name: str) -> Receipt:
-        receipt = self._change_tables("create_table", name)
+    def create_table(self, name: str, *, quota_bytes: int | None = None) -> Receipt:
+        if quota_bytes is None:
+            receipt = self._change_tables("create_table", name)
+        else:
+            receipt = self._change_tables("set_table", name, create=True, quota_bytes=quota_bytes)
         if receipt and name == self._link.scope["table"] and not self._link.has_used_table:
             self._link.scope.pop("table_id", None)  # It had only seen the earlier table in a list.
         return receipt
+
+    def set_table(self, name: str, *, quota_bytes: int | None) -> Receipt:
+        """Gives a table a quota, or with None removes it. A quota below the table's size is refused."""
+        return self._change_tables("set_table", name, quota_bytes=NO_QUOTA if quota_bytes is None else quota_bytes)
 
     def delete_table(self, name: str) -> Receipt:
         return self._change_tables("delete_table", name)
@@ -276,5 +284,8 @@ class Client:
                         answers.put(message("SwitchRequest", answer=reply.question))
         return self._link.send(attempt, own_table=own_table)[0]
 
-    def _change_tables(self, step: str, name: str) -> Receipt:
-        return self._switch(lambda scope: [{step: {**scope, "table": name, "table_id": None}}], own_table=False)
+    def _change_tables(self, step: str, name: str, **settings: Any) -> Receipt:
+        def steps(own: dict[str, Any]) -> list[dict[str, Any]]:
+            scope = {**own, "table": name, "table_id": None}
+            return [{step: {"scope": scope, **settings} if settings else scope}]
+        return self._switch(steps, own_table=False)

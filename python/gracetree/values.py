@@ -1,5 +1,5 @@
 """What the calls give. gracetree.proto describes each field; the name of an enumeration's value is in lower case."""
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 
@@ -69,6 +69,8 @@ class Table:
     name: str
     revision: int
     rules: int
+    size_bytes: int = field(default=0, compare=False)
+    quota_bytes: int | None = None
 
 
 @dataclass(frozen=True)

@@ -122,7 +122,7 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
   const Rejection why = receipt.rejection;
   const bool is_mistake = why == Rejection::kMalformed || why == Rejection::kExists ||
                           why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
-                          why == Rejection::kNoRoom ||
+                          why == Rejection::kNoRoom || why == Rejection::kOverQuota ||
                           (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters);
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);

@@ -1,9 +1,10 @@
-// gracetree tables create|delete|list
+// gracetree tables create|set|delete|list
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "classifier/cluster/client/listing.hpp"
+#include "classifier/cluster/client/room_words.hpp"
 #include "classifier/text/fields.hpp"
 #include "cli/command.hpp"
 #include "cli/rules_session.hpp"
@@ -15,14 +16,22 @@ using namespace classifier;
 
 struct Arguments : RulesOptions {
   std::string name;
+  TableSettings settings;
   bool json = false;
   bool local = false;
 };
 
 void create(const Arguments& arguments) {
   RulesSession session(arguments);
-  session.finish(or_broken([&] { return session.service().create_table(arguments.name); }),
-                 "create table " + classifier::quoted(arguments.name), "created table " + arguments.name);
+  session.finish(
+      or_broken([&] { return session.service().create_table(arguments.name, arguments.settings); }),
+      "create table " + classifier::quoted(arguments.name), "created table " + arguments.name);
+}
+
+void set(const Arguments& arguments) {
+  RulesSession session(arguments);
+  session.finish(or_broken([&] { return session.service().set_table(arguments.name, arguments.settings); }),
+                 "set table " + classifier::quoted(arguments.name), "set table " + arguments.name);
 }
 
 void erase(const Arguments& arguments) {
@@ -40,15 +49,37 @@ std::vector<TableInfo> tables_of(const Arguments& arguments) {
   return or_broken([&] { return session.service().tables(); });
 }
 
+std::string use_of_quota(const TableInfo& table) {
+  if (!table.quota_bytes) return {};
+  return fmt::format(", {} of a quota of {}", format_size(table.size_bytes), format_size(*table.quota_bytes));
+}
+
+CLI::Option* add_quota(CLI::App& command, TableSettings& settings) {
+  const auto none_or_size = [](std::string& text) {
+    if (text == "none") text = std::to_string(kNoQuota);
+    return text.find('-') != std::string::npos ? "a size cannot be negative" : CLI::AsSizeValue(true)(text);
+  };
+  return command
+      .add_option("--quota", settings.quota_bytes,
+                  fmt::format("The most that the table may hold, such as 100MB, or none. A rule counts as "
+                              "its block and {} bytes",
+                              kIndexBytesOfRule))
+      ->transform(CLI::Validator(none_or_size, "SIZE"));
+}
+
 void list(const Arguments& arguments) {
   auto all = nlohmann::ordered_json::array();
   for (const TableInfo& table : tables_of(arguments)) {
     all.push_back({{"name", table.name},
                    {"rules", table.rules},
                    {"revision", table.revision},
-                   {"used_bytes", table.used_bytes}});
+                   {"used_bytes", table.used_bytes},
+                   {"size_bytes", table.size_bytes},
+                   {"quota_bytes", nullptr}});
+    if (table.quota_bytes) all.back()["quota_bytes"] = *table.quota_bytes;
     if (!arguments.json)
-      fmt::print("{:<15} {} rules at revision {}\n", table.name, table.rules, table.revision);
+      fmt::print("{:<15} {} rules at revision {}{}\n", table.name, table.rules, table.revision,
+                 use_of_quota(table));
   }
   if (arguments.json) fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}}.dump());
 }
@@ -56,16 +87,19 @@ void list(const Arguments& arguments) {
 const CommandRegistration registration([](CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& tables =
-      *app.add_subcommand("tables", "Create, delete or list the rule tables of a running system");
+      *app.add_subcommand("tables", "Create, set, delete or list the rule tables of a running system");
   tables.require_subcommand(1);
   const auto runs = [&](CLI::App& command, void (*run)(const Arguments&)) {
     for (const char* unused : {"--table", "--author"})
       command.remove_option(command.get_option_no_throw(unused));
     return command.callback([arguments, run] { run(*arguments); });
   };
-  runs(arguments->add_change(tables, "create", "Add an empty table"), create)
-      ->add_option("NAME", arguments->name, "Up to 63 letters, digits, '.', '_' and '-'")
-      ->required();
+  CLI::App& creation = *runs(arguments->add_change(tables, "create", "Add an empty table"), create);
+  creation.add_option("NAME", arguments->name, "Up to 63 letters, digits, '.', '_' and '-'")->required();
+  add_quota(creation, arguments->settings);
+  CLI::App& setting = *runs(arguments->add_change(tables, "set", "Change a table's quota"), set);
+  setting.add_option("NAME", arguments->name, "Any table")->required();
+  add_quota(setting, arguments->settings)->required();
   runs(arguments->add_change(tables, "delete", "Remove a table and all its rules, for good"), erase)
       ->add_option("NAME", arguments->name, "Any table but main")
       ->required();

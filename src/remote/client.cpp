@@ -97,8 +97,11 @@ class GrpcClient final : public Client {
   std::vector<TableInfo> tables() override {
     const v1::Tables out = ask(&Stub::ListTables, link_.scope());
     std::vector<TableInfo> all;
-    for (const auto& table : out.tables())
-      all.push_back({table.name(), table.id(), table.revision(), table.rules(), table.used_bytes()});
+    for (const auto& table : out.tables()) {
+      all.push_back({table.name(), table.id(), table.revision(), table.rules(), table.used_bytes(),
+                     table.size_bytes()});
+      if (table.has_quota_bytes()) all.back().quota_bytes = table.quota_bytes();
+    }
     return all;
   }
 
@@ -155,8 +158,13 @@ class GrpcClient final : public Client {
     return counts;
   }
 
-  ChangeReceipt create_table(std::string_view name) override {
+  // A server that does not know a setting must refuse the request, so one with settings is of another kind.
+  ChangeReceipt create_table(std::string_view name, const TableSettings& settings) override {
+    if (settings.quota_bytes) return send_settings(name, settings, true);
     return change_tables(&v1::SwitchRequest::mutable_create_table, name);
+  }
+  ChangeReceipt set_table(std::string_view name, const TableSettings& settings) override {
+    return send_settings(name, settings, false);
   }
   ChangeReceipt delete_table(std::string_view name) override {
     return change_tables(&v1::SwitchRequest::mutable_delete_table, name);
@@ -272,7 +280,19 @@ class GrpcClient final : public Client {
     return out.has_receipt() ? link_.receive(out.receipt()) : link_.lose(status, context);
   }
 
-  ChangeReceipt change_tables(v1::Scope* (v1::SwitchRequest::*step)(), std::string_view name) {
+  ChangeReceipt send_settings(std::string_view name, const TableSettings& settings, bool creates) {
+    const auto step = [&](v1::SwitchRequest& request) {
+      v1::TableSettings& asked = *request.mutable_set_table();
+      asked.set_create(creates);
+      if (settings.quota_bytes) asked.set_quota_bytes(*settings.quota_bytes);
+      return asked.mutable_scope();
+    };
+    return change_tables(step, name);
+  }
+
+  // `step` fills in the request, and gives the place for its scope.
+  ChangeReceipt change_tables(const std::function<v1::Scope*(v1::SwitchRequest&)>& step,
+                              std::string_view name) {
     if (!is_printable(name)) throw InputError("a table's name has only letters, digits, '.', '_' and '-'");
     Link::Route route = link_.route_for("");
     route.scope.set_table(std::string(name));
@@ -280,7 +300,7 @@ class GrpcClient final : public Client {
     v1::Loaded out;
     return switch_table(route, out, [&](const v1::Scope& scope, SwitchStream& stream) {
       v1::SwitchRequest request;
-      *(request.*step)() = scope;
+      *step(request) = scope;
       stream.Write(request);
     });
   }

@@ -7,7 +7,7 @@ namespace {
 
 using namespace classifier;
 
-static_assert(static_cast<int>(Rejection::kTooOld) == v1::Receipt::TOO_OLD &&
+static_assert(static_cast<int>(Rejection::kOverQuota) == v1::Receipt::OVER_QUOTA &&
               static_cast<int>(ChangeKind::kRollback) == v1::Watched::Event::ROLLBACK);
 
 std::string bytes_of(Address address, bool ipv6) {

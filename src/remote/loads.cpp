@@ -110,8 +110,21 @@ v1::Receipt change_tables(ServedHost& host, Call& call, const v1::Scope& scope, 
   const auto busy = confirm_unless_busy(*service, scope.table(), confirm);
   v1::Receipt out;
   fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& guarded) {
-         if (operation == TableOperation::kCreate) return service->create_table(scope.table());
+         if (operation == TableOperation::kCreate) return service->create_table(scope.table(), {});
          return busy ? service->client().delete_table(*busy, guarded) : service->delete_table(scope.table());
+       }));
+  return out;
+}
+
+v1::Receipt set_table(ServedHost& host, Call& call, const v1::TableSettings& asked, const Confirm& confirm) {
+  const ServedHost::Service service = host.open_main(call, asked.scope(), Need::kAdminister);
+  const std::string& name = asked.scope().table();
+  TableSettings settings;
+  if (asked.has_quota_bytes()) settings.quota_bytes = asked.quota_bytes();
+  confirm();
+  v1::Receipt out;
+  fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& /*guarded*/) {
+         return asked.create() ? service->create_table(name, settings) : service->set_table(name, settings);
        }));
   return out;
 }
@@ -193,6 +206,8 @@ void switch_table(ServedHost& host, Call& call,
   } else if (first.has_delete_table()) {
     *loaded.mutable_receipt() =
         change_tables(host, call, first.delete_table(), confirm, TableOperation::kDelete);
+  } else if (first.has_set_table()) {
+    *loaded.mutable_receipt() = set_table(host, call, first.set_table(), confirm);
   } else {
     throw InputError("the stream must begin with a piece, a rollback or a table");
   }

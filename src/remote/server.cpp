@@ -200,6 +200,8 @@ class Server final : public v1::Rules::Service {
         table.set_revision(info.revision);
         table.set_rules(info.rules);
         table.set_used_bytes(info.used_bytes);
+        table.set_size_bytes(info.size_bytes);
+        if (info.quota_bytes) table.set_quota_bytes(*info.quota_bytes);
       }
     });
   }

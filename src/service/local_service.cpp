@@ -120,7 +120,12 @@ class LocalService final : public HostService {
   }
   RuleCounts counters() override { return client_.counters(); }
 
-  ChangeReceipt create_table(std::string_view name) override { return client_.create_table(name); }
+  ChangeReceipt create_table(std::string_view name, const TableSettings& settings) override {
+    return client_.create_table(name, settings);
+  }
+  ChangeReceipt set_table(std::string_view name, const TableSettings& settings) override {
+    return client_.set_table(name, settings);
+  }
   ChangeReceipt delete_table(std::string_view name) override { return client_.delete_table(name); }
 
  private:

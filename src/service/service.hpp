@@ -69,7 +69,8 @@ class Service {
   virtual void watch(std::optional<std::uint64_t> after, const Watcher& watcher) = 0;
   virtual classifier::RuleCounts counters() = 0;
 
-  virtual ChangeReceipt create_table(std::string_view name) = 0;
+  virtual ChangeReceipt create_table(std::string_view name, const classifier::TableSettings& settings) = 0;
+  virtual ChangeReceipt set_table(std::string_view name, const classifier::TableSettings& settings) = 0;
   virtual ChangeReceipt delete_table(std::string_view name) = 0;
 };
 

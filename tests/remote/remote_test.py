@@ -132,6 +132,31 @@ class Commands(Fleet):
         self.assertEqual(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=7).rejection, "changed")
         self.assertTrue(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=8))
 
+    def test_a_table_keeps_to_its_quota(self):
+        for way in (), self.as_client("boss"):
+            tables = lambda *words: run("tables", *words, *way)
+            rules = lambda *words, **more: run("rules", *words, "--table", "team", *way, **more)
+            self.assertRegex(tables("create", "team", "--quota", "1kB"), "^created")
+            policy = [f"dst 10.0.0.{host}\n" for host in range(7)]
+            self.assertRegex(rules("load", "-", text="".join(policy)), "^exit 2: .*a size of 1120 bytes, and the table's quota is 1000")
+            self.assertRegex(rules("load", "-", text="".join(policy[:6])), "^loaded 6 rules")
+            self.assertRegex(rules("insert", "9", "dst 10.0.0.9", "--emergency"), "^exit 2: .*would pass its quota of 1 kB")
+            self.assertIn("team            6 rules at revision 1, 960 bytes of a quota of 1 kB\n", tables("list"))
+            self.assertRegex(tables("set", "team", "--quota", "959"), "^exit 2: .*larger than that quota, at 960 bytes")
+            for wrong in ("team", "--quota", "much"), ("team", "--quota", "-1"), ("team",), ("absent", "--quota", "1"):
+                self.assertRegex(tables("set", *wrong), "^exit 2", wrong)
+            self.assertRegex(tables("set", "team", "--quota", "none"), "^set table team")
+            self.assertRegex(rules("insert", "9", "dst 10.0.0.9"), "^inserted")
+            listed = json.loads(tables("list", "--json"))["tables"][-1]
+            self.assertEqual((listed["size_bytes"], listed["quota_bytes"]), (1120, None))
+            tables("delete", "team")
+        boss = self.connect("boss", "team")
+        self.assertTrue(boss.create_table("team", quota_bytes=0))
+        self.assertEqual([table.quota_bytes for table in boss.tables()], [None, None, 0])
+        self.assertEqual(boss.change("insert 1 any").rejection, "over_quota")
+        self.assertTrue(boss.set_table("team", quota_bytes=None))
+        self.assertTrue(boss.change("insert 1 any"))
+
     def test_text_that_is_not_utf8_is_a_mistake(self):
         self.assertRegex(self.remote("insert", "1", "any", "--author", b"\xe9"), "^exit 2: .*an author is")
         self.assertRegex(run("tables", "create", b"\xe9", *self.as_client("boss")), "^exit 2: .*a table's name")
@@ -143,7 +168,8 @@ class Rights(Fleet):
         Path("rules").write_text("any\n")
         for words in ("rules insert 1 any", "rules load rules", "rules rollback"):
             self.assertRegex(run(*words.split(), *detector), '^exit 2: .*detector may not change the table "main"', words)
-        for words in ("tables create a", "tables delete ddos", "settings set reclaim host",
+        for words in ("tables create a", "tables create a --quota 1MB", "tables set ddos --quota none", "tables delete ddos",
+                      "settings set reclaim host",
                       "host add a --address 127.0.0.1 --out a"):
             self.assertRegex(run(*words.split(), *detector), "^exit 2: .*client detector is not an administrator", words)
         self.assertRegex(self.connect(table="main").create_table("a").reason, "is not an administrator")

@@ -55,7 +55,8 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_TOO_MANY_COUNTERS,
   GRACETREE_REJECTED_SESSION_ENDED, /* this client has an outdated table, so connect again */
   GRACETREE_REJECTED_CHANGED,
-  GRACETREE_REJECTED_TOO_OLD
+  GRACETREE_REJECTED_TOO_OLD,
+  GRACETREE_REJECTED_OVER_QUOTA
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.
@@ -102,6 +103,8 @@ gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64
 gracetree_receipt gracetree_rules_roll_back_allow_empty(gracetree_rules* rules, const uint64_t* if_revision);
 
 gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name);
+/* Limits a table's size to `bytes`. UINT64_MAX removes the limit. */
+gracetree_receipt gracetree_rules_set_quota(gracetree_rules* rules, const char* name, uint64_t bytes);
 gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name);
 
 /* The next three call back on the caller's thread, with data that is good until the callback returns. They

@@ -44,6 +44,7 @@ enum class Rejection : std::uint8_t {
   kSessionEnded = 13,     // this client has an ended session or an outdated table, so make another
   kChanged = 14,          // a change after RuleEdit::if_unchanged_since has touched the rule
   kTooOld = 15,           // the table no longer knows whether one has; read the rule again
+  kOverQuota = 16,        // the table would be larger than its quota
 };
 
 enum class Effect : std::uint8_t {
@@ -108,12 +109,23 @@ struct TableStatus {
 // Nothing if the domain has no table. It needs no processor, and takes constant time.
 std::optional<TableStatus> table_status(const Domain& domain, const cluster::Config& config);
 
+// A table's size is the bytes of its rules' blocks, and this much more for each rule.
+inline constexpr std::uint64_t kIndexBytesOfRule = 96;
+inline constexpr std::uint64_t kNoQuota = UINT64_MAX;
+
+// What is left empty stays as it is. Any setting needs cluster::FeatureLevel::k0_8.
+struct TableSettings {
+  std::optional<std::uint64_t> quota_bytes{};  // the largest size that the table may have, or kNoQuota
+};
+
 struct TableInfo {
   std::string name;
   TableId id = kMainTable;
   std::uint64_t revision = 0;
   std::uint64_t rules = 0;
-  std::uint64_t used_bytes = 0;
+  std::uint64_t used_bytes = 0;  // of the room
+  std::uint64_t size_bytes = 0;  // what its quota limits
+  std::optional<std::uint64_t> quota_bytes{};
 };
 
 // A member's tables as it has them now: `main`, and then the others by name. It needs no processor.
@@ -207,7 +219,9 @@ class RuleClient {
 
   // Any client may change the tables. One whose own table is deleted gets kNoTable from then on, or
   // kSessionEnded if it was made while its host could not catch up.
-  ChangeReceipt create_table(std::string_view name);
+  ChangeReceipt create_table(std::string_view name, const TableSettings& settings = {});
+  // A quota below the table's size is refused as kOverQuota. The table's revision does not change.
+  ChangeReceipt set_table(std::string_view name, const TableSettings& settings);
   ChangeReceipt delete_table(std::string_view name);
   // Goes the way of a load, with `confirm` and `progress`, so that no change comes between the last
   // confirmation and the deletion.

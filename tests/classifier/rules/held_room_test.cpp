@@ -14,14 +14,7 @@ class HeldFrees : public testing::Test {
   }
 
   Rejection decide(const std::string& update) {
-    if (host_.position % 7 == 0) {
-      AnyMember successor(small_domain(), kCompact);
-      successor.restore(coordinator_.snapshot());
-      successor.position = coordinator_.position;
-      coordinator_ = std::move(successor);
-    } else if (host_.position % 3 == 0) {
-      coordinator_.replica = make_replica(coordinator_.domain, kCompact);
-    }
+    restart_now_and_then(coordinator_, 7);
     const Verdict verdict = coordinator_.decide({.update = update, .reclaimed = reclaimed_});
     EXPECT_EQ(host_.decide({.update = update, .reclaimed = reclaimed_}), verdict);
     return rejection_of(verdict);

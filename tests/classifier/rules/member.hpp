@@ -118,6 +118,20 @@ struct Member : AnyMember {
   Table table;
 };
 
+// Before one record in `period` a coordinator starts from its snapshot, and before some others it gets a new
+// agent.
+inline void restart_now_and_then(AnyMember& coordinator, std::uint64_t period) {
+  const ReplicaOptions compact{.threads = 1, .compact = true};
+  if (coordinator.position % period == 0) {
+    AnyMember successor(small_domain(), compact);
+    successor.restore(coordinator.snapshot());
+    successor.position = coordinator.position;
+    coordinator = std::move(successor);
+  } else if (coordinator.position % 3 == 0) {
+    coordinator.replica = make_replica(coordinator.domain, compact);
+  }
+}
+
 class Policy {
  public:
   Verdict change(const std::vector<RuleEdit>& edits) {

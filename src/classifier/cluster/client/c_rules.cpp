@@ -24,7 +24,7 @@ static_assert(static_cast<int>(Effect::kRefused) == GRACETREE_CHANGE_REFUSED &&
               static_cast<int>(Rejection::kOutgrown) == GRACETREE_REJECTED_OUTGROWN &&
               static_cast<int>(Rejection::kTooManyCounters) == GRACETREE_REJECTED_TOO_MANY_COUNTERS &&
               static_cast<int>(Rejection::kSessionEnded) == GRACETREE_REJECTED_SESSION_ENDED &&
-              static_cast<int>(Rejection::kTooOld) == GRACETREE_REJECTED_TOO_OLD &&
+              static_cast<int>(Rejection::kOverQuota) == GRACETREE_REJECTED_OVER_QUOTA &&
               static_cast<int>(ChangeKind::kRollback) == GRACETREE_ROLLBACK);
 
 gracetree_receipt to_c(const ChangeReceipt& receipt) {
@@ -200,6 +200,10 @@ gracetree_receipt gracetree_rules_roll_back_allow_empty(gracetree_rules* rules, 
 
 gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const char* name) {
   return receipt_of([&] { return rules->client.create_table(or_empty(name)); });
+}
+
+gracetree_receipt gracetree_rules_set_quota(gracetree_rules* rules, const char* name, uint64_t bytes) {
+  return receipt_of([&] { return rules->client.set_table(or_empty(name), {.quota_bytes = bytes}); });
 }
 
 gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name) {

@@ -6,6 +6,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/client/load_forecast.hpp"
+#include "classifier/cluster/client/room_words.hpp"
 #include "classifier/cluster/client/slabs.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
@@ -36,7 +37,9 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
     case Rejection::kAmbiguous:
       return "several rules have this number; give the match of the one that you mean";
     case Rejection::kNoRoom:
-      return "the table has no room; delete rules, or raise heap_bytes in the cluster file";
+      return "the table has no room";
+    case Rejection::kOverQuota:
+      return "the table would pass its quota";
     case Rejection::kOtherRevision:
       return fmt::format("the table is at revision {}", revision);
     case Rejection::kOvertaken:
@@ -219,16 +222,24 @@ class RuleClient::Impl {
     now.expired = counts.expired;
     if (counts.counters > counters_left_for(current))
       return refusal(Rejection::kTooManyCounters, live.revision);
+    if (const auto quota = SharedState::of(current).limits.quota.get();
+        quota && size_of(contents->totals) > *quota) {
+      return refusal(Rejection::kOverQuota, live.revision,
+                     fmt::format("the {} rules have a size of {} bytes, and the table's quota is {}; raise "
+                                 "it with `gracetree tables set`",
+                                 contents->totals.rules, size_of(contents->totals), *quota));
+    }
     const std::uint64_t used = SharedState::of(current).footprint(live);
     const std::uint64_t next = contents->sizes.footprint() + footprint_of_counters(counts.counters);
     const std::uint64_t room = room_left_for(current, encoder.host().limits.now().room);
     if (!has_room_for_load(room, used, next)) {
+      const std::string holder = name_holder_of_room(encoder.host());
       return refusal(
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
-                      "room for {} MB; raise heap_bytes in the cluster file",
+                      "room for {} MB{}{}; raise heap_bytes in the cluster file",
                       contents->totals.rules, live.rules, needed_for_load(used, next) / 1'000'000 + 1,
-                      room / 1'000'000));
+                      room / 1'000'000, holder.empty() ? "" : ", since ", holder));
     }
     return now;
   }
@@ -256,14 +267,17 @@ class RuleClient::Impl {
     return encode_change(conditions);
   }
 
-  std::string encode_for_tables(TableOperation operation, std::string_view name) {
+  std::string encode_for_tables(TableOperation operation, std::string_view name,
+                                const TableSettings& settings = {}) {
     Conditions conditions = encoder.conditions_with_room();
+    conditions.quota = settings.quota_bytes;
     conditions.operation = operation;
     conditions.table_name = name;
     return encode_change(conditions);
   }
 
-  ChangeReceipt change_tables(TableOperation operation, std::string_view name) {
+  ChangeReceipt change_tables(TableOperation operation, std::string_view name,
+                              const TableSettings& settings = {}) {
     if (!TableName::is_valid(name)) {
       return refusal(
           Rejection::kMalformed, 0,
@@ -272,9 +286,14 @@ class RuleClient::Impl {
     }
     if (operation == TableOperation::kDelete && name == kMainTableName)
       return refusal(Rejection::kMalformed, 0, "main stays for good; load an empty file to clear it");
-    ChangeReceipt receipt = interpret(client.submit({.update = encode_for_tables(operation, name)}));
+    const bool is_new_kind = operation == TableOperation::kSet || settings.quota_bytes;
+    ChangeReceipt receipt = interpret(
+        client.submit({.update = encode_for_tables(operation, name, settings),
+                       .needs = is_new_kind ? cluster::FeatureLevel::k0_8 : cluster::FeatureLevel::k0_7}));
     if (receipt && operation == TableOperation::kDelete) await_old_tables();
-    explain_held_room(receipt);
+    explain_room(receipt);
+    if (receipt.rejection == Rejection::kOverQuota)
+      receipt.reason = explain_low_quota(encoder.last_host(), name);
     return receipt;
   }
 
@@ -289,18 +308,13 @@ class RuleClient::Impl {
     }
     encoder.on_their_way.remove(blocks);
     explain_missing_table(change);
-    explain_held_room(change);
+    explain_room(change);
     return change;
   }
 
-  void explain_held_room(ChangeReceipt& receipt) const {
-    if (const std::uint64_t held =
-            receipt.rejection == Rejection::kNoRoom ? encoder.last_host().held_bytes() : 0) {
-      receipt.reason = fmt::format(
-          "the table has no room while {} MB of old tables and rules wait to be freed; `gracetree status` "
-          "says who holds frees",
-          held / 1'000'000);
-    }
+  void explain_room(ChangeReceipt& receipt) const {
+    if (receipt.rejection == Rejection::kNoRoom) receipt.reason = explain_no_room(encoder.last_host());
+    if (receipt.rejection == Rejection::kOverQuota) receipt.reason = explain_quota(encoder.last_host());
   }
 
   // The end of an outdated table does not show that no table has its name.
@@ -421,6 +435,7 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
   ChangeReceipt receipt = interpret_load(
       impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
   receipt.expired = checked.expired;
+  impl_->explain_room(receipt);
   if (receipt) impl_->await_old_tables();
   return receipt;
 }
@@ -451,6 +466,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
   if (receipt.effect == Effect::kRefused && receipt.reason.ends_with(kRollbackLeavesNoRule))
     return refusal(Rejection::kMalformed, impl_->encoder.host().table.revision(), std::string(kWouldEmpty));
   impl_->explain_missing_table(receipt);
+  impl_->explain_room(receipt);
   if (!receipt) return receipt;
   impl_->await_old_tables();
   const RollbackValue value = RollbackValue::unpack(receipt.revision);
@@ -489,8 +505,12 @@ ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
   return interpret(impl_->client.submit({.update = update, .emergency = previous != 0}));
 }
 
-ChangeReceipt RuleClient::create_table(std::string_view name) {
-  return impl_->change_tables(TableOperation::kCreate, name);
+ChangeReceipt RuleClient::create_table(std::string_view name, const TableSettings& settings) {
+  return impl_->change_tables(TableOperation::kCreate, name, settings);
+}
+
+ChangeReceipt RuleClient::set_table(std::string_view name, const TableSettings& settings) {
+  return impl_->change_tables(TableOperation::kSet, name, settings);
 }
 
 ChangeReceipt RuleClient::delete_table(std::string_view name) {

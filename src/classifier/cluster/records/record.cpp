@@ -24,6 +24,10 @@ constexpr unsigned kHasSession = 16;
 constexpr unsigned kEndsSession = 32;
 constexpr unsigned kHeldRuleUnit = 64;
 
+// Format 7 has one more byte after those fields. kSet is stored as kCreate, with the first of these bits.
+constexpr unsigned kOnlySets = 1;
+constexpr unsigned kHasQuota = 2;
+
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
 constexpr unsigned kHasMatch = 4;
@@ -76,9 +80,10 @@ bool needs_details(const RuleEdit& edit) {
 }
 
 unsigned table_byte(const Conditions& conditions) {
-  return static_cast<unsigned>(conditions.operation) | (conditions.table != kMainTable ? kHasTable : 0) |
-         (conditions.author.empty() ? 0 : kHasAuthor) | (conditions.session != 0 ? kHasSession : 0) |
-         (conditions.ends_session ? kEndsSession : 0) |
+  const bool sets = conditions.operation == TableOperation::kSet;
+  return static_cast<unsigned>(sets ? TableOperation::kCreate : conditions.operation) |
+         (conditions.table != kMainTable ? kHasTable : 0) | (conditions.author.empty() ? 0 : kHasAuthor) |
+         (conditions.session != 0 ? kHasSession : 0) | (conditions.ends_session ? kEndsSession : 0) |
          static_cast<unsigned>(conditions.held_rule) * kHeldRuleUnit;
 }
 
@@ -100,7 +105,23 @@ void decode_table_and_author(Decoder& in, Conditions& conditions) {
   if ((has & kHasAuthor) != 0) conditions.author = in.text();
   if ((has & kHasSession) != 0) conditions.session = in.number<std::uint64_t>();
   conditions.ends_session = (has & kEndsSession) != 0;
-  require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
+}
+
+unsigned settings_byte(const Conditions& conditions) {
+  return (conditions.operation == TableOperation::kSet ? kOnlySets : 0) | (conditions.quota ? kHasQuota : 0);
+}
+
+void encode_settings(Encoder& out, const Conditions& conditions) {
+  out.byte(settings_byte(conditions));
+  if (conditions.quota) out.number(*conditions.quota);
+}
+
+void decode_settings(Decoder& in, Conditions& conditions) {
+  const unsigned has = in.byte();
+  require_format(has == 0 || (has < 2 * kHasQuota && conditions.operation == TableOperation::kCreate),
+                 "the record has an unknown setting");
+  if ((has & kOnlySets) != 0) conditions.operation = TableOperation::kSet;
+  if ((has & kHasQuota) != 0) conditions.quota = in.number<std::uint64_t>();
 }
 
 }  // namespace
@@ -119,7 +140,7 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   if (edits.size() > kMaxEditsInRecord || !std::ranges::all_of(edits, is_valid)) return std::string(1, '\0');
   std::string record;
   Encoder out(record);
-  const bool has_conditions = std::ranges::any_of(edits, is_conditional);
+  const bool has_conditions = settings_byte(conditions) != 0 || std::ranges::any_of(edits, is_conditional);
   const bool has_count = has_conditions || conditions.counted_beyond != 0;
   const bool has_details =
       has_count || table_byte(conditions) != 0 || std::ranges::any_of(edits, needs_details);
@@ -137,6 +158,7 @@ std::string encode_change(const Conditions& conditions, std::span<const RuleEdit
   if (has_sizes) out.number(conditions.assumed_block / kBlockUnit);
   if (has_count) out.number(conditions.counted_beyond);
   if (has_details) encode_table_and_author(out, conditions);
+  if (has_conditions) encode_settings(out, conditions);
   for (const RuleEdit& edit : edits) encode_edit(out, edit);
   return record;
 }
@@ -176,6 +198,8 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
       if (format >= kFormatWithCount) conditions.counted_beyond = in.number();
       in.speak(Vocabulary::kDetails);
       decode_table_and_author(in, conditions);
+      if (format == kFormatWithConditions) decode_settings(in, conditions);
+      require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
     }
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");

@@ -9,7 +9,7 @@
 namespace gracetree::classifier {
 
 // The numbers are stored.
-enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire };
+enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire, kSet };
 
 // How a record is judged by the room that waits for frees; see held_room.hpp. The numbers are stored.
 enum class HeldRule : std::uint8_t { kIgnored, kOrdinary, kEmergency };
@@ -28,7 +28,7 @@ struct Conditions {
   // Any of these gives the record format 5, as does an edit with details or an ICMP code. Decoded text lies
   // in the record.
   TableId table = kMainTable;
-  TableOperation operation = TableOperation::kEdit;  // kCreate and kDelete have a name, and no edits
+  TableOperation operation = TableOperation::kEdit;  // see changes_tables()
   std::string_view table_name = {};
   std::string_view author = {};
   std::uint64_t session = 0;
@@ -37,9 +37,12 @@ struct Conditions {
   // This gives the record format 6: what the writer counted for those replacements beyond `assumed_block`
   // each.
   std::uint32_t counted_beyond = 0;
+  // This gives the record format 7, as does kSet. It is for kCreate and kSet.
+  std::optional<std::uint64_t> quota = {};
 
+  // Such a record has a name, and no edits.
   bool changes_tables() const {
-    return operation == TableOperation::kCreate || operation == TableOperation::kDelete;
+    return operation != TableOperation::kEdit && operation != TableOperation::kExpire;
   }
   // A rollback replaces no single rule, so its header uses `assumed_block` to say that it must leave a rule.
   // No verdict reads that field of a header, in any release. See TableReplica::stage().

@@ -128,6 +128,7 @@ void write_extras(std::ostream& out, const std::map<TableId, TableExtras>& all) 
     std::string part;
     Encoder encoder(part);
     encoder.number(id);
+    for (const auto& limit : {extras.quota, extras.within_room}) encoder.number(limit ? *limit + 1 : 0);
     encode(encoder, extras.edited);
     write_part(out, part);
   }
@@ -139,6 +140,9 @@ void read_extras(std::istream& in, TableList& list) {
     Decoder decoder(part);
     const TableId id = decoder.number();
     TableExtras& extras = list.extras[id];
+    for (auto* limit : {&extras.quota, &extras.within_room}) {
+      if (const auto one_more = decoder.number<std::uint64_t>(); one_more != 0) *limit = one_more - 1;
+    }
     extras.edited = decode_edited(decoder);
     require_format(decoder.done() && (id == kMainTable || list.names.contains(id)),
                    "a table's extras are not valid");

@@ -1,10 +1,11 @@
 // What a snapshot starts with if the cluster has counters or held room, has had a named table, has ended a
-// session, or remembers edits. The image of `main` follows, and then those of the listed tables. Any other
-// snapshot is just the image of `main`.
+// session, remembers edits or has a quota. The image of `main` follows, and then those of the listed tables.
+// Any other snapshot is just the image of `main`.
 #pragma once
 
 #include <iosfwd>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -45,8 +46,11 @@ struct EditedRules {
 // What a table has beside its image. Only FeatureLevel::k0_8 gives it any of this.
 struct TableExtras {
   EditedRules edited = {};
+  // As in StoredLimits.
+  std::optional<std::uint64_t> quota = {};
+  std::optional<std::uint64_t> within_room = {};
 
-  bool empty() const { return edited.pages.empty(); }
+  bool empty() const { return edited.pages.empty() && !quota && !within_room; }
 };
 
 struct TableList {

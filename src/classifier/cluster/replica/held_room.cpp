@@ -1,6 +1,6 @@
 #include "classifier/cluster/replica/held_room.hpp"
 
-#include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/quota.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -9,10 +9,13 @@ using cluster::Position;
 
 // The most that the live tables and the held spans may take together. Ordinary changes leave some for
 // emergencies. A load does not, and may even pass the room, so an emergency can borrow from the unused cap.
-std::uint64_t room_with_held(const Conditions& conditions, std::uint64_t held) {
+std::uint64_t room_with_held(const cluster::Record& record, const Conditions& conditions,
+                             std::uint64_t held) {
   if (conditions.held_rule == HeldRule::kOrdinary)
     return conditions.room - std::min(conditions.room / 16, held);
-  return conditions.room + std::min(conditions.retired_reserve.value_or(0) / 2, 2 * kSmallestTable);
+  const std::uint64_t borrowed = std::min(conditions.retired_reserve.value_or(0) / 2, 2 * kSmallestTable);
+  return conditions.room +
+         std::max(borrowed, may_use_reserve(record, conditions) ? emergency_reserve(conditions) : 0);
 }
 
 }  // namespace
@@ -28,7 +31,7 @@ bool HeldRoom::allows(const cluster::Record& record, const Conditions& condition
                       std::uint64_t more) const {
   if (conditions.held_rule == HeldRule::kIgnored || more == 0) return true;
   const std::uint64_t held = bytes(record.reclaimed);
-  return held == 0 || used + held + more <= room_with_held(conditions, held);
+  return held == 0 || used + held + more <= room_with_held(record, conditions, held);
 }
 
 void HeldRoom::add_old_table(const cluster::Record& record, const BlockSizes& sizes) {

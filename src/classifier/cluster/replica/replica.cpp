@@ -80,6 +80,38 @@ Conditions TableReplica::share_of(Conditions conditions) const {
   return conditions;
 }
 
+Conditions TableReplica::share_for(const cluster::Record& record, const Conditions& conditions) const {
+  Conditions share = share_of(conditions);
+  if (!may_use_reserve(record, conditions)) return share;
+  const std::uint64_t reserve = emergency_reserve(conditions);
+  const std::uint64_t with_reserve = share_of({.room = conditions.room + reserve}).room;
+  const std::uint64_t lent = std::min(with_reserve, within_room(share.room) + reserve / 2) - share.room;
+  share.room += lent;
+  share.retired_reserve = conditions.retired_reserve.value_or(0) - lent;
+  return share;
+}
+
+std::uint64_t TableReplica::within_room(std::uint64_t share) const {
+  return std::max(share,
+                  std::min(bytes_charged_.load(), shared_.limits.within_room.get().value_or(UINT64_MAX)));
+}
+
+// A record with no room says nothing about it.
+void TableReplica::note_use_of_reserve(const cluster::Record& record, const Conditions& conditions,
+                                       std::uint64_t footprint) {
+  if (!conditions.retired_reserve) return;
+  const std::uint64_t share = share_of(conditions).room;
+  if (footprint <= share) {
+    shared_.limits.within_room.set(std::nullopt);
+  } else if (may_use_reserve(record, conditions)) {
+    shared_.limits.within_room.set(within_room(share));
+  }
+}
+
+void TableReplica::set_quota(std::uint64_t bytes) {
+  shared_.limits.quota.set(bytes != kNoQuota ? std::optional(bytes) : std::nullopt);
+}
+
 bool TableReplica::may_have(std::uint32_t counters) const {
   return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
@@ -285,10 +317,11 @@ bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditi
 
 Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                      std::span<const RuleEdit> edits) {
-  const Verdict verdict = judge_.judge(share_of(conditions), edits, sizes_.get());
+  const Conditions share = share_for(record, conditions);
+  const Verdict verdict = judge_.judge(share, edits, sizes_.get());
   if (!verdict.took_effect() || edits.empty()) return verdict;
-  if ((bytes_charged_ == 0 && share_of(conditions).room < kSmallestTable) ||
-      !fits_beside_held(record, conditions))
+  if (!shared_.limits.allow(judge_.change().totals)) return rejected(Rejection::kOverQuota, verdict.value);
+  if ((bytes_charged_ == 0 && share.room < kSmallestTable) || !fits_beside_held(record, conditions))
     return rejected(Rejection::kNoRoom, verdict.value);
   const std::optional<BlockSizes>& sizes = judge_.sizes();
   const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
@@ -306,6 +339,7 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   const bool is_expiry = conditions.operation == TableOperation::kExpire;
   if (is_expiry) note_edits(record, edits, revision);
   if (after.counters != 0) add_counters(change.steps, revision);
+  if (sizes) note_use_of_reserve(record, conditions, sizes->footprint());
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();

@@ -46,6 +46,8 @@ class TableReplica {
   Totals totals() const { return store_->totals(); }
   // Brings the table's part of the common sums up to date. It comes before any other work of the applier's.
   void account();
+  // It may be repeated.
+  void set_quota(std::uint64_t bytes);
   void drop_leftovers() { store_->drop_leftovers(); }
 
   bool in_batch() const { return in_batch_; }
@@ -87,7 +89,9 @@ class TableReplica {
 
   cluster::Verdict decide_switch(const cluster::Record& record);
   ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
-  TableExtras extras() const { return {last_edits_.copy()}; }
+  TableExtras extras() const {
+    return {last_edits_.copy(), shared_.limits.quota.get(), shared_.limits.within_room.get()};
+  }
   void snapshot(std::ostream& out);
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
@@ -135,6 +139,13 @@ class TableReplica {
   std::uint64_t bytes_of_others() const;
   // The conditions, with the room that the other tables leave.
   Conditions share_of(Conditions conditions) const;
+  // The same for a change, which in an emergency may also use the table's share of the reserve.
+  Conditions share_for(const cluster::Record& record, const Conditions& conditions) const;
+  // How much of the table's footprint counts as within the room, if the other tables leave it `share`.
+  std::uint64_t within_room(std::uint64_t share) const;
+  // Comes before the change that gives the table this footprint. The change's verdict stays the same.
+  void note_use_of_reserve(const cluster::Record& record, const Conditions& conditions,
+                           std::uint64_t footprint);
   bool may_have(std::uint32_t counters) const;
   // Comes before the change that gives this revision.
   void add_counter(const RuleKey& key, std::uint64_t revision);

@@ -70,6 +70,8 @@ void TableReplica::restore_extras(const TableExtras& extras) {
   if (const std::uint64_t pages = extras.edited.pages.size(); pages != 0)
     close_overdraft(commons_.domain, commons_.page_bytes + pages * LastEdits::kPageBytes);
   last_edits_.restore(extras.edited);
+  shared_.limits.quota.set(extras.quota);
+  shared_.limits.within_room.set(extras.within_room);
 }
 
 void TableReplica::give_way() {
@@ -171,6 +173,7 @@ Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, 
                                    const Stage& next) const {
   if (!conditions || !next.totals) return Rejection::kMalformed;
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
+  if (!shared_.limits.allow(*next.totals)) return Rejection::kOverQuota;
   const std::uint64_t room =
       next.is_rollback ? room_for_rollback(*conditions, next.footprint) : conditions->room;
   const bool fits = conditions->retired_reserve

@@ -7,6 +7,7 @@
 #include "classifier/cluster/records/table_list.hpp"
 #include "classifier/cluster/replica/block_sizes.hpp"
 #include "classifier/cluster/replica/last_edits.hpp"
+#include "classifier/cluster/replica/quota.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -131,6 +132,7 @@ struct SharedState {
   alignas(64) std::atomic<LogTime> caught_up_at;
   std::array<StoredHeldSpans<BlockSizes::kMost>, 2> held_spans;  // of each copy in `sizes`
   StoredLastEdits last_edits;
+  StoredLimits limits;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -76,7 +76,8 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   const Totals totals = main ? main->totals() : compact->totals(domain);
   const SharedState* const shared = SharedState::find(domain);
   tables.push_back({std::string(kMainTableName), kMainTable, totals.revision, totals.rules,
-                    shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint()});
+                    shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint(),
+                    size_of(totals), shared != nullptr ? shared->limits.quota.get() : std::nullopt});
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
   for (const TableSlot& slot : directory->slots) {
@@ -86,7 +87,8 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
     const Totals own =
         main ? TableAccess::in_slot(*main, slot, id).totals() : compact_header(block).totals(domain);
     tables.push_back({std::string(name.view()), id, own.revision, own.rules,
-                      own.revision != 0 ? SharedState::of(block).footprint(own) : 0});
+                      own.revision != 0 ? SharedState::of(block).footprint(own) : 0, size_of(own),
+                      SharedState::of(block).limits.quota.get()});
   }
   // As in TableDirectory::slot_named(), the later of two namesakes counts.
   std::sort(tables.begin() + 1, tables.end(), [](const TableInfo& a, const TableInfo& b) {

@@ -85,8 +85,22 @@ Rejection TableSet::judge(const cluster::Record& record, const Conditions& condi
   return more == 0 || commons_.bytes_used + more <= conditions.room ? Rejection::kNone : Rejection::kNoRoom;
 }
 
+// A table never has more than its quota, so one that is too low is refused.
+cluster::Verdict TableSet::set(const Conditions& conditions) {
+  TableDirectory* const directory = TableDirectory::find(domain());
+  const TableSlot* const slot = directory != nullptr ? directory->slot_named(conditions.table_name) : nullptr;
+  if (slot == nullptr && conditions.table_name != kMainTableName) return rejected(Rejection::kNoTable, 0);
+  TableReplica& table = slot != nullptr ? *tables_.at(slot->id) : *main_;
+  const Totals totals = table.totals();
+  if (size_of(totals) > conditions.quota.value_or(kNoQuota))
+    return rejected(Rejection::kOverQuota, totals.revision);
+  if (conditions.quota) table.set_quota(*conditions.quota);
+  return {0, totals.revision};
+}
+
 cluster::Verdict TableSet::decide(const cluster::Record& record, const Conditions& conditions) try {
   all();
+  if (conditions.operation == TableOperation::kSet) return set(conditions);
   const auto position = static_cast<std::uint64_t>(record.position);
   const TableDirectory* const known = TableDirectory::find(domain());
   if (!record.interrupted || known == nullptr || known->decided_at != position) {
@@ -103,6 +117,7 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   }
   const TableId id = slot != nullptr ? slot->id.load() : directory.last_id + 1;
   create(directory, id, conditions.table_name);
+  tables_.at(id)->set_quota(conditions.quota.value_or(kNoQuota));
   directory.last_id = id;
   directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
   charge_directory(directory.peak);

@@ -1,4 +1,4 @@
-// The tables that a replica has: creates and deletes them, and copies or replaces them all.
+// The tables that a replica has: creates, sets and deletes them, and copies or replaces them all.
 //
 // Ids are given out in the order of the log and never again, so a record for a deleted table cannot reach a
 // later one with its name. Which slot a table has is the member's own affair.
@@ -43,6 +43,7 @@ class TableSet {
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
   Rejection judge(const cluster::Record& record, const Conditions& conditions) const;
+  cluster::Verdict set(const Conditions& conditions);
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from auditor.model import Rejection
 from history.caller import LASTING, PASSING, Caller, servers
-from history.model import digest_of, lines_of, packet_text, time_value
+from history.model import MANY, QUOTAS, digest_of, lines_of, packet_text, time_value
 from history.python_client import unreliable
 from history.record import APPLIED, REFUSED, UNKNOWN
 from rig.served import gracetree
@@ -23,6 +23,7 @@ CAUSES = {
     "would empty it": Rejection.MALFORMED,
     "has changed since": Rejection.CHANGED,
     "too old to tell": Rejection.TOO_OLD,
+    "its quota|table's quota": Rejection.OVER_QUOTA,
     "came first": Rejection.OVERTAKEN,
     "has that name": Rejection.TABLE_EXISTS,
 }
@@ -131,7 +132,7 @@ class Command(Caller):
             words = ["-"] if op == "load" else ["--allow-empty"] * request["allow_empty"]
             self.write(op, request, "rules", op, *words, lines=lines_of(**request))
         elif op in ("create", "delete"):
-            self.write(op, request, "tables", op, self.table)
+            self.write(op, request, "tables", op, self.table, *["--quota", QUOTAS.get(self.table)] * (op == "create" and self.table in QUOTAS))
         else:
             self.read(op, request)
 
@@ -167,6 +168,9 @@ def tour():
     (caller := remote(LASTING[1])).stream([caller.large_change("insert")])
     for card in "create", "load":
         remote(PASSING[0]).ask(card)
+    remote(PASSING[1]).ask("create")
+    for fillers in 10, 1000:  # within its quota, and then past it
+        remote(PASSING[1]).ask("load", bulk=["", MANY, fillers, ""])
     for allow_empty in False, True:
         remote(PASSING[0]).ask("rollback", allow_empty=allow_empty)
     for card in "load", "load", "rollback", "list", "delete", "revision", "create", "load", "tables":

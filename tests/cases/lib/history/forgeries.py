@@ -1,6 +1,7 @@
 """Alters a sound record as a faulty product would have, to show that each check can fail."""
 from auditor.model import Rejection
 from history import reads
+from history.model import QUOTAS
 from history.record import APPLIED, NEVER, REFUSED, SECOND, UNKNOWN
 
 HOUR = 3600 * SECOND
@@ -137,6 +138,7 @@ def forgeries(record, h):
         "a rejection's cause": [
             lambda: f.receipt(absent(), rejection=Rejection.EXISTS),
             lambda: f.receipt(absent(), edit=-1),
+            lambda: f.receipt(absent(), rejection=Rejection.OVER_QUOTA),
             lambda: f.receipt(absent(), rejection=Rejection.CHANGED),
             lambda: f.receipt(absent(), rejection=Rejection.NO_TABLE),
             lambda: f.receipt(unconditional("create"), rejection=Rejection.TABLE_EXISTS),
@@ -151,6 +153,9 @@ def forgeries(record, h):
         "an empty change's revision": [lambda: f.receipt(f.request("change", lambda r: not r.lines), revision=10**9)],
         "if-revision": [lambda: f.entry_of("send", r := made(), condition=r.revision)],
         "if-unchanged-since": [lambda: f.entry_of("send", f.request("change", lambda r: r.since and r.landed), since=0)],
+        "a table keeps to its quota": [
+            lambda: f.request("load", lambda r: r.table in QUOTAS) and f.altered("events", lambda entry: entry is h.settings, quota=1000)
+        ],
         "a client keeps to its table": [lambda: f.altered(made().client.name, lambda entry: entry["k"] == "bound", table_id=10**6)],
         "a command's exit code": [lambda: f.receipt(f.request("load", lambda r: r.code == 0), code=1)],
         "a stream's verdicts": [lambda: f.everywhere("stream", lambda entry: {"verdicts": ["ok"] * (entry["sent"] + 1)})],

@@ -12,6 +12,7 @@ from auditor import model
 from auditor.model import Edit
 
 KEYS, MANY = 32, 1000
+QUOTAS = {"remade2": 35_000}  # A table of this name is always made with that many bytes.
 ANY = "0 : 65535 0 : 65535 0x00/0x00"
 LINE = re.compile(
     r"(?:(insert|replace|delete) )?(\d+)(?: (?P<match>(?:@|dst ).*?))??(?: action (?P<action>\d+))?"
@@ -77,6 +78,16 @@ def digest_of(lines):
 
 def mix(number, rule):
     return (rule.action + 1_000_003 * rule.version) * (2 * number + 1) % 1_000_000_007
+
+
+def least_size(rules):
+    """Of a table with these rules, as its quota counts it. A block may be rounded up, or left from a larger version."""
+    has_details = lambda rule: "::" in rule.match or rule.until or rule.counter or rule.comment
+    return sum(160 + (64 + len(rule.comment or "") if has_details(rule) else 0) for _, rule in rules)
+
+
+def most_size(rules):
+    return sum(608 if number < MANY else least_size([(number, rule)]) * 5 // 4 for number, rule in rules)
 
 
 class Part(dict):

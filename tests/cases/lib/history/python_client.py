@@ -6,7 +6,7 @@ import time
 
 from auditor.model import Rejection
 from history.caller import PASSING, Caller, servers
-from history.model import digest_of, lines_of, packet_text
+from history.model import QUOTAS, digest_of, lines_of, packet_text
 from history.record import APPLIED, REFUSED, UNKNOWN
 from rig.served import Relay, gracetree
 
@@ -48,7 +48,7 @@ class Program(Caller):
         if op in ("create", "delete"):
             name = random.choice([each for each in PASSING if each != self.table])
             self.send(op, table=name)
-            return getattr(self.client, op + "_table")(name)
+            return self.client.create_table(name, quota_bytes=QUOTAS.get(name)) if op == "create" else self.client.delete_table(name)
         condition = self.revision if random.random() < 0.2 else None
         self.send(op, condition=condition, **request)
         if op == "load":

@@ -3,6 +3,7 @@ import bisect
 
 from auditor.model import Change, Rejection
 from history.check import edits_of
+from history.model import QUOTAS, least_size, most_size
 from history.record import APPLIED, NEVER, REFUSED, SECOND, UNKNOWN
 
 OK, TOO_LARGE, NOT_MEMBER, REJECTED, NEEDS_UPGRADE = 0, 5, 6, 8, 11  # of cluster::Outcome
@@ -33,7 +34,10 @@ def is_cause(h, r, table):
             return is_too_old(h, r, table)
         if (place := table.first_changed(r.lines, r.since)) is not None:
             return (r.rejection, r.edit) == (Rejection.CHANGED, place)
-    verdict = r.op == "change" and table.judge(edits_of(r.content()))
+    verdict = r.op == "change" and table.judge(edits := edits_of(r.content()))
+    if r.rejection == Rejection.OVER_QUOTA:
+        after = table.loaded(edits_of(r.content()), 0) if r.op == "load" else isinstance(verdict, Change) and table.edited(edits, verdict)
+        return after and most_size(after.rules()) > QUOTAS.get(r.table, NEVER)
     return not isinstance(verdict, Change) and verdict == (r.rejection, r.edit)
 
 
@@ -72,13 +76,15 @@ def receipts(h):
         if step and r.since is not None:
             is_unchanged = r.since <= step.before.revision and step.before.first_changed(r.lines, r.since) is None
             h.expect(is_unchanged, "if-unchanged-since", r, step)
+        if step and step.after and r.table in QUOTAS:
+            h.expect(least_size(step.after.rules()) <= h.settings.get("quota", QUOTAS[r.table]), "a table keeps to its quota", r, step)
         if step and r.op == "rollback":
             h.expect(r.allow_empty or step.after.rules(), "no rollback empties a table unasked", r, step)
         if step and r.op not in ("create", "delete"):
             h.expect(r.condition in (None, step.before.revision), "if-revision", r, step)
             h.expect(r.client.table_id == step.before.id, "a client keeps to its table", r, step)
         if r.code is not None:
-            is_mistake = r.rejection in (*OF_EDITS, Rejection.MALFORMED, Rejection.NO_TABLE, Rejection.TABLE_EXISTS)
+            is_mistake = r.rejection in (*OF_EDITS, Rejection.MALFORMED, Rejection.OVER_QUOTA, Rejection.NO_TABLE, Rejection.TABLE_EXISTS)
             h.expect(r.code == (0 if r.effect == APPLIED else 2 if is_mistake else 1), "a command's exit code", r)
     for each in h.seen["stream"]:
         right = len(each["verdicts"]) in (0, each["sent"]) and (each["code"] == 0) == (each["verdicts"] == ["ok"] * each["sent"])
