@@ -6,7 +6,7 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import Count, Counters, Error, Event, Host, Listing, Member, Receipt, Table, Unavailable, Upgrade, Waited
+from .values import Count, Counters, Difference, Error, Event, Host, Listing, Member, Receipt, Table, Unavailable, Upgrade, Waited
 
-__all__ = ["Client", "Count", "Counters", "Error", "Event", "Host", "Listing", "Member", "Receipt", "Table", "Unavailable",
+__all__ = ["Client", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member", "Receipt", "Table", "Unavailable",
            "Upgrade", "Waited"]

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import grpc
 
 from .link import Link, ends_watch, message, value_of
-from .values import Count, Counters, Error, Event, Host, Listing, Member, Receipt, Table, Upgrade, Waited
+from .values import Count, Counters, Difference, Error, Event, Host, Listing, Member, Receipt, Table, Upgrade, Waited
 
 T = TypeVar("T")
 
@@ -61,6 +61,17 @@ def whole_lines(source: Iterable[T]) -> list[T]:
         raise Error("a carriage return stands inside a line, as when a script builds lines from a file with CRLF ends; "
                     "remove it, or end every line in the same way")
     return lines
+
+
+def rule_file(rules: str | Iterable[str]) -> bytes:
+    lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in whole_lines(rules))
+    return "\n".join(lines).encode() or b"\n"
+
+
+def in_pieces(text: bytes, options: dict[str, Any]) -> list[dict[str, Any]]:
+    """The fields of each LoadPiece."""
+    return [{"text": text[start:start + PIECE_BYTES], "last": start + PIECE_BYTES >= len(text),
+             "options": options if start == 0 else None} for start in range(0, len(text), PIECE_BYTES)]
 
 
 def with_condition(edit: str, revision: int) -> str:
@@ -132,13 +143,19 @@ class Client:
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
              dry_run: bool = False, allow_empty: bool = False) -> Receipt:
         """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
-        lines = [rules] if isinstance(rules, str) else (line.rstrip("\r\n") for line in whole_lines(rules))
-        text = "\n".join(lines).encode() or b"\n"
+        text = rule_file(rules)
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
-        return self._switch(lambda scope: [
-            {"piece": {"text": text[start:start + PIECE_BYTES], "last": start + PIECE_BYTES >= len(text),
-                       "options": {**options, "scope": scope} if start == 0 else None}}
-            for start in range(0, len(text), PIECE_BYTES)])
+        return self._switch(lambda scope: [{"piece": piece} for piece in in_pieces(text, {**options, "scope": scope})])
+
+    def diff(self, rules: str | Iterable[str], *, step: int = 1) -> Difference:
+        """The edits that would make the table equal to a rule file's text, or to its lines. It changes nothing."""
+        text = rule_file(rules)
+
+        def attempt() -> list[Any]:
+            pieces = [message("LoadPiece", **each) for each in in_pieces(text, {"step": step, "scope": self._link.scope})]
+            with self._link.uploading(pieces), self._link.stream("Diff", iter(pieces)) as answers:
+                return list(answers)
+        return Difference(*self._lines_in(self._link.ask(attempt)))
 
     def roll_back(self, if_revision: int | None = None, *, allow_empty: bool = False) -> Receipt:
         """Returns to the table from before the last load. If that leaves no rule, it needs `allow_empty`."""
@@ -149,11 +166,10 @@ class Client:
         """Waits until a change is in force, or with `healthy` as `--wait-healthy` does."""
         return value_of(Waited, self._ask("Wait", "WaitRequest", position=position, healthy=healthy))
 
-    def list_rules(self) -> Listing:
-        pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope))))
-        self._link.bind(pieces[-1])
-        lines = b"".join(piece.text for piece in pieces).decode().split("\n")
-        return Listing(pieces[-1].revision, [line for line in lines if line and not line.startswith("#")])
+    def list_rules(self, *, words: bool = False) -> Listing:
+        """With `words`, the rules are as `rules list --words` prints them."""
+        pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope, in_words=words))))
+        return Listing(*self._lines_in(pieces))
 
     def look_up(self, *packets: str) -> list[int]:
         """The number of each packet's rule, or 0."""
@@ -236,6 +252,12 @@ class Client:
         """As `gracetree upgrade finish`, after which no member can go back. It may be repeated, also after Unavailable,
         which here leaves open whether the level was raised."""
         return upgrade_of(self._ask("FinishUpgrade"))
+
+    def _lines_in(self, pieces: list[Any]) -> tuple[int, list[str]]:
+        """The revision, and the lines that are not comments."""
+        self._link.bind(pieces[-1])
+        lines = b"".join(piece.text for piece in pieces).decode().split("\n")
+        return pieces[-1].revision, [line for line in lines if line and not line.startswith("#")]
 
     def _ask(self, method: str, kind: str = "", **fields: Any) -> Any:
         request = message(kind, scope=self._link.scope, **fields) if kind else message("Scope", **self._link.scope)

@@ -43,6 +43,13 @@ class Listing:
 
 
 @dataclass(frozen=True)
+class Difference:
+    """The edits are as `Client.apply` takes them, and start from the revision."""
+    revision: int
+    edits: list[str]
+
+
+@dataclass(frozen=True)
 class Event:
     revision: int
     kind: Literal["edits", "expiry", "load", "rollback"]

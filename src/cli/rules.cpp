@@ -8,6 +8,7 @@
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/text/input.hpp"
 #include "cli/command.hpp"
+#include "cli/json_lines.hpp"
 #include "cli/rules_session.hpp"
 
 namespace gracetree::cli {
@@ -18,6 +19,8 @@ using namespace classifier;
 struct Arguments : RulesOptions {
   bool verbose = false;
   bool local = false;
+  bool in_words = false;
+  bool json = false;
   std::uint32_t number = 0;
   std::vector<std::string> words;  // a rule or a packet, quoted or not
   std::optional<std::uint32_t> action;
@@ -79,10 +82,22 @@ RuleClient::Listing local_rules(const Arguments& arguments) {
   return listing;
 }
 
-void list(const Arguments& arguments) {
-  if (arguments.local) return service::write_listing(local_rules(arguments), write_output);
+// Gives the revision.
+std::uint64_t write_list(const Arguments& arguments, const service::Service::Write& write) {
+  const RuleForm form = arguments.in_words ? RuleForm::kWords : RuleForm::kColumns;
+  if (arguments.local) {
+    const RuleClient::Listing listing = local_rules(arguments);
+    service::write_listing(listing, write, form);
+    return listing.revision;
+  }
   RulesSession session(arguments);
-  or_broken([&] { session.service().list(write_output); });
+  return or_broken([&] { return session.service().list(write, form); });
+}
+
+void list(const Arguments& arguments) {
+  if (!arguments.json) return void(write_list(arguments, write_output));
+  JsonLines json("rules");
+  json.finish(write_list(arguments, std::ref(json)));
 }
 
 void revision(const Arguments& arguments) {
@@ -121,11 +136,15 @@ const CommandRegistration registration([](CLI::App& app) {
                   "PROTOCOL, or a trace or capture file")
       ->required();
   command.add_flag("-v,--verbose", arguments->verbose, "Print the whole rule");
-  arguments->add_query(rules, "list", "Print the current rules in order of priority, as a rule file")
-      .callback([arguments] { list(*arguments); })
-      ->add_flag("--local", arguments->local,
-                 "Read the host's table as it is, even if the host has not joined")
+  CLI::App& listing =
+      arguments->add_query(rules, "list", "Print the current rules in order of priority, as a rule file");
+  listing.callback([arguments] { list(*arguments); });
+  listing
+      .add_flag("--local", arguments->local,
+                "Read the host's table as it is, even if the host has not joined")
       ->excludes("--server");
+  listing.add_flag("--words", arguments->in_words, "Print the revision, and the rules in words");
+  listing.add_flag("--json", arguments->json, "Print the rules and their revision as JSON");
   arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
     revision(*arguments);
   });

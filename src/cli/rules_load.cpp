@@ -1,10 +1,11 @@
-// gracetree rules load|rollback
+// gracetree rules load|diff|rollback
 #include <fmt/format.h>
 
 #include <iostream>
 #include <memory>
 
 #include "classifier/text/input.hpp"
+#include "cli/json_lines.hpp"
 #include "cli/rules_session.hpp"
 #include "host/os/bulk_work.hpp"
 
@@ -21,6 +22,7 @@ struct Arguments : RulesOptions {
   std::optional<std::uint64_t> if_revision;
   bool dry_run = false;
   bool allow_empty = false;
+  bool json = false;
 };
 
 // A line on standard error every two seconds, so that a short load prints none.
@@ -83,6 +85,21 @@ void load(const Arguments& arguments) {
       preview.amended);
 }
 
+void diff(const Arguments& arguments) {
+  const host::BulkWork bulk;
+  const std::vector<RuleLine> lines = read_rule_file(arguments.file, arguments.step);
+  RulesSession session(arguments);
+  JsonLines json("edits");
+  bool differs = false;
+  const auto write = [&](std::string_view text) {
+    differs = differs || !text.empty();
+    arguments.json ? json(text) : write_output(text);
+  };
+  const std::uint64_t revision = or_broken([&] { return session.service().diff(lines, write); });
+  if (arguments.json) json.finish(revision);
+  if (differs) throw CLI::RuntimeError(kExitBroken);
+}
+
 void roll_back(const Arguments& arguments) {
   ProgressLines progress;
   RulesSession session(arguments);
@@ -104,19 +121,29 @@ void add_rules_load_commands(CLI::App& rules) {
                        "Refuse unless the table is still at this revision");
     return command;
   };
+  const auto add_file = [&](CLI::App& command) {
+    command
+        .add_option("FILE", arguments->file,
+                    "Lines of [NUMBER] RULE [action A] [version V], or - for standard input")
+        ->required();
+    command.add_option("--step", arguments->step, "Number the rules in steps, to leave room between them")
+        ->capture_default_str();
+  };
   CLI::App& command = add("load", "Make the table hold exactly the rules of a file, as one change", load);
-  command
-      .add_option("FILE", arguments->file,
-                  "Lines of [NUMBER] RULE [action A] [version V], or - for standard input")
-      ->required();
-  command.add_option("--step", arguments->step, "Number the rules in steps, to leave room between them")
-      ->capture_default_str();
+  add_file(command);
   command.add_option("--rule-bytes", arguments->rule_bytes, "The size of each rule's block")
       ->check(CLI::Range(kMinRuleBytes, kMaxRuleBytes))
       ->capture_default_str();
   command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
   command.add_flag("--allow-empty", arguments->allow_empty,
                    "Let a file with no rules, or only expired ones, empty the table");
+  CLI::App& difference = arguments->add_query(
+      rules, "diff",
+      "Print the edits that would make the table equal to a file; exit with 1 if there are any");
+  difference.callback([arguments] { diff(*arguments); });
+  add_file(difference);
+  difference.add_flag("--json", arguments->json,
+                      "Print the edits and the revision that they start from as JSON");
   add("rollback", "Return to the table from before the last load", roll_back)
       .add_flag("--allow-empty", arguments->allow_empty,
                 "Roll back even if that leaves the table with no rule");

@@ -15,6 +15,17 @@ using namespace classifier;
 using grpc::ClientContext;
 using Stub = v1::Rules::Stub;
 
+// `piece` comes with the options. `send` sends it, and gives false if the stream has ended.
+void send_in_pieces(std::span<const RuleLine> lines, v1::LoadPiece& piece,
+                    const std::function<bool()>& send) {
+  for (auto next = lines.begin();; piece.Clear()) {
+    while (next != lines.end() && piece.text().size() < kPieceBytes)
+      append_rule_line(*piece.mutable_text(), *next++);
+    piece.set_last(next == lines.end());
+    if (!send() || piece.last()) break;
+  }
+}
+
 class GrpcClient final : public Client {
  public:
   GrpcClient(const Servers& target, std::chrono::milliseconds timeout, const RuleScope& scope)
@@ -29,19 +40,13 @@ class GrpcClient final : public Client {
     ChangeReceipt receipt =
         switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
           v1::SwitchRequest request;
-          v1::LoadPiece& piece = *request.mutable_piece();
-          v1::LoadPiece::Options& asked = *piece.mutable_options();
+          v1::LoadPiece::Options& asked = *request.mutable_piece()->mutable_options();
           *asked.mutable_scope() = scope;
           if (options.if_revision) asked.set_if_revision(*options.if_revision);
           asked.set_rule_bytes(options.rule_bytes);
           asked.set_dry_run(preview != nullptr);
           asked.set_allow_empty(options.allow_empty.value_or(true));
-          for (auto next = lines.begin();; piece.Clear()) {
-            while (next != lines.end() && piece.text().size() < kPieceBytes)
-              append_rule_line(*piece.mutable_text(), *next++);
-            piece.set_last(next == lines.end());
-            if (!stream.Write(request) || piece.last()) break;
-          }
+          send_in_pieces(lines, *request.mutable_piece(), [&] { return stream.Write(request); });
         });
     if (preview != nullptr)
       *preview = {out.receipt().revision(), out.inserted(), out.deleted(), out.changed(),
@@ -78,20 +83,23 @@ class GrpcClient final : public Client {
     return own->revision;
   }
 
-  // Once a part has been written, another server's list could not follow it.
-  std::uint64_t list(const Write& write) override {
-    v1::ListPiece piece;
-    link_.ask([&](Connection& connection, ClientContext& context) {
-      connection.follow_heartbeat();
-      const auto reader = connection.stub().List(&context, link_.scope());
-      bool begun = false;
-      for (; reader->Read(&piece); begun = true) write(piece.text());
-      grpc::Status status = reader->Finish();
-      if (begun && !status.ok()) fail({status.error_code(), "the list broke off: " + status.error_message()});
-      return status;
+  std::uint64_t list(const Write& write, RuleForm form) override {
+    return read_text(write, [&](Stub& stub, ClientContext& context) {
+      v1::Scope scope = link_.scope();
+      scope.set_in_words(form == RuleForm::kWords);
+      return stub.List(&context, scope);
     });
-    link_.bind_to_table_of(piece);
-    return piece.revision();
+  }
+
+  std::uint64_t diff(Lines lines, const Write& write) override {
+    return read_text(write, [&](Stub& stub, ClientContext& context) {
+      auto stream = stub.Diff(&context);
+      v1::LoadPiece piece;
+      *piece.mutable_options()->mutable_scope() = link_.scope();
+      send_in_pieces(lines, piece, [&] { return stream->Write(piece); });
+      stream->WritesDone();
+      return stream;
+    });
   }
 
   std::vector<TableInfo> tables() override {
@@ -253,6 +261,24 @@ class GrpcClient final : public Client {
       return (connection.stub().*method)(&context, in, &out);
     });
     return out;
+  }
+
+  // `open` begins a call that answers with ListPieces, of which the last has the revision. Once a part has
+  // been written, another server's text could not follow it.
+  template <typename Open>
+  std::uint64_t read_text(const Write& write, Open open) {
+    v1::ListPiece piece;
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      connection.follow_heartbeat();
+      const auto reader = open(connection.stub(), context);
+      bool begun = false;
+      for (; reader->Read(&piece); begun = true) write(piece.text());
+      grpc::Status status = reader->Finish();
+      if (begun && !status.ok()) fail({status.error_code(), "the list broke off: " + status.error_message()});
+      return status;
+    });
+    link_.bind_to_table_of(piece);
+    return piece.revision();
   }
 
   grpc::Status read_settings(Connection& connection, v1::Settings& out) const {

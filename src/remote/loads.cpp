@@ -16,8 +16,6 @@ using namespace classifier;
 // Returns once the client has shown that it still wants the change.
 using Confirm = std::function<void()>;
 using Switch = std::function<ChangeReceipt(const LoadOptions&)>;
-// Gives a load's next piece, or false at the stream's end.
-using ReadPiece = std::function<bool(v1::LoadPiece&)>;
 
 // With a vector's spare room.
 constexpr std::uint64_t kBytesOfLine = 2 * sizeof(RuleLine);
@@ -176,6 +174,13 @@ v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& r
 }
 
 }  // namespace
+
+std::vector<RuleLine> receive_rules_to_compare(ServedHost& host, Call& call, const v1::LoadPiece& first,
+                                               const ReadPiece& read) try {
+  return receive_rules(host.heap_bytes(), call, first, read);
+} catch (const NoRoom& error) {
+  throw InputError(error.what());
+}
 
 void switch_table(ServedHost& host, Call& call,
                   grpc::ServerReaderWriter<v1::SwitchReply, v1::SwitchRequest>& stream) {

@@ -10,6 +10,13 @@
 
 namespace gracetree::remote {
 
+// Gives a rule file's next piece, or false at the stream's end.
+using ReadPiece = std::function<bool(v1::LoadPiece&)>;
+
+// Reads a rule file as for a load, and throws InputError if it is too large for one.
+std::vector<classifier::RuleLine> receive_rules_to_compare(ServedHost& host, Call& call,
+                                                           const v1::LoadPiece& first, const ReadPiece& read);
+
 void switch_table(ServedHost& host, Call& call,
                   grpc::ServerReaderWriter<v1::SwitchReply, v1::SwitchRequest>& stream);
 

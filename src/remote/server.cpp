@@ -69,6 +69,17 @@ void name_table(auto& answer, service::HostService& service) {
   if (service.client().has_latest_table()) answer.set_table_id(service.table().id());
 }
 
+// Sends text in ListPieces.
+service::Service::Write text_writer(Call& call, auto& stream) {
+  return [&call, &stream](std::string_view text) {
+    for (v1::ListPiece piece; !text.empty(); text.remove_prefix(piece.text().size())) {
+      piece.set_text(std::string(text.substr(0, kPieceBytes)));
+      call.require_wanted();
+      if (!call.await_client([&] { return stream.Write(piece); })) call.lose_client();
+    }
+  };
+}
+
 class Server final : public v1::Rules::Service {
  public:
   Server(std::filesystem::path file, ServedHost& host, Calls& calls, Calls& heartbeats)
@@ -123,14 +134,28 @@ class Server final : public v1::Rules::Service {
       last.set_table_id(service->table().id());
       last.set_revision(listing.revision);
       service.reset();
-      service::write_listing(listing, [&](std::string_view text) {
-        for (v1::ListPiece piece; !text.empty(); text.remove_prefix(piece.text().size())) {
-          piece.set_text(std::string(text.substr(0, kPieceBytes)));
-          call.require_wanted();
-          if (!call.await_client([&] { return writer->Write(piece); })) call.lose_client();
-        }
-      });
+      service::write_listing(listing, text_writer(call, *writer),
+                             scope->in_words() ? RuleForm::kWords : RuleForm::kColumns);
       writer->Write(last);
+    });
+  }
+
+  grpc::Status Diff(ServerContext* context,
+                    grpc::ServerReaderWriter<v1::ListPiece, v1::LoadPiece>* stream) override {
+    return answer(context, [&](Call& call) {
+      v1::LoadPiece first;
+      if (!stream->Read(&first)) throw InputError("the stream ended before its first piece");
+      const v1::Scope& scope = first.options().scope();
+      admit(call, scope, Need::kRead);
+      const std::vector<RuleLine> lines = receive_rules_to_compare(
+          host_, call, first, [&](v1::LoadPiece& piece) { return stream->Read(&piece); });
+      const ServedHost::Service service = host_.open(call, scope, Need::kRead);
+      // The edits take about as much as the lines and the listing do.
+      call.hold_memory(2 * (call.memory() + memory_of_listing(service->table())), timeout_of(scope));
+      v1::ListPiece last;
+      last.set_table_id(service->table().id());
+      last.set_revision(service->diff(lines, text_writer(call, *stream)));
+      stream->Write(last);
     });
   }
 

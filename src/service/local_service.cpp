@@ -20,13 +20,19 @@ using namespace std::chrono_literals;
 constexpr std::size_t kRulesInPiece = 16 * 1024;
 
 // Rules of one number are printed in the order in which they win.
-std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end) {
+std::string lines_of(const RuleClient::Listing& listing, std::size_t first, std::size_t end, RuleForm form) {
   std::vector<std::size_t> order(end - first);
   std::iota(order.begin(), order.end(), first);
   const auto key_at = [&](std::size_t index) -> const RuleKey& { return listing.rules[index].key; };
   if (!std::ranges::is_sorted(order, precedes, key_at)) std::ranges::sort(order, precedes, key_at);
   std::string text;
-  for (const std::size_t index : order) append_rule_line(text, listing.line(index));
+  for (const std::size_t index : order) append_rule_line(text, listing.line(index), form);
+  return text;
+}
+
+std::string lines_of(std::span<const RuleEdit> edits) {
+  std::string text;
+  for (const RuleEdit& edit : edits) text.append(format_edit(edit)) += '\n';
   return text;
 }
 
@@ -78,10 +84,21 @@ class LocalService final : public HostService {
     catch_up(" (--local lists its rules as they are)");
     return client_.list();
   }
-  std::uint64_t list(const Write& write) override {
+  std::uint64_t list(const Write& write, RuleForm form) override {
     const RuleClient::Listing rules = listing();
-    write_listing(rules, write);
+    write_listing(rules, write, form);
     return rules.revision;
+  }
+  std::uint64_t diff(Lines lines, const Write& write) override {
+    const RuleClient::Difference difference = client_.diff(lines);
+    InOrder<std::string> printers(0, write);
+    for (std::span left = difference.edits; !left.empty();) {
+      const std::span piece = left.first(std::min(kRulesInPiece, left.size()));
+      left = left.subspan(piece.size());
+      printers.add([piece] { return lines_of(piece); });
+    }
+    printers.finish();
+    return difference.revision;
   }
   std::vector<TableInfo> tables() override {
     catch_up(" (--local lists its tables as they are)");
@@ -198,14 +215,16 @@ std::uint64_t memory_to_write(const RuleClient::Listing& listing) {
          std::min(rules, kMostPiecesAtOnce * kRulesInPiece) * (kBytesOfPlainLine + details / rules);
 }
 
-void write_listing(const RuleClient::Listing& listing, const Service::Write& write) {
+void write_listing(const RuleClient::Listing& listing, const Service::Write& write, RuleForm form) {
   const std::vector<Rule>& rules = listing.rules;
   write(fmt::format("{}\n", kListBegins));
+  // A list in columns is the same for the same rules, so that backups can be compared.
+  if (form == RuleForm::kWords) write(fmt::format("# revision {}\n", listing.revision));
   InOrder<std::string> printers(0, write);
   for (std::size_t first = 0, end = 0; first < rules.size(); first = end) {
     end = std::min(first + kRulesInPiece, rules.size());
     while (end < rules.size() && rules[end].key.number == rules[end - 1].key.number) ++end;
-    printers.add([&listing, first, end] { return lines_of(listing, first, end); });
+    printers.add([&listing, first, end, form] { return lines_of(listing, first, end, form); });
   }
   printers.finish();
   write(fmt::format("{}\n", kListEnds));

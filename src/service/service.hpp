@@ -56,10 +56,12 @@ class Service {
   // Who holds frees. A server does not tell.
   virtual std::vector<cluster::Holder> holders() { return {}; }
 
-  // These three count every change that was accepted before the call.
+  // These four count every change that was accepted before the call.
   virtual std::uint64_t revision() = 0;
   // Writes a rule file, and gives its revision.
-  virtual std::uint64_t list(const Write& write) = 0;
+  virtual std::uint64_t list(const Write& write, classifier::RuleForm form) = 0;
+  // Writes the edits of RuleClient::diff(), one on a line, and gives the revision that they start from.
+  virtual std::uint64_t diff(Lines lines, const Write& write) = 0;
   virtual std::vector<classifier::TableInfo> tables() = 0;
 
   // A packet that no rule matches gets number 0.
@@ -110,7 +112,8 @@ std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, clus
                                              const std::stop_token& stop = {});
 
 // As Service::list() does.
-void write_listing(const classifier::RuleClient::Listing& listing, const Service::Write& write);
+void write_listing(const classifier::RuleClient::Listing& listing, const Service::Write& write,
+                   classifier::RuleForm form);
 // About how many bytes that takes, with the listing's own.
 std::uint64_t memory_to_write(const classifier::RuleClient::Listing& listing);
 

@@ -157,6 +157,27 @@ class Commands(Fleet):
         self.assertTrue(boss.set_table("team", quota_bytes=None))
         self.assertTrue(boss.change("insert 1 any"))
 
+    def test_a_diff_gives_the_edits_that_make_the_table_equal_to_a_file(self):
+        local = lambda *words, **more: run("rules", *words, "--table", "ddos", **more)
+        client = self.connect()
+        for seed, rules in enumerate((local, self.remote), 1):
+            policy = run("rules", "generate", "--count", "30000", "--seed", str(seed), "--actions")
+            edits = rules("diff", "-", text=policy).removeprefix("exit 1: ")
+            difference = client.diff(policy)
+            self.assertEqual(edits.splitlines(), difference.edits)
+            self.assertEqual(json.loads(rules("diff", "-", "--json", text=policy).removeprefix("exit 1: ")), vars(difference))
+            self.assertEqual(len(difference.edits), 30000)
+            self.assertRegex(rules("apply", "-", text=f"begin\n{edits}commit\n"), "^ok")
+            self.assertEqual(rules("diff", "-", text=policy), "")
+            self.assertRegex(rules("diff", "-", text="any\nnonsense\n"), "^exit 2: .*:2: ")
+
+            words = rules("list", "--words")
+            self.assertEqual(words.splitlines()[1], f"# revision {seed}")
+            self.assertNotIn("@", words)
+            self.assertEqual(rules("diff", "-", text=words), "")
+            self.assertEqual(json.loads(rules("list", "--words", "--json")), vars(client.list_rules(words=True)))
+        self.assertEqual(run("rules", "diff", "-", *self.as_client("detector"), text=""), "", "reading is enough")
+
     def test_text_that_is_not_utf8_is_a_mistake(self):
         self.assertRegex(self.remote("insert", "1", "any", "--author", b"\xe9"), "^exit 2: .*an author is")
         self.assertRegex(run("tables", "create", b"\xe9", *self.as_client("boss")), "^exit 2: .*a table's name")

@@ -205,6 +205,16 @@ class RuleClient {
   };
   Listing list();
 
+  // The edits that would make the table equal to the lines, in order of number. The lines mean what they do
+  // in a load, but one with `expires-in` is met by any deadline within that time. The revision counts every
+  // change that was accepted before the call. Throws InputError unless the lines are as load() takes them,
+  // and cluster::Error if this host cannot catch up.
+  struct Difference {
+    std::uint64_t revision = 0;
+    std::vector<RuleEdit> edits;
+  };
+  Difference diff(std::span<const RuleLine> lines);
+
   // The changes after that revision; see watch.hpp. The result may outlive the client.
   std::unique_ptr<RuleWatch> watch(std::uint64_t revision) const;
   // The sums over all the hosts, for the rules that have counters on this one. It needs no root. Throws

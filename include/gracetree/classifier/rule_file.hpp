@@ -59,7 +59,11 @@ std::string format_rule(const Rule& rule);
 
 // Any line of a rule file, such as "7 dst 2001:db8::/48 sport 53,123 action 0". With no number, it has 0.
 RuleLine parse_rule_line(std::string_view text);
+// With kColumns a match is in ClassBench's columns wherever they can hold it. With kWords it is in words,
+// unless no words give the very same Match, as for a part of a protocol's bits.
+enum class RuleForm : std::uint8_t { kColumns, kWords };
 std::string format_rule_line(const RuleLine& line);
+std::string format_rule_line(const RuleLine& line, RuleForm form);
 
 // "insert NUMBER RULE [action A]", "replace NUMBER [RULE] [action A]" or "delete NUMBER [RULE]". Each may end
 // with "if-unchanged-since REVISION".

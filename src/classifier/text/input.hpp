@@ -19,7 +19,7 @@ bool resembles_edit(std::string_view record);
 // Adds the words of a command to an edit that has its operation, its number and perhaps an --action.
 RuleEdit parse_typed_edit(RuleEdit edit, std::span<const std::string> words);
 // Appends a line of a rule file, with its end. Number 0 is left out.
-void append_rule_line(std::string& text, const RuleLine& line);
+void append_rule_line(std::string& text, const RuleLine& line, RuleForm form = RuleForm::kColumns);
 
 // Reads the records of one trace, each of which is checked against the one before it.
 class TraceParser {

@@ -6,6 +6,7 @@
 
 #include <bit>
 
+#include "classifier/details/details.hpp"
 #include "classifier/text/grammar.hpp"
 #include "classifier/text/input.hpp"
 #include "classifier/text/times.hpp"
@@ -22,6 +23,34 @@ bool fits_columns(const PackedDetails& wide) {
   const std::span<const Range> protocols = wide.values(Field::kProtocol);
   return wide.family == Family::kIpv6 && wide.fragment == Fragment::kAny && wide.list_entries == 0 &&
          numbers_in(protocols) <= 1;
+}
+
+// What the match would be in words, if it has any.
+WideMatch terms_of(const Match& match) {
+  WideMatch wide{Family::kIpv4,
+                 {Address::of_ipv4(match.source), match.source_length},
+                 {Address::of_ipv4(match.destination), match.destination_length}};
+  const auto ask = [&](Field field, std::uint8_t value, std::uint8_t mask) {
+    if (mask != 0) wide[field] = {{value, value}};
+  };
+  ask(Field::kProtocol, match.protocol, match.protocol_mask);
+  if (match.source_ports != Range{}) wide[Field::kSourcePort] = {match.source_ports};
+  if (match.destination_ports != Range{}) wide[Field::kDestinationPort] = {match.destination_ports};
+  if (match.is_for_icmp_alone()) {
+    ask(Field::kIcmpType, match.tcp_flags, match.tcp_flags_mask);
+    ask(Field::kIcmpCode, match.icmp_code, match.icmp_code_mask);
+  } else {
+    wide.tcp_flags = match.tcp_flags;
+    wide.tcp_flags_mask = match.tcp_flags_mask;
+  }
+  return wide;
+}
+
+// Columns can ask for things that words refuse or would read otherwise, such as ports beside ICMP.
+bool reads_back_as(const WideMatch& terms, const Match& match) try {
+  return pack(terms, {}, Written::kInWords).match == match;
+} catch (const InputError&) {
+  return false;
 }
 
 // Each part is written with a space after it.
@@ -43,7 +72,7 @@ class LineWriter {
     } else if (fits_columns(*details)) {
       add_ipv6_columns(*details);
     } else {
-      add_words(*details);
+      add_words(details->match());
     }
   }
 
@@ -54,9 +83,20 @@ class LineWriter {
     if (details != nullptr) add_notes(*details);
   }
 
-  void add_line(const RuleLine& line) {
+  void add_match_in_words(const Match& match, const PackedDetails* details) {
+    const bool has_terms = details != nullptr && details->has_match();
+    if (match.is_wide() && !(has_terms && fits_columns(*details))) return add_match(match, details);
+    const WideMatch terms = has_terms ? details->match() : terms_of(match);
+    reads_back_as(terms, match) ? add_words(terms) : add_match(match, details);
+  }
+
+  void add_line(const RuleLine& line, RuleForm form) {
     if (line.key.number != 0) add(FMT_COMPILE("{} "), line.key.number);
-    add_match(line.key.match, line.details.get());
+    if (form == RuleForm::kWords) {
+      add_match_in_words(line.key.match, line.details.get());
+    } else {
+      add_match(line.key.match, line.details.get());
+    }
     add_after_match(line.action, line.version, line.details.get());
   }
 
@@ -100,19 +140,19 @@ class LineWriter {
          .tcp_flags_mask = wide.tcp_flags_mask});
   }
 
-  void add_words(const PackedDetails& wide) {
+  void add_words(const WideMatch& wide) {
     const char* const start = end_;
-    if (wide.family != Family::kAny && wide.source_length == 0 && wide.destination_length == 0)
+    if (wide.family != Family::kAny && wide.source.length == 0 && wide.destination.length == 0)
       add(FMT_COMPILE("ipv{} "), wide.family == Family::kIpv4 ? 4 : 6);
-    if (wide.source_length != 0) {
+    if (wide.source.length != 0) {
       add(FMT_COMPILE("src "));
-      add_prefix(wide.family, wide.source, wide.source_length);
+      add_prefix(wide.family, wide.source.address, wide.source.length);
     }
-    if (wide.destination_length != 0) {
+    if (wide.destination.length != 0) {
       add(FMT_COMPILE("dst "));
-      add_prefix(wide.family, wide.destination, wide.destination_length);
+      add_prefix(wide.family, wide.destination.address, wide.destination.length);
     }
-    for (const Field field : kFields) add_values(field, wide.values(field));
+    for (const Field field : kFields) add_values(field, wide[field]);
     if (wide.tcp_flags_mask != 0) {
       add(FMT_COMPILE("tcp-flags "));
       add_set(wide.tcp_flags, kFlagNames, '/');
@@ -182,9 +222,11 @@ std::string format_match(const Match& match) {
 
 std::string format_rule(const Rule& rule) { return format_rule_line({rule.key, rule.action, rule.version}); }
 
-std::string format_rule_line(const RuleLine& line) {
+std::string format_rule_line(const RuleLine& line) { return format_rule_line(line, RuleForm::kColumns); }
+
+std::string format_rule_line(const RuleLine& line, RuleForm form) {
   LineWriter writer;
-  writer.add_line(line);
+  writer.add_line(line, form);
   return std::string(writer.text());
 }
 
@@ -206,9 +248,9 @@ std::string format_edit(const RuleEdit& edit) {
   return std::string(writer.text());
 }
 
-void append_rule_line(std::string& text, const RuleLine& line) {
+void append_rule_line(std::string& text, const RuleLine& line, RuleForm form) {
   LineWriter writer;
-  writer.add_line(line);
+  writer.add_line(line, form);
   text.append(writer.text()) += '\n';
 }
 

@@ -19,6 +19,25 @@ void sort_by_match(std::vector<Placed>& rules) {
   std::ranges::sort(rules, {}, [](const Placed& rule) { return std::tie(rule.key.match, rule.key.number); });
 }
 
+std::vector<Placed> rules_by_match(const RuleClient::Listing& listing) {
+  std::vector<Placed> placed;
+  placed.reserve(listing.rules.size());
+  for (std::uint32_t i = 0; i < listing.rules.size(); ++i) placed.push_back({listing.rules[i].key, i});
+  sort_by_match(placed);
+  return placed;
+}
+
+// Leaves out those that have expired.
+std::vector<Placed> lines_by_match(std::span<const RuleLine> lines, LogTime now) {
+  std::vector<Placed> placed;
+  placed.reserve(lines.size());
+  for (std::uint32_t i = 0; i < lines.size(); ++i) {
+    if (!has_expired(lines[i].details.get(), now)) placed.push_back({lines[i].key, i});
+  }
+  sort_by_match(placed);
+  return placed;
+}
+
 }  // namespace
 
 LogTime time_of_catch_up(const Table& table) { return SharedState::of(table).caught_up_at; }
@@ -56,16 +75,21 @@ std::uint64_t room_left_for(const Table& table, std::uint64_t room) {
   return room - std::min(room, taken);
 }
 
-LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now) {
-  std::vector<Placed> live, next;
-  live.reserve(listing.rules.size());
-  next.reserve(lines.size());
-  for (std::uint32_t i = 0; i < listing.rules.size(); ++i) live.push_back({listing.rules[i].key, i});
-  for (std::uint32_t i = 0; i < lines.size(); ++i) {
-    if (!has_expired(lines[i].details.get(), now)) next.push_back({lines[i].key, i});
+std::vector<const Rule*> find_partners(const RuleClient::Listing& listing, std::span<const RuleLine> lines,
+                                       LogTime now) {
+  const std::vector<Placed> live = rules_by_match(listing);
+  std::vector<const Rule*> partners(lines.size());
+  for (auto partner = live.begin(); const auto& [key, place] : lines_by_match(lines, now)) {
+    while (partner != live.end() && partner->key.match < key.match) ++partner;
+    if (partner == live.end() || partner->key.match != key.match) continue;
+    partners[place] = &listing.rules[partner->place];
+    if (partner + 1 != live.end() && partner[1].key.match == key.match) ++partner;
   }
-  sort_by_match(live);
-  sort_by_match(next);
+  return partners;
+}
+
+LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now) {
+  const std::vector<Placed> live = rules_by_match(listing), next = lines_by_match(lines, now);
   LoadPreview preview{listing.revision};
   auto partner = live.begin();
   for (const auto& [key, place] : next) {

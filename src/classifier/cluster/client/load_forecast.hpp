@@ -21,6 +21,11 @@ std::uint32_t counters_left_for(const Table& table);
 // How much of `room` it may take beside those tables and their directory.
 std::uint64_t room_left_for(const Table& table, std::uint64_t room);
 
+// For each line, the rule that it would take after in a load; see resolve_line(). It is null for a line with
+// a new match, and for one that has expired.
+std::vector<const Rule*> find_partners(const RuleClient::Listing& listing, std::span<const RuleLine> lines,
+                                       LogTime now);
+
 // Pairs lines with rules by their matches, as a load does.
 LoadPreview compare(const RuleClient::Listing& listing, std::span<const RuleLine> lines, LogTime now);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "classifier/cluster/client/change_encoder.hpp"
+#include "classifier/cluster/client/difference.hpp"
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/client/load_forecast.hpp"
@@ -480,6 +481,15 @@ RuleClient::Listing RuleClient::list() {
   Listing listing = list_rules(current, impl_->timeout);
   impl_->require_own(current);
   return listing;
+}
+
+RuleClient::Difference RuleClient::diff(std::span<const RuleLine> lines) {
+  if (!contents_of(lines, kMinRuleBytes)) throw InputError("the lines are not valid, or not in order of key");
+  // If the table has been deleted, list() says so.
+  if (const ChangeReceipt now = catch_up(); !now && now.rejection != Rejection::kNoTable)
+    throw cluster::Error("cannot learn whether this host has every change: " + now.reason);
+  const Listing listing = list();
+  return {listing.revision, edits_between(listing, lines, time_of_catch_up(impl_->current_table()))};
 }
 
 std::unique_ptr<RuleWatch> RuleClient::watch(std::uint64_t revision) const {
