@@ -1,4 +1,4 @@
-# In a table of your own, a replacement as text is ambiguous though it names a match (open)
+# In a table of your own, a replacement as text is ambiguous though it names a match
 
 **Found by** a tester of the classifier and its clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Text always means a new match for the number's only rule.
 
-**Fix.** None has been made. Preferring the whole key in `find_target` would be wrong, since `Writer::commit` uses the same target to move a rule, and could then replace its neighbour. Text needs a target of its own.
+**Fix.** Text has a target of its own, `Target::kKeyOrNumber`. Preferring the whole key for `kNumberWithNewMatch` would be wrong, since `Writer::commit` uses that target to move a rule, and could then replace its neighbour.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

@@ -69,9 +69,7 @@ Edit exact_edit(const char* text) {
           edit.action.value_or(0),
           kMinRuleBytes,
           edit.version.value_or(0),
-          !edit.match ? Target::kNumber
-          : replaces  ? Target::kNumberWithNewMatch
-                      : Target::kKey,
+          !edit.match ? Target::kNumber : replaces ? Target::kKeyOrNumber : Target::kKey,
           std::move(edit.details)};
 }
 

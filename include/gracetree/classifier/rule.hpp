@@ -81,6 +81,7 @@ enum class Target : std::uint8_t {
   kKey,
   kNumber,              // the only rule with key.number; key.match is ignored
   kNumberWithNewMatch,  // the same, and the new version has key.match
+  kKeyOrNumber,         // as kKey if a rule has the key, or else as kNumberWithNewMatch; what text means
 };
 
 struct Edit {
@@ -94,14 +95,16 @@ struct Edit {
 
   // Whether the operation, target, key and size are in range, and a new wide match has its terms.
   constexpr bool valid() const {
-    const bool gives_match = operation == Operation::kInsert || target == Target::kNumberWithNewMatch;
+    const bool gives_match = operation == Operation::kInsert || may_change_match();
     const bool has_terms = details && details->has_match();
     const bool terms_fit =
         gives_match || (has_terms && target == Target::kKey) ? details.go_with(key.match) : !has_terms;
-    return terms_fit && target <= Target::kNumberWithNewMatch && operation >= Operation::kInsert &&
+    return terms_fit && target <= Target::kKeyOrNumber && operation >= Operation::kInsert &&
            operation <= Operation::kErase && key.match.valid() && key.number >= 1 &&
            key.number <= kMaxRuleNumber && bytes >= kMinRuleBytes && bytes <= kMaxRuleBytes;
   }
+
+  constexpr bool may_change_match() const { return target >= Target::kNumberWithNewMatch; }
 
   // Whether the edit publishes a new version over an old one.
   constexpr bool replaces() const {

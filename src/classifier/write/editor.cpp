@@ -25,8 +25,7 @@ bool has_known_kind(Processor& processor, const Disposal& disposal) {
 }
 
 bool brings_match(const Edit& edit) {
-  return (edit.operation == Operation::kInsert || edit.target == Target::kNumberWithNewMatch) &&
-         edit.key.match.valid();
+  return (edit.operation == Operation::kInsert || edit.may_change_match()) && edit.key.match.valid();
 }
 
 }  // namespace
@@ -240,7 +239,7 @@ Result Editor::make(const Edit& edit, bool may_swap, Ref expected) {
     if (found != Outcome::kDone) return {.outcome = found};
     result.before = *index_.rule(entry.held);
     result.old_block = entry.held;
-    if (!may_swap || !edit.replaces() || edit.target == Target::kNumberWithNewMatch) {
+    if (!may_swap || !edit.replaces() || edit.may_change_match()) {
       scout_.step();
       scout_.expect_erasure(result.before.key);
     }

@@ -32,9 +32,10 @@ template <typename Wanted, typename Fetch = NoFetch>
 Outcome find_target(const Index& index, const Edit& edit, Wanted wanted, IndexEntry& found,
                     Fetch fetch = {}) {
   if (!index) return Outcome::kAbsent;
-  if (edit.target == Target::kKey || edit.operation == Operation::kInsert) {
+  const bool only_by_key = edit.target == Target::kKey || edit.operation == Operation::kInsert;
+  if (only_by_key || edit.target == Target::kKeyOrNumber) {
     found = locate(index, edit.key.canonical(), wanted, fetch).value_or(IndexEntry{});
-    return found.held ? Outcome::kDone : Outcome::kAbsent;
+    if (found.held || only_by_key) return found.held ? Outcome::kDone : Outcome::kAbsent;
   }
   Outcome outcome = Outcome::kAbsent;
   for_each_numbered(

@@ -145,7 +145,7 @@ Result Writer::apply(std::span<const Edit> edits, const Terms& terms) {
 Result Writer::apply(const Edit& edit, const Change& how) {
   if (!suits_a_rule(how) || !can_honour(grip_, {&edit, 1}) || table_.domain().inherited())
     return result_of(Status::invalid);
-  bool by_lane = grip_ == Grip::kLoose && edit.replaces() && edit.target != Target::kNumberWithNewMatch;
+  bool by_lane = grip_ == Grip::kLoose && edit.replaces() && !edit.may_change_match();
   for (unsigned tries = 1;; ++tries) {
     if (by_lane) {
       const Guard guard(processor_);
