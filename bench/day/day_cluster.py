@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -44,6 +45,45 @@ def depth(parents: dict[str, str | None], host: str | None) -> int:
     return 0 if host is None else 1 + depth(parents, parents[host])
 
 
+def choose_writers(parents: dict[str, str | None], count: int) -> list[str]:
+    """Leaves, under as many different relays as there are."""
+    leaves = [host for host in parents if host not in parents.values()]
+    return sorted(leaves, key=lambda leaf: [each for each in parents if parents[each] == parents[leaf]].index(leaf))[:count]
+
+
+def use_release(prefix: Path) -> None:
+    """Makes it the one that commands and the compiler find."""
+    packages = next((found.parent for found in prefix.rglob("gracetree-classifier.pc")), None)
+    if packages is None:
+        raise Failure(f"{prefix} is not an installed release")
+    libraries = ":".join(filter(None, (str(packages.parent), os.environ.get("LD_LIBRARY_PATH"))))
+    os.environ.update(PATH=f"{prefix}/bin:{os.environ['PATH']}", PKG_CONFIG_PATH=str(packages), LD_LIBRARY_PATH=libraries)
+
+
+def build_client(program: Path) -> Path:
+    flags, libraries = (run("pkg-config", which, "gracetree-classifier").split() for which in ("--cflags", "--libs"))
+    with tempfile.TemporaryDirectory() as objects, ThreadPoolExecutor() as pool:
+        list(pool.map(lambda source: run("c++", "-std=c++20", "-O2", "-c", source, "-o", f"{objects}/{source.stem}.o", *flags),
+                      Path(__file__).resolve().parent.glob("*.cpp")))
+        run("c++", *Path(objects).iterdir(), "-o", program, *libraries)
+    return program.absolute()
+
+
+def add_workload_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--rate", type=int, default=50_000, help="changes a second, of all the writers; four cores carry about 10,000")
+    add("--writers", type=int, default=3, help="hosts that write")
+    add("--tables", type=int, default=4, help="tables that they change")
+    add("--rules", type=int, default=25_000, help="in each table")
+    add("--rule-bytes", type=int, default=256, help="each rule's block")
+    add("--calm-s", type=float, default=10, help="how long the event `calm` lasts")
+    add("--fault-s", type=float, default=2.5, help="how long a fault lasts")
+    add("--load", type=int, default=200_000, help="rules in a load")
+    add("--pause-us", type=int, default=0, help="a reader's rest between bursts; 0 is 200, or 1,000 past 20 hosts")
+    add("--seed", type=int, default=1, help="of the rules and the arrivals")
+    add("--steps", action="store_true", help="also give each step of a change, for the events `calm` and `profile`")
+
+
 class Cluster:
     _started: list[subprocess.Popen[str]] = []
 
@@ -67,6 +107,7 @@ class Cluster:
         self.writers: dict[str, subprocess.Popen[str]] = {}
         self.crowd: dict[str, subprocess.Popen[str]] = {}
         self.afterwards: list[Callable[[], None]] = []  # Work that would disturb the day.
+        self.digests: set[str] = set()
         self.flushes: list[tuple[int, int]] = []
         self.faults: list[tuple[str, int, int]] = []
 
@@ -77,14 +118,18 @@ class Cluster:
         for name in self.members:
             self.start(name)
         self.await_ready(*self.members)
+        self._generate_rules()
         self._load_tables()
-        pause = self.options.pause_us or (200 if len(self.hosts) <= 20 else 1000)
         for host in self.hosts:
-            self.readers[host] = self._start_client("read", host, "trace", pause)
+            self.start_reader(host)
         self._await_clients(self.readers)
         if self.options.busy_readers:
             self.crowd["host0"] = self._start_client("crowd", "host0", "trace", self.options.busy_readers, self.options.service_cores)
             self._await_clients(self.crowd)
+
+    def start_reader(self, host: str) -> None:
+        pause = self.options.pause_us or (200 if len(self.hosts) <= 20 else 1000)
+        self.readers[host] = self._start_client("read", host, "trace", pause)
 
     def busy_reads(self) -> tuple[int, int]:
         """The busy readers' answers so far, and how many were wrong."""
@@ -96,15 +141,15 @@ class Cluster:
         return reads, wrong
 
     def start_writers(self) -> None:
-        """They are on leaves, under as many different relays as there are."""
-        parents = self.parents()
-        leaves = [host for host in self.hosts if host not in parents.values()]
-        leaves.sort(key=lambda leaf: [each for each in self.hosts if parents[each] == parents[leaf]].index(leaf))
-        chosen = leaves[:self.options.writers]
-        for index, host in enumerate(chosen):
-            self.writers[host] = self._start_client("write", host, self.options.rate / len(chosen), index, len(chosen),
-                                                    self.options.seed)
+        chosen = choose_writers(self.parents(), self.options.writers)
+        for host in chosen:
+            self.start_writer(host, chosen)
         self._await_clients(self.writers)
+
+    def start_writer(self, host: str, writers: list[str]) -> None:
+        """Beside busy readers it has a core to spare, and spins, since 50,000 timers a second disturb a virtual machine."""
+        self.writers[host] = self._start_client("write", host, self.options.rate / len(writers), writers.index(host), len(writers),
+                                                self.options.seed, "spin" if self.options.busy_readers else "sleep")
 
     def finish(self) -> tuple[int, list[str]]:
         """Ends the clients. Returns the number of answers that were checked, and what was wrong."""
@@ -118,7 +163,8 @@ class Cluster:
         wrong += [f"the reader on {host} died" for host, said in totals.items() if len(said) != 3]
         totals = {host: said for host, said in totals.items() if len(said) == 3}
         wrong += [f"{host} gave {said[1]} wrong answers" for host, said in totals.items() if said[1] != "0"]
-        wrong += ["the hosts' tables differ"] if len({said[2] for said in totals.values()}) > 1 else []
+        self.digests = {said[2] for said in totals.values()}
+        wrong += ["the hosts' tables differ"] if len(self.digests) > 1 else []
         wrong += [f"the agent of {name} died" for name, agent in self.agents.items() if agent.poll() is not None]
         reads, misread = self.busy_reads()
         wrong += [f"the busy readers gave {misread} wrong answers"] if misread else []
@@ -232,11 +278,14 @@ class Cluster:
                 Path("state", host).mkdir(parents=True)
                 run("mount", "-t", "tmpfs", "-o", "mode=700", "state", f"state/{host}")
 
-    def _load_tables(self) -> None:
+    def _generate_rules(self) -> None:
         options = self.options
         generate = f"gracetree rules generate --seed {options.seed} --count"
         run("sh", "-ec", f"{generate} {options.rules} --actions >rules; {generate} {options.load} --actions >bulk; "
                          f"{generate} {options.rules} --trace | head -n {MOST_PACKETS} >trace; head -n {BURST_RULES} bulk >few")
+
+    def _load_tables(self) -> None:
+        options = self.options
         waiting = ["--wait", "--timeout", 5 * PATIENCE_S, "--host", self.observer()]
         for table, file in ("bulk", "few"), *((f"table{each}", "rules") for each in range(options.tables)):
             run("gracetree", "tables", "create", table, *waiting)

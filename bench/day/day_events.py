@@ -17,19 +17,21 @@ class Impossible(Exception):
 
 
 def choose(cluster: Cluster, kind: str) -> str:
-    """A host of that kind which does not write. Of relays, the one with the most writers and hosts below it."""
-    parents = cluster.parents()
+    return choose_among(cluster.parents(), list(cluster.writers), kind)
 
+
+def choose_among(parents: dict[str, str | None], writers: list[str], kind: str) -> str:
+    """A host of that kind which does not write. Of relays, the one with the most writers and hosts below it."""
     def below(host: str) -> list[str]:
-        return [each for child in cluster.hosts if parents[child] == host for each in (child, *below(child))]
+        return [each for child in parents if parents[child] == host for each in (child, *below(child))]
 
     def kind_of(host: str) -> str:
         return "leaf" if not below(host) else "relay" if parents[host] else "top"
 
-    hosts = [host for host in cluster.hosts if kind_of(host) == kind and host not in cluster.writers]
+    hosts = [host for host in parents if kind_of(host) == kind and host not in writers]
     if not hosts:
         raise Impossible
-    return max(hosts, key=lambda host: (len(set(below(host)) & set(cluster.writers)), len(below(host))))
+    return max(hosts, key=lambda host: (len(set(below(host)) & set(writers)), len(below(host))))
 
 
 def last(cluster: Cluster) -> None:
@@ -84,14 +86,16 @@ def restart_coordinators(cluster: Cluster) -> str:
     return ""
 
 
-def restart_hosts(cluster: Cluster) -> str:
+def hosts_to_restart(parents: dict[str, str | None]) -> list[str]:
     """In a large cluster, only some of each level."""
-    parents = cluster.parents()
-
     def place_in_level(host: str) -> int:
-        return [each for each in cluster.hosts if depth(parents, each) == depth(parents, host)].index(host)
+        return [each for each in parents if depth(parents, each) == depth(parents, host)].index(host)
 
-    for host in sorted(cluster.hosts, key=place_in_level)[:MOST_RESTARTS]:
+    return sorted(parents, key=place_in_level)[:MOST_RESTARTS]
+
+
+def restart_hosts(cluster: Cluster) -> str:
+    for host in hosts_to_restart(cluster.parents()):
         with cluster.faulty(host):
             restart(cluster, host)
         time.sleep(0.3)

@@ -64,7 +64,10 @@ def flushes() -> list[tuple[int, int, int]]:
 
 
 def profile(cluster: Cluster) -> str:
-    processes = watched(cluster)
+    return record(cluster, watched(cluster))
+
+
+def record(cluster: Cluster, processes: dict[int, str]) -> str:
     before, stolen, began = scheduled(processes), stolen_ticks(), time.monotonic_ns()
     calls = ",".join(f"syscalls:sys_{edge}_{call}" for call in FLUSHES for edge in ("enter", "exit"))
     run("perf", "record", "-k", "mono", "-e", "cpu-clock/freq=499,call-graph=fp/", "-e", calls, "--no-buildid", "--no-bpf-event",

@@ -217,6 +217,26 @@ class Judge {
 
 }  // namespace
 
+// shift HOST FROM AHEAD TO AHEAD: moves a host's records to the judge's clock, which was so far ahead at
+// those times.
+int run_shift(const Shape& shape, std::span<const std::string> words) {
+  if (words.size() != 5) throw std::invalid_argument("shift needs HOST FROM AHEAD TO AHEAD");
+  const auto host = static_cast<unsigned>(std::stoul(words[0]));
+  const Span span{std::stoll(words[1]), std::stoll(words[3])};
+  const Time ahead = std::stoll(words[2]);
+  const double drift =
+      static_cast<double>(std::stoll(words[4]) - ahead) / static_cast<double>(span.to - span.from);
+  const auto shift = [&](auto&... times) {
+    ((times += times == 0 ? 0 : ahead + static_cast<Time>(drift * static_cast<double>(times - span.from))),
+     ...);
+  };
+  for (Sighting& each : shape.log<Sighting>("sightings", host).items()) shift(each.at, each.before);
+  for (Naming& each : shape.log<Naming>("namings", host).items()) shift(each.asked);
+  for (Change& each : shape.log<Change>("changes", host).items())
+    shift(each.due, each.sent, each.verdict, each.healthy, each.in_force);
+  return 0;
+}
+
 int run_judge(const Shape& shape, std::span<const std::string> words) {
   Judge judge(shape, static_cast<unsigned>(std::stoul(words.front())));
   std::vector<unsigned> writers;

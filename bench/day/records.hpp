@@ -70,7 +70,7 @@ class Log {
     if (count_ == kMostItems) throw std::length_error("the day is too long to record");
     return items_[count_++] = item;
   }
-  std::span<const Item> items() const { return items_.first(count_); }
+  std::span<Item> items() const { return items_.first(count_); }
 
  private:
   static constexpr std::size_t kMostItems = 1 << 28;
@@ -99,6 +99,7 @@ int run_reader(const Shape& shape, std::span<const std::string> words);
 int run_crowd(const Shape& shape, std::span<const std::string> words);
 int run_writer(const Shape& shape, std::span<const std::string> words);
 int run_burst(const Shape& shape, std::span<const std::string> words);
+int run_shift(const Shape& shape, std::span<const std::string> words);
 int run_judge(const Shape& shape, std::span<const std::string> words);
 
 }  // namespace gracetree::day

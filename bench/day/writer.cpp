@@ -1,6 +1,6 @@
-// write HOST RATE INDEX WRITERS SEED: replaces rules until SIGTERM, and records each change's times.
-// burst HOST COUNT RULES: submits that many replacements to the table `bulk` at once, and prints how many
-// were applied.
+// write HOST RATE INDEX WRITERS SEED spin|sleep: replaces rules until SIGTERM, and records each change's
+// times. burst HOST COUNT RULES: submits that many replacements to the table `bulk` at once, and prints how
+// many were applied.
 //
 // Arrivals are Poisson, and do not wait for earlier changes. Tables and rules are drawn by Zipf's law. Each
 // rule has one writer, so that its versions rise.
@@ -117,7 +117,8 @@ class Writer {
 }  // namespace
 
 int run_writer(const Shape& shape, std::span<const std::string> words) {
-  if (words.size() != 5) throw std::invalid_argument("write needs HOST RATE INDEX WRITERS SEED");
+  if (words.size() != 6) throw std::invalid_argument("write needs HOST RATE INDEX WRITERS SEED spin|sleep");
+  const bool spins = words[5] == "spin";
   const auto index = static_cast<std::uint32_t>(std::stoul(words[2]));
   const auto writers = static_cast<std::uint32_t>(std::stoul(words[3]));
   std::signal(SIGTERM, [](int) { stopping = 1; });
@@ -131,8 +132,9 @@ int run_writer(const Shape& shape, std::span<const std::string> words) {
   };
   std::cout << "ready" << std::endl;
   for (Time due = now(); stopping == 0; due += static_cast<Time>(gap(random))) {
-    if (const Time early = due - now(); early > 0)
-      std::this_thread::sleep_for(std::chrono::nanoseconds(early));
+    for (Time early = 0; (early = due - now()) > 0;) {
+      if (!spins) std::this_thread::sleep_for(std::chrono::nanoseconds(early));
+    }
     writer.submit(due, zipf(shape.tables), zipf(shape.rules / writers) * writers + index + 1);
   }
   return writer.finish() ? 0 : 1;
