@@ -80,6 +80,7 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
     add("--fault-s", type=float, default=2.5, help="how long a fault lasts")
     add("--load", type=int, default=200_000, help="rules in a load")
     add("--pause-us", type=int, default=0, help="a reader's rest between bursts; 0 is 200, or 1,000 past 20 hosts")
+    add("--writer-rest-us", type=int, default=1, help="a writer's shortest sleep, which counts in the times")
     add("--seed", type=int, default=1, help="of the rules and the arrivals")
     add("--steps", action="store_true", help="also give each step of a change, for the events `calm` and `profile`")
 
@@ -149,7 +150,7 @@ class Cluster:
     def start_writer(self, host: str, writers: list[str]) -> None:
         """Beside busy readers it has a core to spare, and spins, since 50,000 timers a second disturb a virtual machine."""
         self.writers[host] = self._start_client("write", host, self.options.rate / len(writers), writers.index(host), len(writers),
-                                                self.options.seed, "spin" if self.options.busy_readers else "sleep")
+                                                self.options.seed, 0 if self.options.busy_readers else self.options.writer_rest_us)
 
     def finish(self) -> tuple[int, list[str]]:
         """Ends the clients. Returns the number of answers that were checked, and what was wrong."""

@@ -1,9 +1,10 @@
-// write HOST RATE INDEX WRITERS SEED spin|sleep: replaces rules until SIGTERM, and records each change's
+// write HOST RATE INDEX WRITERS SEED REST_US: replaces rules until SIGTERM, and records each change's
 // times. burst HOST COUNT RULES: submits that many replacements to the table `bulk` at once, and prints how
 // many were applied.
 //
 // Arrivals are Poisson, and do not wait for earlier changes. Tables and rules are drawn by Zipf's law. Each
-// rule has one writer, so that its versions rise.
+// rule has one writer, so that its versions rise. A writer that is early sleeps for at least REST_US, or with
+// 0 spins.
 #include <sys/prctl.h>
 
 #include <cmath>
@@ -117,8 +118,8 @@ class Writer {
 }  // namespace
 
 int run_writer(const Shape& shape, std::span<const std::string> words) {
-  if (words.size() != 6) throw std::invalid_argument("write needs HOST RATE INDEX WRITERS SEED spin|sleep");
-  const bool spins = words[5] == "spin";
+  if (words.size() != 6) throw std::invalid_argument("write needs HOST RATE INDEX WRITERS SEED REST_US");
+  const std::chrono::nanoseconds rest = std::chrono::microseconds(std::stoul(words[5]));
   const auto index = static_cast<std::uint32_t>(std::stoul(words[2]));
   const auto writers = static_cast<std::uint32_t>(std::stoul(words[3]));
   std::signal(SIGTERM, [](int) { stopping = 1; });
@@ -133,7 +134,7 @@ int run_writer(const Shape& shape, std::span<const std::string> words) {
   std::cout << "ready" << std::endl;
   for (Time due = now(); stopping == 0; due += static_cast<Time>(gap(random))) {
     for (Time early = 0; (early = due - now()) > 0;) {
-      if (!spins) std::this_thread::sleep_for(std::chrono::nanoseconds(early));
+      if (rest != 0ns) std::this_thread::sleep_for(std::max(rest, std::chrono::nanoseconds(early)));
     }
     writer.submit(due, zipf(shape.tables), zipf(shape.rules / writers) * writers + index + 1);
   }
