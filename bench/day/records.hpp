@@ -73,7 +73,7 @@ class Log {
   std::span<Item> items() const { return items_.first(count_); }
 
  private:
-  static constexpr std::size_t kMostItems = 1 << 28;
+  static constexpr std::size_t kMostItems = 1 << 25;
   std::uint64_t& count_;
   std::span<Item> items_;
 };
