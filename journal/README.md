@@ -128,6 +128,9 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 
 ## Measuring
 
+- [Where the time goes](where-the-time-goes.md)
+- [A day with faults](day-with-faults.md)
+- [Distances in the simulator](simulated-distances.md)
 - [Baselines](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Measurements after the redesign](measurements-after-the-redesign.md)

@@ -45,9 +45,9 @@ def stolen_ticks() -> int:
 
 def kinds_of_work() -> dict[int, Counter[str]]:
     kinds: dict[int, Counter[str]] = defaultdict(Counter)
-    for sample in run("perf", "script", "-i", "perf.data", "-F", "tid,event,ip,sym,dso").split("\n\n"):
-        if "cpu-clock" in sample:
-            kinds[int(sample.split()[0])][next(kind for kind, words in KINDS.items() if re.search(words, sample))] += 1
+    samples = run("perf", "script", "-i", "perf.data", "-F", "tid,event,ip,sym,dso")
+    for thread, chain in re.findall(r"(?m)^ *(\d+) +cpu-clock.*\n((?:\t.*\n)*)", samples):
+        kinds[int(thread)][next(kind for kind, words in KINDS.items() if re.search(words, chain))] += 1
     return kinds
 
 
