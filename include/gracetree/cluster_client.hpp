@@ -111,6 +111,9 @@ class Client {
   std::map<std::string, std::string> settings();
   /// Returns once the log has the value. Each member acts on it when it gets that far.
   void set_setting(std::string_view key, std::string_view value);
+  /// What each coordinator says of itself, as this member can reach it. It needs no root. One that does not
+  /// answer within a second or half of the timeout, or runs release 0.7.0, has an empty `state`.
+  std::vector<NodeStatus> coordinators();
   /// Every host that this member knows of, in order of id. Like the next two, it needs a root and asks each
   /// member.
   std::vector<ListedHost> list_hosts();

@@ -49,6 +49,11 @@ void add_reclaim(CLI::App& command, std::optional<cluster::Reclaim>& reclaim) {
       ->check(CLI::IsMember({"cluster", "host"}));
 }
 
+void add_never_cloned(CLI::App& command, bool& never_cloned) {
+  command.add_flag("--machines-are-never-cloned", never_cloned,
+                   "No two machines can have one firmware UUID, so a crashed host's reboot needs no fence");
+}
+
 void add_max_processors(CLI::App& command, std::uint32_t& count) {
   command.add_option("--max-processors", count, "Readers and writers on each host; the default is 4096")
       ->check(CLI::Range(std::uint64_t{1}, cluster::kMaxProcessorsKey.most));

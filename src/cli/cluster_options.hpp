@@ -11,6 +11,7 @@ namespace gracetree::cli {
 void add_cluster_file(CLI::App& command, std::string& file, const std::string& help = "The cluster file");
 void add_heap(CLI::App& command, std::uint64_t& bytes);
 void add_reclaim(CLI::App& command, std::optional<cluster::Reclaim>& reclaim);
+void add_never_cloned(CLI::App& command, bool& never_cloned);
 void add_max_processors(CLI::App& command, std::uint32_t& count);
 
 // --cluster and --host, for a command that talks to a running agent.

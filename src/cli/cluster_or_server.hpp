@@ -14,7 +14,9 @@ struct ClusterOrServer {
   void add_to(CLI::App& command) {
     cluster.add_to(command);
     add_servers(command, servers);
-    command.add_option("--timeout", timeout_s, "Seconds to wait")->capture_default_str();
+    command.add_option("--timeout", timeout_s, "Seconds to wait")
+        ->check(CLI::Range(1, 1'000'000))
+        ->capture_default_str();
     command.add_flag("--json", json, "Print JSON");
   }
 

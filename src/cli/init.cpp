@@ -25,6 +25,7 @@ struct Arguments {
   std::uint64_t heap_bytes = cluster::Config{}.heap_bytes;
   std::uint32_t max_processors = 0;
   std::optional<cluster::Reclaim> reclaim;
+  bool never_cloned = false;
 };
 
 /// Loading the file does not check this, since a cluster may be running with such an address.
@@ -35,6 +36,17 @@ void check_addresses(const cluster::Config& config) {
 [[noreturn]] void refuse_to_replace(const fs::path& file) {
   throw cluster::Error(file.string() +
                        " exists; add hosts or change settings in it, then run init with no options");
+}
+
+void tell_cost_of_defaults(const Arguments& arguments) {
+  if (!arguments.reclaim)
+    fmt::print(
+        "By default one host that is away holds every free, and soon writers are refused. `--reclaim host` "
+        "lets them go on.\n");
+  if (!arguments.never_cloned)
+    fmt::print(
+        "By default a host that crashes and reboots holds every free until you fence it. "
+        "`--machines-are-never-cloned` spares you that.\n");
 }
 
 void init(const Arguments& arguments, bool has_options) {
@@ -59,6 +71,7 @@ void init(const Arguments& arguments, bool has_options) {
   config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
   config.reclaim = arguments.reclaim.value_or(config.reclaim);
+  config.machines_are_never_cloned = arguments.never_cloned;
   check_addresses(config);
   config.validate();
   // Another first `init`, or a first `up`, may be at work here.
@@ -80,6 +93,7 @@ void init(const Arguments& arguments, bool has_options) {
       "  gracetree agent --cluster cluster.toml\n"
       "Keep tls/ca.key to yourself: it is needed only to issue certificates.\n",
       file.string(), config.members.size());
+  tell_cost_of_defaults(arguments);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -98,6 +112,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add_heap(*command, arguments->heap_bytes);
   add_max_processors(*command, arguments->max_processors);
   add_reclaim(*command, arguments->reclaim);
+  add_never_cloned(*command, arguments->never_cloned);
   command->callback([arguments, command] { init(*arguments, command->parse_order().size() > 1); });
 });
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/health.hpp"
 #include "cluster/agent/identity/silence.hpp"
 
 namespace gracetree::cli {
@@ -109,6 +110,7 @@ RulesSession::RulesSession(const RulesOptions& options)
   }
   const cluster::Config config = options.cluster.config();
   const cluster::MemberIndex host = choose_host(options, config);
+  why_no_root_ = [config, host] { return why_no_root(config, host); };
   try {
     service_ = service::connect_to_host(config, host, options.timeout(), options.scope);
   } catch (const cluster::Error& error) {
@@ -131,6 +133,7 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
 void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, std::string_view done) {
   const bool unknown = receipt.effect == classifier::Effect::kUnknown;
   if (is_at_a_cap(receipt)) std::cerr << holders_line();
+  if (receipt.outcome == cluster::Outcome::kNoQuorum && why_no_root_) std::cerr << why_no_root_();
   require_applied(
       receipt,
       fmt::format(fmt::runtime(unknown ? "the attempt to {} may have taken effect" : "cannot {}"), what));

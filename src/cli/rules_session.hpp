@@ -80,6 +80,7 @@ class RulesSession {
   std::vector<std::string> left_out_;  // as last printed
   cluster::Position awaited_through_{};
   std::unique_ptr<service::Service> service_;
+  std::function<std::string()> why_no_root_;  // A server does not tell.
 };
 
 }  // namespace gracetree::cli

@@ -1,8 +1,10 @@
 // `gracetree status`: one look at domains or a cluster.
 #include <iostream>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "cli/command.hpp"
+#include "cli/health.hpp"
 #include "cli/status_target.hpp"
 #include "observe/json.hpp"
 #include "observe/text.hpp"
@@ -13,10 +15,24 @@ namespace {
 struct StatusArguments {
   StatusTarget target{StatusTarget::Reach::every_block};
   bool json = false;
+  bool check = false;
 };
 
+void check(const StatusArguments& arguments) {
+  const std::vector<Health> members = health_of(arguments.target.cluster());
+  auto list = nlohmann::ordered_json::array();
+  for (const Health& member : members)
+    list.push_back({{"name", member.name},
+                    {"ready", member.is_ready()},
+                    {"problem", observe::valid_utf8(member.problem)}});
+  std::cout << (arguments.json ? list.dump(2) + '\n' : readable_text(members));
+  if (!std::ranges::all_of(members, &Health::is_ready)) throw CLI::RuntimeError(kExitBroken);
+}
+
 void status(const StatusArguments& arguments) {
-  const observe::Sample sample = arguments.target.sample();
+  if (arguments.check) return check(arguments);
+  observe::Sample sample = arguments.target.sample();
+  if (!arguments.json) arguments.target.add_coordinators(sample);
   std::cout << (arguments.json ? observe::json_text(sample) + '\n' : observe::readable_text(sample));
   if (!sample.failures.empty()) throw CLI::RuntimeError(kExitBadInput);
 }
@@ -26,6 +42,10 @@ const CommandRegistration registration([](CLI::App& app) {
   auto* command = app.add_subcommand("status", "Show domains or a cluster, and who holds the grace period");
   arguments->target.add_to(*command);
   command->add_flag("--json", arguments->json, "Print JSON, with every list whole");
+  command
+      ->add_flag("--check", arguments->check,
+                 "Only say whether this machine's members are ready, and exit with 1 if not")
+      ->excludes("domains");
   command->callback([arguments] { status(*arguments); });
 });
 

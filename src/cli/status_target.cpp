@@ -86,6 +86,18 @@ void StatusTarget::add_cluster(observe::Sample& sample, std::vector<std::string>
   }
 }
 
+void StatusTarget::add_coordinators(observe::Sample& sample) const {
+  if (!sample.cluster || sample.cluster->root) return;
+  try {
+    const cluster::Config config = cluster_.config();
+    sample.coordinators =
+        cluster::Client(config, config.index_of(sample.cluster->local.name), {.timeout = kClusterTimeout})
+            .coordinators();
+  } catch (const std::runtime_error& error) {
+    sample.failures.push_back({"the coordinators", error.what()});
+  }
+}
+
 void StatusTarget::add_tables(observe::Sample& sample, const Domain& domain,
                               const cluster::Config& config) const {
   sample.table = classifier::table_status(domain, config);
@@ -109,6 +121,8 @@ void StatusTarget::add_domain(observe::Sample& sample, const std::string& name) 
     sample.domains.push_back(
         {name, snapshot_of(domain),
          reach_ == Reach::every_block ? std::optional(domain.heap_usage()) : std::nullopt});
+    if (cluster::ResumeState::find(domain) != nullptr)
+      sample.domains.back().staleness = cluster::Staleness(domain).get();
   } catch (const Error& error) {
     sample.failures.push_back({"domain " + name, error.what()});
   }

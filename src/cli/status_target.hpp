@@ -19,6 +19,9 @@ class StatusTarget {
   // Opens everything afresh and keeps nothing open, so a watcher neither pins a removed segment nor misses
   // its successor. It starts no housekeeper and registers no processor.
   observe::Sample sample() const;
+  // If the sample's cluster has no root, asks each coordinator why. That may take a second.
+  void add_coordinators(observe::Sample& sample) const;
+  const ClusterOptions& cluster() const { return cluster_; }
 
  private:
   void add_cluster(observe::Sample& sample, std::vector<std::string>& domains) const;

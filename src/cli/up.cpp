@@ -20,6 +20,7 @@ struct Arguments {
   std::uint64_t heap_bytes = 0;
   std::uint32_t max_processors = 0;
   std::optional<cluster::Reclaim> reclaim;
+  bool never_cloned = false;
   bool tls = false;
   unsigned timeout_s = 120;
 };
@@ -31,6 +32,7 @@ cluster::Config make_config(const Arguments& arguments) {
   if (arguments.heap_bytes != 0) config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
   config.reclaim = arguments.reclaim.value_or(config.reclaim);
+  config.machines_are_never_cloned = arguments.never_cloned;
   if (arguments.tls) config.tls_directory = folder / "tls";
   // Another cluster file in this folder may be using the usual names.
   for (auto* directory : {&config.state_directory, &config.tls_directory}) {
@@ -60,6 +62,7 @@ void up(const Arguments& arguments) {
   if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||
       (arguments.heap_bytes != 0 && arguments.heap_bytes != config.heap_bytes) ||
       (arguments.max_processors != 0 && arguments.max_processors != config.max_processors) ||
+      (arguments.never_cloned && !config.machines_are_never_cloned) ||
       (arguments.tls && config.tls_directory.empty())) {
     throw cluster::Error(fmt::format(
         "{} describes a cluster with other settings; `gracetree up` alone starts that one. To change "
@@ -87,6 +90,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add_heap(*command, arguments->heap_bytes);
   add_max_processors(*command, arguments->max_processors);
   add_reclaim(*command, arguments->reclaim);
+  add_never_cloned(*command, arguments->never_cloned);
   command->add_flag("--tls", arguments->tls,
                     "Keep the certificates in tls/ beside the cluster file, not among the data");
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait for the members")

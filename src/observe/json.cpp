@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "observe/advice.hpp"
 #include "observe/latency.hpp"
 
 namespace gracetree::observe {
@@ -86,6 +87,7 @@ Json domain_json(const DomainSample& domain) {
       {"heap_bytes", counters.heap_bytes},
       {"heap_used_bytes", counters.heap_used_bytes},
       {"heap_fragmented_bytes", domain.heap ? Json(domain.heap->fragmented_bytes) : Json()},
+      {"staleness_s", domain.staleness ? Json(seconds(*domain.staleness)) : Json()},
       {"housekeepers", array_of(snapshot.processes, keeper_json)},
       {"fanout", snapshot.fanout},
       {"tree", array_of(snapshot.nodes, tree_node_json)}};
@@ -168,6 +170,7 @@ Json cluster_json(const cluster::Status& status, const Sample& sample) {
   return {{"local", member_json(status.local)},
           {"root", status.root ? member_json(*status.root) : Json()},
           {"epoch", status.epoch},
+          {"advice", advice_for(sample)},
           {"retired_bytes", status.retired_bytes},
           {"hosts", array_of(status.hosts, host_json)},
           {"processors", counts ? counts_json(*counts) : Json()},

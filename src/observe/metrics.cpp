@@ -125,6 +125,9 @@ void add_domain(Families& out, const DomainSample& domain) {
   add_latency(out, "retire_to_free_seconds", "Sampled times from retirement to free; the sum is estimated.",
               labels, counters.latency_buckets);
   add_holders(out, labels, domain);
+  if (domain.staleness)
+    out.gauge("staleness_seconds", "The replica has every change that was accepted longer ago than this.",
+              labels, seconds(*domain.staleness));
 }
 
 void add_table(Families& out, const classifier::TableStatus& table) {

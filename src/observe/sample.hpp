@@ -18,6 +18,7 @@ struct DomainSample {
   std::string name;
   Snapshot snapshot;
   std::optional<HeapUsage> heap;  // it takes time in proportion to the heap, so only `status` asks
+  std::optional<std::chrono::microseconds> staleness{};  // of a cluster's replica
 
   std::size_t count(Mode mode) const {
     return static_cast<std::size_t>(std::ranges::count(snapshot.processors, mode, &ProcessorInfo::mode));
@@ -54,6 +55,7 @@ struct Sample {
   std::chrono::steady_clock::time_point taken = std::chrono::steady_clock::now();
   std::vector<DomainSample> domains;
   std::optional<cluster::Status> cluster;
+  std::vector<cluster::NodeStatus> coordinators;  // only if there is no root
   std::optional<cluster::ProcessorCounts> cluster_processors;
   std::optional<classifier::TableStatus> table;        // of the member that was asked
   std::vector<TableSample> tables;                     // the same, only for metrics

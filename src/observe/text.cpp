@@ -5,7 +5,9 @@
 #include <array>
 #include <map>
 #include <regex>
+#include <set>
 
+#include "observe/advice.hpp"
 #include "observe/latency.hpp"
 
 namespace gracetree::observe {
@@ -181,6 +183,26 @@ void add_member(Page& page, const Sample& sample, const cluster::NodeStatus& mem
                          member.failed_handshakes));
 }
 
+// A host is silent only if none of its incarnations answers.
+std::string host_count_text(const std::vector<cluster::HostStatus>& incarnations) {
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> answering;
+  for (const auto& each : incarnations) {
+    hosts.insert(each.name);
+    if (!each.silent) answering.insert(each.name);
+  }
+  const std::size_t earlier = incarnations.size() - hosts.size();
+  return fmt::format(
+      "{} joined, {} silent{}", hosts.size(), hosts.size() - answering.size(),
+      earlier == 0 ? "" : fmt::format(", and {} earlier incarnation{}", earlier, earlier == 1 ? "" : "s"));
+}
+
+void add_advice(Page& page, const Sample& sample) {
+  std::vector<std::string> advice = advice_for(sample);
+  for (std::string& sentence : advice) sentence = printable(sentence);
+  if (!advice.empty()) page.list("to do", advice);
+}
+
 void add_stages(Page& page, const cluster::Status& status) {
   std::vector<std::string> stages;
   for (const auto& [stage, time] : stage_times(status))
@@ -194,7 +216,10 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
   page.line("cluster");
   add_member(page, sample, status.local);
   if (!status.root) {
-    page.field("root", "none answers, so writers are refused; start the coordinators that have stopped");
+    page.field("root", "none answers, so writers are refused");
+    for (const auto& coordinator : sample.coordinators)
+      page.field("coordinator", coordinator.state.empty() ? printable(coordinator.name) + " does not answer"
+                                                          : member_text(coordinator));
     return;
   }
   const cluster::Progress& log = status.root->progress;
@@ -218,7 +243,7 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
       silent.push_back(
           fmt::format("{} (incarnation {:016x})", printable(host.name), number(host.incarnation)));
   }
-  page.field("hosts", fmt::format("{} joined, {} silent", status.hosts.size(), silent.size()));
+  page.field("hosts", host_count_text(status.hosts));
   if (!silent.empty()) page.list("silent", silent);
   std::vector<std::string> behind;
   for (const auto& host : status.hosts) {
@@ -287,6 +312,7 @@ std::string readable_text(const Sample& sample, const Sample* earlier) {
   const double interval = earlier ? seconds(sample.taken - earlier->taken) : 0;
   if (sample.cluster) {
     add_cluster(page, sample, earlier && earlier->cluster ? &*earlier->cluster : nullptr, interval);
+    add_advice(page, sample);
   }
   for (const auto& domain : sample.domains)
     add_domain(page, domain, counters_in(earlier, domain.name), interval);

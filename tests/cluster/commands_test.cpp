@@ -66,7 +66,9 @@ TEST_F(Commands, ALostLogIsRefusedUntilEveryReplicaIsDropped) {
     return run({"status", "--host", "host0"}).find("log-lost") != std::string::npos;
   }));
   std::this_thread::sleep_for(3s);  // A host admits records until it has had no root for 2 s.
-  EXPECT_THAT(run({"rules", "insert", "3", kWebRule}), HasSubstr("part of the log"));
+  EXPECT_THAT(run({"rules", "insert", "3", kWebRule}),
+              HasSubstr("refused: no root can be reached that takes changes"));
+  EXPECT_THAT(run({"status", "--host", "host0"}), HasSubstr("put the coordinators' newer disks back"));
   EXPECT_EQ(lookup("host1"), "5\n");
 
   EXPECT_THAT(run({"down"}), HasSubstr("stay in memory"));

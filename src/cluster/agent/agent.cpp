@@ -259,7 +259,9 @@ class Agent::Impl {
       ask_root(Service::kHasLogged, request.at("points").dump(), answer);
     };
     verbs["ask"] = [this](const json& call, const GiveResult& answer) {
-      requests_.call(call.at("to"), call.at("service"), call.at("request").dump(), kRootTimeout,
+      const std::chrono::milliseconds most = kRootTimeout;
+      const std::chrono::milliseconds timeout(call.value("timeout_ms", most.count()));
+      requests_.call(call.at("to"), call.at("service"), call.at("request").dump(), std::min(timeout, most),
                      [answer](const Requests::Reply& reply) { answer(parse_reply(reply)); });
     };
     verbs["join"] = [this](const json&, const GiveResult& answer) {

@@ -52,6 +52,9 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
   });
   context.requests.serve(Service::kSummary,
                          [this](std::string_view, const Requests::Respond& respond) { respond(summary()); });
+  context.requests.serve(Service::kNodeStatus, [this](std::string_view, const Requests::Respond& respond) {
+    respond(to_text(local_status_()));
+  });
   context.requests.serve(Service::kFence, [this](std::string_view in, const Requests::Respond& respond) {
     const protocol::Incarnation incarnation{take<std::uint64_t>(in)};
     const bool is_root = coordinator_->fence(incarnation, protocol::FencedBy::kOperator);

@@ -125,8 +125,8 @@ std::string_view describe(Outcome outcome) {
       return "refused: the log is full, because a host is silent or the coordinators cannot write "
              "checkpoints";
     case Outcome::kNoQuorum:
-      return "refused: no root can be reached; the agent is down or cut off, or the coordinators lack a "
-             "quorum, disk space or part of the log. `gracetree status` says which";
+      return "refused: no root can be reached that takes changes; `gracetree status` says why, and what to "
+             "do";
     case Outcome::kBusy:
       return "refused: too many requests are waiting";
     case Outcome::kTooLarge:

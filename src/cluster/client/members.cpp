@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <future>
 #include <set>
 
 #include "cluster/client/member_answers.hpp"
@@ -159,6 +160,22 @@ std::vector<ListedHost> list_hosts(Session& session) {
   list.reserve(hosts.size());
   for (auto& [id, host] : hosts) list.push_back(std::move(host));
   return list;
+}
+
+std::vector<NodeStatus> Client::coordinators() {
+  const auto ask = [this](MemberId to) {
+    const auto answer = session_->call({{"verb", "ask"},
+                                        {"to", to},
+                                        {"service", Service::kNodeStatus},
+                                        {"request", nullptr},
+                                        {"timeout_ms", session_->options().timeout.count() / 2}});
+    return answer.is_null() ? NodeStatus{.name = session_->coordinators()[to]} : answer.get<NodeStatus>();
+  };
+  std::vector<std::future<NodeStatus>> asked(session_->coordinators().size());
+  for (MemberId to = 0; to < asked.size(); ++to) asked[to] = std::async(ask, to);
+  std::vector<NodeStatus> all(asked.size());
+  std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
+  return all;
 }
 
 UpgradeStatus Client::upgrade_status() { return cluster::upgrade_status(*session_); }

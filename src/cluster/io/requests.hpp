@@ -23,6 +23,7 @@ enum class Service : std::uint8_t {
   kProposal,
   kDetour,
   kFinishUpgrade,
+  kNodeStatus,
 };
 
 class Requests {
