@@ -307,7 +307,7 @@ class Failover(Fleet):
         link.move()
         changes = message("Changes", scope=old, changes=[{"edits": ["delete 1"]}])
         for receipt in (next(link.call("Apply", iter([changes]))).receipts[0], switch(link, piece=load),
-                        switch(link, roll_back={"scope": old}), switch(link, delete_table=old)):
+                        switch(link, roll_back={"scope": old, "allow_empty": True}), switch(link, delete_table=old)):
             self.assertEqual(receipt.rejection, receipt.SESSION_ENDED)
         cut_short = message("SwitchRequest", piece={"options": {"scope": link.scope}, "text": b"any\n"})
         self.assertRaisesRegex(Exception, "before its last piece", list, link.call("Switch", iter([cut_short])))
