@@ -134,7 +134,10 @@ class Chaos {
     } else if (kind == 3 && !machine.is_coordinator()) {
       restart_under_writer(machine, span / 4);
     } else if (kind < 6) {
-      if (occupy(machine, span, [&machine] { machine.start_agent(); })) machine.kill_agent();
+      if (occupy(machine, span, [&machine] { machine.start_agent(); })) {
+        if (kind == 5 && !machine.is_coordinator()) machine.stop_agent();
+        machine.kill_agent();
+      }
     } else if (kind < 10) {
       power_cycle(machine, static_cast<Disk>(kind % 3), span);
     } else if (machine.is_coordinator() || busy_[machine.address()]) {

@@ -96,12 +96,21 @@ void Machine::kill_agent() {
   if (is_coordinator()) world_.store().reconsider();
 }
 
+void Machine::stop_agent() {
+  constexpr Duration kExitTime = 100ms;
+  if (running()) host_->hand_over(clock());
+  pause();
+  world_.events.after(kExitTime, [this, life = life_] {
+    if (life == life_) kill_agent();
+  });
+}
+
 void Machine::start_agent() {
   world_.trace(name_, "starts its agent");
   const Setup& setup = world_.setup;
   session_ = session_.next();
   delivered_ = replica_.point;
-  passed_ = healthy_ = {};
+  passed_ = healthy_ = punctual_ = in_force_ = {};
   const Identity identity{.name = name_,
                           .address = address_,
                           .incarnation = incarnation_,
@@ -220,6 +229,7 @@ void Machine::poll() {
   if (coordinator_) next = std::min(next, coordinator_->poll(clock()));
   expect(next > clock(), "a state machine asked to be polled in the past");
   if (writes()) check_healthy();
+  if (writes()) check_punctual();
   if (std::exchange(must_resend_, false)) {
     writer_.resend(*host_, clock());
     next = clock();
@@ -237,6 +247,29 @@ void Machine::check_healthy() {
   world_.oracle.told_healthy(healthy_, [this](Incarnation other) {
     return other != incarnation_ && ledger().standing(other).behind;
   });
+}
+
+void Machine::check_punctual() {
+  const Position through = host_->punctual_through();
+  if (std::exchange(punctual_, through) == through || through == Position{} || !reading_) return;
+  std::set<Incarnation> named;
+  for (const Member* member : host_->left_out()) named.insert(member->identity.incarnation);
+  world_.oracle.told_healthy(
+      through, [&](Incarnation other) { return other != incarnation_ && named.contains(other); });
+  // The root may know of members that this host has yet to hear of.
+  if (ledger().point() == world_.oracle.head() && ledger().members_changed_at() <= through)
+    expect(2 * named.size() < ledger().members().size(), "a healthy position left out most hosts");
+}
+
+Position Machine::healthy_wait_ends_at() const {
+  return std::max({in_force_, host_->healthy_through(), host_->punctual_through()});
+}
+
+std::vector<Address> Machine::left_out() const {
+  std::vector<Address> addresses;
+  if (host_->punctual_through() <= in_force_) return addresses;
+  for (const Member* member : host_->left_out()) addresses.push_back(member->identity.address);
+  return addresses;
 }
 
 Time Machine::occupy(Duration cost) {
@@ -294,6 +327,7 @@ void Machine::apply(Delivery batch) {
   expect(!replica_.half_restored, "a batch was given to half a checkpoint");
   world_.oracle.delivered(delivered_, batch);
   delivered_ = batch.point();
+  in_force_ = std::max(in_force_, batch.freed_through());
   applying_.push_back(std::move(batch));
   if (applying_.size() == 1) start_applying();
 }
@@ -343,6 +377,7 @@ void Machine::finish_applying() {
 
 void Machine::complete(Position through) {
   world_.oracle.announced(through);
+  in_force_ = std::max(in_force_, through);
   release(std::min(through, replica_.point.position));
   later(50us, [this, through] { writer_.freed(through); });
 }

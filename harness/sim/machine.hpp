@@ -31,6 +31,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   /// Loses power: the readers end, and peers are told nothing.
   void crash();
   void kill_agent();
+  /// As SIGTERM does: a host hands over, and its connections stay open while the process ends.
+  void stop_agent();
   void start_agent();
   /// While the agent is down or has left: makes the replica one of another history, with more records.
   void fork_replica(std::uint64_t more_records = 0) {
@@ -82,6 +84,10 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] const Ledger& ledger() const { return *host_->ledger(); }
   [[nodiscard]] HostStatus host_status() const { return host_->status(); }
   [[nodiscard]] ClusterStatus cluster_status() const { return coordinator_->status(clock()); }
+  /// The furthest position for which a healthy wait on this host would end.
+  [[nodiscard]] Position healthy_wait_ends_at() const;
+  /// Whom that wait leaves out, besides those that the ledger names.
+  [[nodiscard]] std::vector<Address> left_out() const;
   Writer& writer() { return writer_; }
   Loads& loads() { return loads_; }
 
@@ -177,6 +183,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void start_grace_period();
   void release(Position through);
   void check_healthy();
+  void check_punctual();
   void advance_readers(Position at_least);
   void note_clear(Position through);
   void publish_notices();
@@ -233,6 +240,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   std::deque<Delivery> applying_;
   Position passed_;
   Position healthy_;
+  Position punctual_;
+  Position in_force_;
   std::optional<Time> poll_at_;
   std::optional<Address> parent_;
 };

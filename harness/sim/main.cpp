@@ -6,6 +6,7 @@
 #include "harness/sim/campaigns.hpp"
 #include "harness/sim/measure.hpp"
 #include "harness/sim/overload.hpp"
+#include "harness/sim/setbacks.hpp"
 #include "harness/sim/slowdowns.hpp"
 #include "harness/sim/upgrade.hpp"
 
@@ -65,6 +66,8 @@ int run(const Options& options) {
         run_upgrade(world, std::chrono::seconds(options.seconds));
       } else if (options.mode == "drills") {
         run_drills(world, options.drills, worst);
+      } else if (options.mode == "setbacks") {
+        run_setbacks(world, std::cout);
       } else if (options.mode == "age") {
         std::cout << run_ageing(world, options.clients) << '\n';
       } else if (options.mode == "steps") {
@@ -118,8 +121,8 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember(
-          {"chaos", "drills", "blackout", "measure", "steps", "slowdowns", "growth", "age", "upgrade"}));
+      ->check(CLI::IsMember({"chaos", "drills", "setbacks", "blackout", "measure", "steps", "slowdowns",
+                             "growth", "age", "upgrade"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");

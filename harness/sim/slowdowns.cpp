@@ -71,28 +71,6 @@ class Thief {
   Time next_victim_at_;
 };
 
-/// Times changes until a position that only rises has reached them.
-class Stage {
- public:
-  void enter(Position position, Time due) { open_.emplace(position, due); }
-  void reach(Position position, Time now) {
-    for (; !open_.empty() && open_.begin()->first <= position; open_.erase(open_.begin()))
-      waits_.push_back(now - open_.begin()->second);
-  }
-
-  /// A change that still waits counts with its wait so far.
-  Slowdowns::Waits finish(Time now) {
-    reach(Position{UINT64_MAX}, now);
-    expect(!waits_.empty(), "stuck: nothing was accepted");
-    std::ranges::sort(waits_);
-    return {waits_[waits_.size() / 2], waits_[waits_.size() * 99 / 100], waits_.back()};
-  }
-
- private:
-  std::map<Position, Time> open_;
-  std::vector<Duration> waits_;
-};
-
 }  // namespace
 
 Setup shared_fleet(std::uint32_t hosts) {
@@ -108,12 +86,12 @@ Setup shared_fleet(std::uint32_t hosts) {
 
 Slowdowns run_slowdowns(World& world, const Tenants& tenants, Duration span) {
   constexpr std::uint64_t kChangesForEachTimed = 16;
-  Stage accept;
-  Stage spared;
-  Stage healthy;
+  WaitMeter accept;
+  WaitMeter spared;
+  WaitMeter healthy;
   world.on_accepted = [&](Position position, Time due) {
     if (position.value % kChangesForEachTimed != 0) return;
-    for (Stage* stage : {&accept, &spared, &healthy}) stage->enter(position, due);
+    for (WaitMeter* meter : {&accept, &spared, &healthy}) meter->enter(position, due);
     accept.reach(position, world.now());
   };
   world.alerts.clear();
@@ -144,13 +122,9 @@ Slowdowns run_slowdowns(World& world, const Tenants& tenants, Duration span) {
 }
 
 std::ostream& operator<<(std::ostream& out, const Slowdowns& slowdowns) {
-  const auto print = [&out](const char* name, const Slowdowns::Waits& waits) {
-    out << ' ' << name << "_ms " << waits.p50 / 1ms << '/' << waits.p99 / 1ms << '/' << waits.longest / 1ms;
-  };
   out << "accepted " << slowdowns.accepted << " refused " << slowdowns.refused;
-  print("accept", slowdowns.accept);
-  print("spared", slowdowns.spared);
-  print("healthy", slowdowns.healthy);
+  out << " accept_ms " << slowdowns.accept << " spared_ms " << slowdowns.spared << " healthy_ms "
+      << slowdowns.healthy;
   return out << " alerts " << slowdowns.alerts;
 }
 

@@ -3,6 +3,7 @@
 
 #include <iosfwd>
 
+#include "harness/sim/wait_meter.hpp"
 #include "harness/sim/world.hpp"
 
 namespace gracetree::sim {
@@ -17,10 +18,6 @@ struct Tenants {
 };
 
 struct Slowdowns {
-  struct Waits {
-    Duration p50{}, p99{}, longest{};
-  };
-
   std::uint64_t accepted = 0;
   std::uint64_t refused = 0;
   Waits accept;   ///< From when a change was due until it was accepted,

@@ -82,10 +82,13 @@ class Client {
   void when_in_force(Position position, Done done);
 
   /// Waits until this host and most others have passed `position`, and all that hosts_behind() then leaves
-  /// unnamed. That is less than being in force: a host that is behind may still use what the record replaced.
-  /// They end early as the two above do.
-  [[nodiscard]] bool wait_healthy(Position position, std::chrono::milliseconds timeout = kForever);
-  void when_healthy(Position position, Done done);
+  /// unnamed. That is less than being in force: a host that is left out may still use what the record
+  /// replaced. A few hosts are left out once they are about 50 ms later than usual. With an `allowance`, none
+  /// is left out until the wait has lasted that long, unless the root has named it as behind. They end early
+  /// as the two above do.
+  [[nodiscard]] bool wait_healthy(Position position, std::chrono::milliseconds timeout = kForever,
+                                  std::chrono::milliseconds allowance = {});
+  void when_healthy(Position position, Done done, std::chrono::milliseconds allowance = {});
 
   /// Completes once every read section, on any host, that began before the call has ended.
   void synchronize(Urgency urgency, Done done);
@@ -105,8 +108,12 @@ class Client {
   /// As status(), at a cost that does not grow with the fleet. It may be 0.1 s old, has only silent and slow
   /// `hosts` and no `holders`, and gives only the kinds of `reports`.
   Status summary();
-  /// The hosts that the root has named as silent, stalled or over 1 s behind. It asks only this member.
+  /// The hosts that the root has named as silent, stalled or over 1 s behind, and the stragglers(). It asks
+  /// only this member.
   std::vector<std::string> hosts_behind();
+  /// The hosts that may not have passed progress().healthy, while that leaves out any which the root has not
+  /// named. It does not block, so a callback may use it.
+  [[nodiscard]] std::vector<std::string> stragglers() const;
   /// The settings in the log, as of the call or later, spelled as in the cluster file.
   std::map<std::string, std::string> settings();
   /// Returns once the log has the value. Each member acts on it when it gets that far.

@@ -162,9 +162,9 @@ class Client:
         options = {"if_revision": if_revision, "allow_empty": allow_empty}
         return self._switch(lambda scope: [{"roll_back": {**options, "scope": scope}}])
 
-    def wait(self, position: int, healthy: bool = False) -> Waited:
-        """Waits until a change is in force, or with `healthy` as `--wait-healthy` does."""
-        return value_of(Waited, self._ask("Wait", "WaitRequest", position=position, healthy=healthy))
+    def wait(self, position: int, healthy: bool = False, allowance: float = 0) -> Waited:
+        """Waits until a change is in force, or with `healthy` as `--wait-healthy` does. `allowance` is `--allowance`."""
+        return value_of(Waited, self._ask("Wait", "WaitRequest", position=position, healthy=healthy, allowance_ms=round(1000 * allowance)))
 
     def list_rules(self, *, words: bool = False) -> Listing:
         """With `words`, the rules are as `rules list --words` prints them."""

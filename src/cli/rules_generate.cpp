@@ -60,8 +60,8 @@ void add_rules_generate_command(CLI::App& rules) {
   const auto unused = std::make_shared<RulesOptions>();  // so that a script can give every command the same
   CLI::App& command =
       unused->add_change(rules, "generate", "Print a rule file of any size; it needs no cluster");
-  for (const char* name : {"--cluster", "--host", "--timeout", "--wait", "--wait-healthy", "--table",
-                           "--author", "--server", "--credentials"})
+  for (const char* name : {"--cluster", "--host", "--timeout", "--wait", "--wait-healthy", "--allowance",
+                           "--table", "--author", "--server", "--credentials"})
     command.get_option(name)->group("");
   command.callback([arguments, unused] { generate(*arguments); });
   command.add_option("--count", arguments->count, "How many rules")

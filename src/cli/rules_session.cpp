@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cmath>
 #include <cstring>
 #include <iostream>
 #include <system_error>
@@ -75,8 +76,13 @@ CLI::App& RulesOptions::add_change(CLI::App& rules, const std::string& name, con
   command.add_flag("--wait", wait, "Wait until the change is in force on every host");
   command
       .add_flag("--wait-healthy", wait_healthy,
-                "Wait for all hosts but those that are silent, stalled or over 1 s behind, and name those")
+                "Wait for all hosts but those that are silent, stalled or late, and name those")
       ->excludes("--wait");
+  command
+      .add_option("--allowance", allowance_seconds,
+                  "Seconds to wait for a late host before leaving it out, unless it is named as behind")
+      ->check(CLI::Range(0.0, 1e6))
+      ->needs("--wait-healthy");
   command.preparse_callback([this](std::size_t) { scope.author = user_name(); });
   command.add_option("--author", scope.author,
                      "Whom `rules watch` names for the change; by default the user");
@@ -103,6 +109,7 @@ void write_output(std::string_view text) {
 RulesSession::RulesSession(const RulesOptions& options)
     : wait_(options.wait),
       wait_healthy_(options.wait_healthy),
+      allowance_(std::lround(options.allowance_seconds * 1000)),
       edit_options_{.emergency = options.emergency} {
   if (!options.servers.addresses.empty()) {
     service_ = remote_api().connect(options.servers, options.timeout(), options.scope);
@@ -161,7 +168,7 @@ void RulesSession::wait_if_asked(cluster::Position position) {
   if (!wait_ && !wait_healthy_) return;
   service::Waited waited;
   try {
-    waited = service_->wait(position, wait_ ? service::Hosts::kAll : service::Hosts::kHealthy);
+    waited = service_->wait(position, {wait_healthy_, allowance_});
   } catch (const std::runtime_error& error) {
     throw Broken(fmt::format("accepted at position {}, but not known to be in force: {}",
                              static_cast<std::uint64_t>(position), error.what()));

@@ -16,6 +16,7 @@ struct RulesOptions {
   double timeout_seconds = 10;
   bool wait = false;
   bool wait_healthy = false;
+  double allowance_seconds = 0;
   bool emergency = false;
   std::optional<std::uint64_t> if_unchanged_since;
 
@@ -76,6 +77,7 @@ class RulesSession {
  private:
   const bool wait_;
   const bool wait_healthy_;
+  const std::chrono::milliseconds allowance_;
   const classifier::ChangeOptions edit_options_;
   std::vector<std::string> left_out_;  // as last printed
   cluster::Position awaited_through_{};

@@ -68,7 +68,8 @@ class GrpcClient final : public Client {
   service::Waited wait(cluster::Position position, service::Hosts hosts) override {
     auto request = scoped<v1::WaitRequest>();
     request.set_position(static_cast<std::uint64_t>(position));
-    request.set_healthy(hosts == service::Hosts::kHealthy);
+    request.set_healthy(hosts.only_healthy);
+    request.set_allowance_ms(static_cast<std::uint32_t>(hosts.allowance.count()));
     const v1::Waited out = ask(&Stub::Wait, request);
     return {out.reached(), cluster::Position{out.through()}, {out.left_out().begin(), out.left_out().end()}};
   }

@@ -307,7 +307,7 @@ class Server final : public v1::Rules::Service {
   // Only a host that gets the changes can say that a position is not reached.
   service::Waited wait_while_wanted(Call& call, const v1::WaitRequest& request) {
     const auto service = host_.open_main(call, request.scope(), Need::kRead);
-    const auto hosts = request.healthy() ? service::Hosts::kHealthy : service::Hosts::kAll;
+    service::Hosts hosts{request.healthy(), std::chrono::milliseconds(request.allowance_ms())};
     for (auto left = timeout_of(request.scope());; left -= kWaitSlice) {
       const auto slice_end = std::chrono::steady_clock::now() + kWaitSlice;
       service::Waited waited =
@@ -317,6 +317,7 @@ class Server final : public v1::Rules::Service {
       call.require_wanted();
       host_.require_current();
       if (gave_up || left <= kWaitSlice) return waited;
+      hosts.allowance -= std::min<std::chrono::milliseconds>(hosts.allowance, kWaitSlice);
     }
   }
 

@@ -65,10 +65,14 @@ class LocalService final : public HostService {
   }
   Waited wait_for(cluster::Position position, Hosts hosts, std::chrono::milliseconds timeout) override {
     cluster::Client& client = client_.cluster();
-    const bool all = hosts == Hosts::kAll;
-    Waited waited{all ? client.wait_in_force(position, timeout) : client.wait_healthy(position, timeout)};
+    const bool all = !hosts.only_healthy;
+    Waited waited{all ? client.wait_in_force(position, timeout)
+                      : client.wait_healthy(position, timeout, hosts.allowance)};
     const cluster::Progress progress = client.progress();
     waited.through = all ? progress.in_force : progress.healthy;
+    // Later positions have not had their allowance.
+    if (hosts.allowance.count() != 0)
+      waited.through = std::max(progress.in_force, waited.reached ? position : cluster::Position{});
     if (!all && waited.reached && progress.in_force < position) waited.left_out = client.hosts_behind();
     return waited;
   }

@@ -10,7 +10,11 @@ namespace gracetree::service {
 
 using classifier::ChangeReceipt;
 
-enum class Hosts : std::uint8_t { kAll, kHealthy };
+// Whom a wait is for.
+struct Hosts {
+  bool only_healthy = false;
+  std::chrono::milliseconds allowance{};  // as for Client::wait_healthy
+};
 
 struct Waited {
   bool reached = false;

@@ -144,10 +144,14 @@ bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
 
 /* Whether, within the connection's timeout, no reader on any host can still hold what the change replaced. */
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position);
-/* The same, but for the hosts that are silent, stalled or over 1 s behind. Before it returns true, it gives
+/* The same, but for the hosts that are silent, stalled or late. Before it returns true, it gives
  * their names to `left_out`, unless that is NULL. It always waits for this host and for most hosts. */
 bool gracetree_rules_wait_healthy(gracetree_rules* rules, uint64_t position,
                                   void (*left_out)(const char* host, void* context), void* context);
+/* The same, but it leaves no host out before `allowance_ms` has passed, unless the root names it as behind.
+ */
+bool gracetree_rules_wait_healthy_allowing(gracetree_rules* rules, uint64_t position, uint32_t allowance_ms,
+                                           void (*left_out)(const char* host, void* context), void* context);
 
 #ifdef __cplusplus
 }

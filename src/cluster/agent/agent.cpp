@@ -131,7 +131,12 @@ class Agent::Impl {
     tick();
   }
 
-  void run() { loop_.run(); }
+  void run() {
+    loop_.run();
+    // The links stay open and silent while the process ends, so the tree must not wait for them to close.
+    host_.hand_over();
+    transport_.flush();
+  }
   void stop() { loop_.stop(); }
 
   NodeStatus status() const {

@@ -195,6 +195,10 @@ void HostRole::tick() {
   host_->set_notices(std::move(notices));
 }
 
+void HostRole::hand_over() {
+  if (host_) host_->hand_over(now());
+}
+
 void HostRole::look_at_files() {
   looked_at_files_ = now();
   segment_.look();

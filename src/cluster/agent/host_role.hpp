@@ -32,6 +32,8 @@ class HostRole : private Networked<protocol::HostDriver> {
   protocol::Time poll();
   /// To be called a few times a second.
   void tick();
+  /// The last call, when the agent stops: see protocol::Host::hand_over.
+  void hand_over();
 
   /// Null unless this host is a member.
   [[nodiscard]] protocol::Host* member() const;
@@ -91,6 +93,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void publish();
   bool try_handler_again(protocol::Position ticket);
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Punctual punctual() const;
 
   Gateway& gateway_;
   ResumeState& resume_;

@@ -23,7 +23,8 @@ void HostRole::publish() {
                     .history = ledger != nullptr ? ledger->history().value : 0,
                     .progress = progress(),
                     .hosts = ledger != nullptr ? static_cast<std::uint32_t>(ledger->members().size()) : 0,
-                    .feature_level = resume_.feature_level});
+                    .feature_level = resume_.feature_level,
+                    .punctual = punctual()});
 }
 
 Progress HostRole::progress() const {
@@ -36,6 +37,18 @@ Progress HostRole::progress() const {
     healthy = std::max(healthy, std::min(marks_.passed, ledger->point().position));
   return {to_public(std::max({received_, marks_.applied, in_force})), to_public(marks_.applied),
           to_public(in_force), to_public(std::min(marks_.freed, in_force)), to_public(healthy)};
+}
+
+Punctual HostRole::punctual() const {
+  protocol::Position through = host_ ? host_->punctual_through() : protocol::Position{};
+  if (through <= in_force_) return {};
+  // As above, the positions after the last record change no replica.
+  if (const protocol::Ledger* ledger = host_->ledger();
+      member() != nullptr && ledger->last_record() <= through)
+    through = std::max(through, std::min(marks_.passed, ledger->point().position));
+  Punctual punctual{to_public(through)};
+  for (const protocol::Member* each : host_->left_out()) punctual.left_out.push_back(each->identity.name);
+  return punctual;
 }
 
 void HostRole::note_marks() {

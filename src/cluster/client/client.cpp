@@ -181,12 +181,18 @@ void Client::when_in_force(Position position, Done done) {
   session_->when(&Progress::in_force, position, std::move(done));
 }
 
-bool Client::wait_healthy(Position position, std::chrono::milliseconds timeout) {
+bool Client::wait_healthy(Position position, std::chrono::milliseconds timeout,
+                          std::chrono::milliseconds allowance) {
+  if (allowance > 0ms) {
+    if (session_->wait_until(&Session::Marks::unhurried, position, std::min(allowance, timeout))) return true;
+    if (allowance > timeout) return false;
+    timeout -= allowance;
+  }
   return session_->wait_until(&Progress::healthy, position, timeout);
 }
 
-void Client::when_healthy(Position position, Done done) {
-  session_->when(&Progress::healthy, position, std::move(done));
+void Client::when_healthy(Position position, Done done, std::chrono::milliseconds allowance) {
+  session_->when_healthy(position, allowance, std::move(done));
 }
 
 void Client::synchronize(Urgency urgency, Done done) {
@@ -222,9 +228,18 @@ Status Client::status() { return ask_status(*session_, "status"); }
 
 Status Client::summary() { return ask_status(*session_, "summary"); }
 
+// The stragglers are read first. If there are none by then, the log names whoever still lags.
 std::vector<std::string> Client::hosts_behind() {
-  return session_->call({{"verb", "behind"}}).get<std::vector<std::string>>();
+  const std::vector<std::string> late = stragglers();
+  auto names = session_->call({{"verb", "behind"}}).get<std::vector<std::string>>();
+  for (const std::string& name : late) {
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
 }
+
+std::vector<std::string> Client::stragglers() const { return session_->view().left_out; }
 
 void Client::join() {
   session_->call({{"verb", "join"}});

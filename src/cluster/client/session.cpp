@@ -23,7 +23,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kTick = 50ms;
 constexpr unsigned kWatchTicks = 10;
-constexpr std::array kMarks{&Progress::healthy, &Progress::in_force};
+constexpr std::array<Session::Mark, 3> kMarks{&Progress::healthy, &Session::Marks::unhurried,
+                                              &Progress::in_force};
 
 /// A longer timeout would overflow a deadline.
 ClientOptions bounded(ClientOptions options) {
@@ -127,6 +128,23 @@ void Session::when(Mark mark, Position position, Client::Done done) {
     watch();
   });
 }
+
+void Session::when_healthy(Position position, std::chrono::milliseconds allowance, Client::Done done) {
+  if (allowance <= 0ms) return when(&Progress::healthy, position, std::move(done));
+  asio::dispatch(io_, [this, position, allowance, done = std::move(done)]() mutable {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, std::min(allowance, Client::kForever));
+    const auto once = [timer, first = std::make_shared<Client::Done>(std::move(done))](Receipt receipt) {
+      timer->cancel();
+      if (const Client::Done call = std::exchange(*first, nullptr)) call(receipt);
+    };
+    timer->async_wait([this, position, once](asio::error_code cancelled) {
+      if (!cancelled) when(&Progress::healthy, position, once);
+    });
+    when(&Marks::unhurried, position, once);
+  });
+}
+
+Waiters& Session::waiters(Mark mark) { return waiters_.at(std::ranges::find(kMarks, mark) - kMarks.begin()); }
 
 bool Session::wait_until(Mark mark, Position position, std::chrono::milliseconds timeout) {
   const auto over = [mark, position](const View& view) { return view.settles(mark, position); };
@@ -279,8 +297,10 @@ void Session::note_log_check(std::string_view answer) {
 }
 
 void Session::update_view() {
-  View view{
-      .log_lost = trust_ == Trust::kLogLost, .progress = view_.progress, .unconfirmed = view_.unconfirmed};
+  View view{.log_lost = trust_ == Trust::kLogLost,
+            .progress = view_.progress,
+            .left_out = view_.left_out,
+            .unconfirmed = view_.unconfirmed};
   if (agent_) view.membership = agent_->membership;
   // A coordinator is no member either, but follows the log.
   view.ended =
@@ -294,6 +314,13 @@ void Session::update_view() {
                             &Progress::healthy}) {
       view.progress.*mark = std::max(view.progress.*mark, agent_->progress.*mark);
     }
+    view.progress.unhurried = std::max(view.progress.unhurried, agent_->progress.healthy);
+    // The names travel with the position, so they also outlast the agent that gave them.
+    if (agent_->punctual.through > view.progress.healthy) {
+      view.progress.healthy = agent_->punctual.through;
+      view.left_out = agent_->punctual.left_out;
+    }
+    if (view.progress.unhurried == view.progress.healthy) view.left_out.clear();
   }
   if (!view.takes_records) requests_.rewind();
   {

@@ -31,8 +31,12 @@ inline asio::io_context make_io_context() {
 /// The public calls are thread-safe.
 class Session {
  public:
-  /// Progress::in_force or Progress::healthy.
-  using Mark = Position Progress::*;
+  struct Marks : Progress {
+    /// As `healthy`, but it leaves out only the hosts that the log names as behind.
+    Position unhurried{};
+  };
+  /// `in_force`, `healthy` or `unhurried`.
+  using Mark = Position Marks::*;
 
   /// What the session knows of its member.
   struct View {
@@ -43,9 +47,11 @@ class Session {
     /// session is stopped.
     bool ended = false;
     bool log_lost = false;
-    Progress progress;
+    Marks progress;
+    /// The hosts that may not have passed `progress.healthy`, while that is beyond `progress.unhurried`.
+    std::vector<std::string> left_out;
     /// The progress at each time that the log could no longer tell whether it extends the one before.
-    std::vector<Progress> unconfirmed;
+    std::vector<Marks> unconfirmed;
 
     [[nodiscard]] bool reached(Mark mark, Position position) const {
       return !log_lost && position <= progress.*mark && !in_doubt(position);
@@ -66,6 +72,8 @@ class Session {
 
   void request(const Request& request, Client::Done&& done);
   void when(Mark mark, Position position, Client::Done done);
+  /// Waits for `unhurried`, and once the allowance has passed, for `healthy` too.
+  void when_healthy(Position position, std::chrono::milliseconds allowance, Client::Done done);
   /// Blocks until the view settles the position.
   bool wait_until(Mark mark, Position position, std::chrono::milliseconds timeout);
   /// Blocks. Throws Error with the agent's reason, or if no answer comes.
@@ -100,12 +108,8 @@ class Session {
   void note_log_check(std::string_view answer);
   void update_view();
   void watch();
-  Waiters& waiters(Mark mark) {
-    return mark == &Progress::healthy ? waiting_for_health_ : waiting_for_force_;
-  }
-  [[nodiscard]] bool has_waiters() const {
-    return !waiting_for_force_.empty() || !waiting_for_health_.empty();
-  }
+  Waiters& waiters(Mark mark);
+  [[nodiscard]] bool has_waiters() const { return !std::ranges::all_of(waiters_, &Waiters::empty); }
   void end_waits();
   void end();
   void collect();
@@ -138,9 +142,9 @@ class Session {
   std::shared_ptr<Connection> connection_;
   std::optional<AgentState> agent_;  // The latest on this connection.
   Trust trust_ = Trust::kNone;
-  std::uint64_t history_ = 0;  // At view_.progress.accepted.
-  Waiters waiting_for_force_, waiting_for_health_;
-  unsigned watch_ticks_ = 0;  // Until the agent has to be asked again to tell of progress at once.
+  std::uint64_t history_ = 0;       // At view_.progress.accepted.
+  std::array<Waiters, 3> waiters_;  // For each Mark.
+  unsigned watch_ticks_ = 0;        // Until the agent has to be asked again to tell of progress at once.
   std::map<std::uint64_t, Call> calls_;
   Ticker ticker_;
   std::stop_callback<std::function<void()>> on_stop_;

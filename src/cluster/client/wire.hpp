@@ -134,6 +134,26 @@ struct Receipts {
   }
 };
 
+/// This host has passed `through`, as have all that are not left out. It is none unless it is beyond
+/// Progress::healthy, which leaves out only the hosts that the log names as behind.
+struct Punctual {
+  Position through{};
+  std::vector<std::string> left_out;
+
+  friend bool operator==(const Punctual&, const Punctual&) = default;
+  [[nodiscard]] std::string encode() const {
+    std::string out = pack(through, static_cast<std::uint32_t>(left_out.size()));
+    for (const std::string& name : left_out) out += pack(static_cast<std::uint32_t>(name.size())) + name;
+    return out;
+  }
+  static Punctual take_from(std::string_view& in) {
+    Punctual punctual{take<Position>(in)};
+    for (auto count = take<std::uint32_t>(in); count > 0; --count)
+      punctual.left_out.emplace_back(take_bytes(in, take<std::uint32_t>(in)));
+    return punctual;
+  }
+};
+
 /// What an agent tells its clients, in this order.
 struct AgentState {
   /// Its domain's word.
@@ -147,16 +167,19 @@ struct AgentState {
   /// How many hosts the cluster has, or zero if the agent does not say.
   std::uint32_t hosts = 0;
   FeatureLevel feature_level{};  ///< As its replica has applied it. Release 0.7.0 does not say.
+  Punctual punctual;             ///< Nor does it say this.
 
   friend bool operator==(const AgentState&, const AgentState&) = default;
   [[nodiscard]] bool same_but_for_progress(AgentState other) const {
     other.progress = progress;
+    other.punctual = punctual;
     return *this == other;
   }
   [[nodiscard]] std::string encode() const {
     return pack(membership, static_cast<std::uint8_t>(takes_records), incarnation, history, progress.accepted,
                 progress.applied, progress.in_force, progress.freed, progress.healthy, hosts, kWireVersion,
-                feature_level);
+                feature_level) +
+           punctual.encode();
   }
   static AgentState decode(std::string_view in) {
     AgentState state{take<Membership::State>(in),
@@ -169,6 +192,7 @@ struct AgentState {
     // An earlier release would log a record of this one and reject it, and a later replay would apply it.
     if (in.empty() || take<std::uint32_t>(in) < kWireVersion) state.takes_records = false;
     if (!in.empty()) state.feature_level = take<FeatureLevel>(in);
+    if (!in.empty()) state.punctual = Punctual::take_from(in);
     return state;
   }
 };

@@ -25,6 +25,10 @@ void Children::forget(Address address) {
   erase_if([&](const Child& child) { return child.address == address; });
 }
 
+void Children::note_rerouted() {
+  for (Child& child : children_) child.awaits_rerouted = true;
+}
+
 void Children::unreachable(Address peer) {
   erase_if([&](const Child& child) { return (child.proxy != 0 ? child.proxy : child.address) == peer; });
 }
@@ -183,10 +187,11 @@ void Children::keep_alive(Child& child, PollClock& clock, Depth depth, Position 
   const Time next =
       keeping_up ? std::min(child.spoke_at + config_.heartbeat, child.heartbeat_at + 2 * config_.heartbeat)
                  : child.heartbeat_at + config_.heartbeat;
-  const bool has_news = child.told_depth != depth || child.told_log_lost != log_lost_;
+  const bool has_news =
+      child.told_depth != depth || child.told_log_lost != log_lost_ || child.awaits_rerouted;
   if (!has_news && !clock.due(next, config_.heartbeat_slack())) return;
-  send(child,
-       to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child), log_lost_}));
+  send(child, to_frame(Heartbeat{child.link, depth, child.sent_batches, head, current_for(child), log_lost_,
+                                 std::exchange(child.awaits_rerouted, false)}));
   child.told_depth = depth;
   child.told_log_lost = log_lost_;
   child.spoke_at = child.heartbeat_at = clock.now();
@@ -205,6 +210,9 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
       child.throttle.note_sent(child.sent_offset, child.report.offset, clock.now());
     if (config_.reclaims_by_host && child.has_claim())
       child.throttle.stop_growth(child.sent_offset, child.report.offset, clock.now());
+    child.is_quiet =
+        child.report.batches < child.sent_batches &&
+        clock.due(child.heard_at + 5 * config_.heartbeat / 4 + network_.allowance(child.address));
     keep_alive(child, clock, depth, head);
     if (const Time next = next_send(child); next > clock.now() || can_stream(child))
       clock.wake_by(std::max(next, clock.now() + Duration(1)));
@@ -223,6 +231,19 @@ Claim Children::claim() const {
   return claim;
 }
 
+std::vector<const Claim*> Children::claims_in_order(const Claim* own) const {
+  std::vector<const Claim*> claims;
+  if (own != nullptr) claims.push_back(own);
+  for (const Child& child : children_) {
+    if (!child.has_claim()) continue;
+    claims.push_back(&child.report.claim);
+    if (child.report.lag.healthy) claims.push_back(&*child.report.lag.healthy);
+    for (const Claim& claim : child.report.ahead) claims.push_back(&claim);
+  }
+  std::ranges::stable_sort(claims, std::greater<>(), &Claim::passed);
+  return claims;
+}
+
 Readiness Children::readiness() const {
   Readiness readiness;
   for (const Child& child : children_) {
@@ -234,7 +255,7 @@ Readiness Children::readiness() const {
 Progress Children::progress() const {
   Progress progress;
   for (const Child& child : children_) {
-    if (child.has_claim()) progress.merge(child.report.progress);
+    if (child.has_claim() && !child.is_quiet) progress.merge(child.report.progress);
   }
   return progress;
 }

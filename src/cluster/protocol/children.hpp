@@ -37,6 +37,9 @@ struct Child {
       held;  ///< Read from the store for it, and waiting for the throttle.
   Depth told_depth = 0;
   bool told_log_lost = false;
+  bool awaits_rerouted = false;
+  /// It has missed a report since it was sent a batch, so what it last said of its pace is out of date.
+  bool is_quiet = false;
   Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end && !is_throttled(); }
@@ -62,6 +65,8 @@ class Children {
   /// As in Heartbeat. A change is passed on at the next poll().
   void note_log_lost(bool lost) { log_lost_ = lost; }
   [[nodiscard]] bool log_lost() const { return log_lost_; }
+  /// The next poll() tells each child, as in Heartbeat.
+  void note_rerouted();
   void forget(Address address);
   /// Forgets the children whose links go to or through `peer`.
   void unreachable(Address peer);
@@ -81,6 +86,8 @@ class Children {
 
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
+  /// Every claim in the children's reports, and `own` if there is one, highest first.
+  [[nodiscard]] std::vector<const Claim*> claims_in_order(const Claim* own = nullptr) const;
   [[nodiscard]] Readiness readiness() const;
   [[nodiscard]] Progress progress() const;
   /// Whether it is neither a member nor a checkpointer.

@@ -37,9 +37,9 @@ TEST(ProtocolCodec, EveryMessageSurvivesEncodingAndNoPrefixOfOneIsTaken) {
   for (const std::string& frame : fuzz::sample_frames()) {
     const Message message = from_frame(frame);
     EXPECT_EQ(*to_frame(message), frame);
-    EXPECT_EQ(is_for_coordinator(frame), message.index() < Message(Welcome{}).index() ||
-                                             std::holds_alternative<Recall>(message) ||
-                                             std::holds_alternative<Tunnel>(message));
+    EXPECT_EQ(is_for_coordinator(frame),
+              message.index() < Message(Welcome{}).index() || std::holds_alternative<Recall>(message) ||
+                  std::holds_alternative<Tunnel>(message) || std::holds_alternative<Farewell>(message));
     for (std::size_t size = 0; size < frame.size(); ++size)
       EXPECT_FALSE(fuzz::try_frame(frame.substr(0, size)));
     EXPECT_FALSE(fuzz::try_frame(frame + '\0'));

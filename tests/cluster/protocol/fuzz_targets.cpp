@@ -120,7 +120,10 @@ std::vector<std::string> sample_frames() {
                                       Invite{},
                                       Grant{{2}, {1}, {1}, {3}, point, 4096, true, Probed{1, Sequence{2}}},
                                       Recall{RecallQuestion{1, 2}, RecallAnswer{{3, 4}, {{{1}, 5}}}},
-                                      Tunnel{0, 3, {*to_frame(Heartbeat{{5}, 0, 3, {40}})}}};
+                                      Tunnel{0, 3, {*to_frame(Heartbeat{{5}, 0, 3, {40}})}},
+                                      Farewell{{1}, {1}},
+                                      HeadRequest{6, 3},
+                                      HeadNews{point}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

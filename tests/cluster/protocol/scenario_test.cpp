@@ -244,7 +244,8 @@ std::uint64_t resend_past_a_relay(bool direct, Duration unproven_for, bool proof
     const bool holds = requests != nullptr && requests->direct && !requests->runs.empty() &&
                        requests->runs.front().origin == earlier;
     if (holds) held.push_back(frame);
-    return holds;
+    // With news from a backup, the host would go round the relay and get its answers in time.
+    return holds || std::holds_alternative<HeadNews>(message);
   };
   relay.pause();
   world.run_for(50ms);

@@ -261,9 +261,16 @@ bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
 
 bool gracetree_rules_wait_healthy(gracetree_rules* rules, uint64_t position,
                                   void (*left_out)(const char* host, void* context), void* context) {
+  return gracetree_rules_wait_healthy_allowing(rules, position, 0, left_out, context);
+}
+
+bool gracetree_rules_wait_healthy_allowing(gracetree_rules* rules, uint64_t position, uint32_t allowance_ms,
+                                           void (*left_out)(const char* host, void* context), void* context) {
   return c_api::or_zero([&] {
     cluster::Client& client = rules->client.cluster();
-    if (!client.wait_healthy(cluster::Position{position}, rules->timeout)) return false;
+    if (!client.wait_healthy(cluster::Position{position}, rules->timeout,
+                             std::chrono::milliseconds(allowance_ms)))
+      return false;
     if (left_out == nullptr || client.progress().in_force >= cluster::Position{position}) return true;
     for (const std::string& host : client.hosts_behind()) left_out(host.c_str(), context);
     return true;

@@ -124,7 +124,8 @@ bool Gateway::wants_progress(const Client& client, protocol::Time now) const {
   if (!client.told || !state_ || client.connection->is_backed_up()) return false;
   const bool watched =
       now < client.watches_until && (client.told->progress.in_force != state_->progress.in_force ||
-                                     client.told->progress.healthy != state_->progress.healthy);
+                                     client.told->progress.healthy != state_->progress.healthy ||
+                                     client.told->punctual.through != state_->punctual.through);
   const bool woken_anyway = client.connection->queued_bytes() > 0;
   return watched || woken_anyway || now - client.told_at >= kIdleNewsPeriod;
 }

@@ -119,7 +119,7 @@ std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
   }
   follows_lead_ = root_.config.reclaims_by_host && !flooded && count_trailing() <= most_slow();
   clear_names(now);
-  route_round_laggards(now);
+  if (root_.ledger.feature_level() == FeatureLevel::k0_7) route_round_laggards(now);
   std::vector<Standing> lacking;
   for (const auto& [incarnation, next] : proposed_) lacking.push_back(next);
   return lacking;
@@ -274,7 +274,8 @@ void LagWatch::clear_names(Time now) {
   keeping_up_since_ = std::move(keeping_up);
 }
 
-// The hosts under a relay with a slow link would hear of its name only through that link.
+// Only while members of release 0.7.0 may run, which neither have backups nor serve as one. The hosts under a
+// relay with a slow link would hear of its name only through that link.
 void LagWatch::route_round_laggards(Time now) {
   const Ledger& ledger = root_.ledger;
   if (now - routed_at_ < 3 * root_.config.heartbeat) return;

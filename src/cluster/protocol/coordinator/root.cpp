@@ -56,6 +56,8 @@ void Root::receive(Address from, Message message, Time now) {
     children.receive(from, std::move(*findings), now);
   } else if (const auto* detach = std::get_if<Detach>(&message)) {
     children.receive(from, *detach, now);
+  } else if (const auto* farewell = std::get_if<Farewell>(&message)) {
+    stragglers_.receive(*farewell, now);
   } else if (auto* answer = std::get_if<Lead>(&message); answer != nullptr && from < config.coordinators) {
     reach_.note_answer(from, std::move(answer->seekers), now);
     contact_ = from;
@@ -160,11 +162,13 @@ void Root::poll_claims(PollClock& clock) {
     writers_.note_complete(*end);
   lag_.measure(all, progress, complete_, clock);
   if (lag_.healthy() > complete_) writers_.note_healthy(lag_.healthy());
+  stragglers_.measure(lag_.current(), lag_.healthy(), clock);
+  writers_.note_punctual(stragglers_.punctual());
   const Claim& awaited = config.reclaims_by_host ? lag_.claim() : all;
-  unanswered_ = awaited.cover.empty() ? 0 : waves_.count_after(awaited.passed, config.max_waves);
+  const Position answered = std::max({awaited.passed, lag_.current(), stragglers_.answered()});
+  unanswered_ = awaited.cover.empty() ? 0 : waves_.count_after(answered, config.max_waves);
   pacer_.note_applied(paced_by(), clock.now());
-  const std::optional<Time> oldest =
-      unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(awaited.passed);
+  const std::optional<Time> oldest = unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(answered);
   unanswered_for_ = clock.now() - oldest.value_or(clock.now());
   poll_members(clock, all.cover);
 }
@@ -231,13 +235,15 @@ bool Root::frees_due() const {
     return known > logged && ledger.last_record() > logged;
   };
   return is_news(complete_, ledger.freed_through()) || is_news(lag_.healthy(), ledger.healthy_through()) ||
-         (config.reclaims_by_host && is_news(lag_.current(), ledger.reclaimed_through()));
+         (config.reclaims_by_host && is_news(lag_.current(), ledger.reclaimed_through())) ||
+         stragglers_.has_unlogged() || stragglers_.wants_empty_batch();
 }
 
 // Handlers and the cap go by the log, as do the writers that get no Grant.
 bool Root::frees_awaited() const {
   const Load held = ledger.load();
-  return writers_.any_indirect() || held.handlers > 0 || held.retired > config.retired_limit / 8;
+  return writers_.any_indirect() || held.handlers > 0 || held.retired > config.retired_limit / 8 ||
+         stragglers_.wants_empty_batch();
 }
 
 // Every member pays for every batch. So one host gets a batch whenever the store is free, and a fleet at a
@@ -300,6 +306,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   if (ledger.sets() == 0 && !config.first_settings.empty())
     body.controls.emplace(body.controls.begin(), Set{0, config.first_settings});
   if (lag_.healthy() > complete_) body.healthy_through = lag_.healthy();
+  body.punctual = stragglers_.take_unlogged();
   const Position reclaimed = config.reclaims_by_host ? lag_.current() : ledger.reclaimed_through();
   if (reclaimed > complete_) body.reclaimed_through = reclaimed;
   body.time_ms = std::chrono::floor<Config::Milliseconds>(std::max(driver.wall_clock(), Duration(0))).count();

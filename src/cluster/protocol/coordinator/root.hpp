@@ -9,6 +9,7 @@
 #include "cluster/protocol/coordinator/lag_watch.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
 #include "cluster/protocol/coordinator/reach_watch.hpp"
+#include "cluster/protocol/coordinator/straggler_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
 #include "cluster/protocol/flow/intake.hpp"
 #include "cluster/protocol/flow/pacer.hpp"
@@ -78,6 +79,7 @@ class Root : private RootState {
 
   MemberWatch watch_;
   LagWatch lag_;
+  StragglerWatch stragglers_{*this};
   LossWatch losses_;
   ReachWatch reach_;
   Reception reception_;

@@ -92,7 +92,7 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
     if (standing.behind && lags && is_level && loses_ground(*member, unreceived, child.is_throttled(), now))
       lag.losing.insert(member->slot);
     if (any_named && !(standing.behind && lags)) healthy.merge(below.healthy_claim());
-    if (!below.progress.pace || (lags && sets_no_pace(standing))) continue;
+    if (!below.progress.pace || child.is_quiet || (lags && sets_no_pace(standing))) continue;
     const bool link_is_cause = head.offset + *below.progress.pace > 2 * below.offset;
     paced.merge({.pace = below.progress.pace,
                  .pacesetter = link_is_cause ? member->slot : below.progress.pacesetter});

@@ -14,7 +14,7 @@ void Writers::grant(Incarnation origin, Writer* writer, std::optional<Probed> pr
   root_.driver.send(member->identity.address,
                     to_frame(Grant{root_.store.head().epoch, origin, member->identity.session,
                                    member->accepted, complete_, credit_, writer != nullptr && writer->direct,
-                                   probed, healthy, root_.ledger.standings_changed_at()}));
+                                   probed, healthy, root_.ledger.standings_changed_at(), punctual_}));
 }
 
 void Writers::forget_idle(Time now) {
@@ -95,6 +95,17 @@ void Writers::note_healthy(Position healthy) {
   const Position before = healthy_.position;
   if (healthy > before) healthy_ = root_.log.point_through(healthy).value_or(healthy_);
   if (healthy_.position == before) return;
+  for (auto& [origin, writer] : writers_) {
+    if (writer.direct && writer.last_record > before) grant(origin, &writer);
+  }
+}
+
+void Writers::note_punctual(const std::optional<Punctual>& punctual) {
+  const Position before =
+      punctual_ ? punctual_->through.position : std::max(healthy_.position, complete_.position);
+  if (!punctual) punctual_.reset();
+  if (!punctual || punctual->through.position <= before) return;
+  punctual_ = punctual;
   for (auto& [origin, writer] : writers_) {
     if (writer.direct && writer.last_record > before) grant(origin, &writer);
   }

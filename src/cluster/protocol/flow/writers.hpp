@@ -28,6 +28,7 @@ class Writers {
   void note_complete(const LogPoint& complete);
   /// For a healthy position that is ahead of what is complete.
   void note_healthy(Position healthy);
+  void note_punctual(const std::optional<Punctual>& punctual);
   /// Whether some writer learns only from batches what is complete.
   [[nodiscard]] bool any_indirect() const { return writers_.size() > direct_; }
 
@@ -51,6 +52,7 @@ class Writers {
   std::size_t direct_ = 0;
   LogPoint complete_;
   LogPoint healthy_;
+  std::optional<Punctual> punctual_;
   std::uint64_t credit_ = 0;
   std::uint64_t least_total_credit_ = 0;
   Duration commit_time_{};  ///< Smoothed.

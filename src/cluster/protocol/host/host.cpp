@@ -57,6 +57,8 @@ void HostMachine::arriving(const Address& peer, Time now) {
 
 void HostMachine::unreachable(const Address& peer, Time now) {
   children_.forget(peer);
+  subscribers_.forget(peer);
+  backups_.unreachable(peer, now);
   finder_.unreachable(peer, now);
   if (peer == sender_.direct_route()) retry_now();
 }
@@ -80,6 +82,9 @@ Time HostMachine::poll(Time now) {
     avoided_.clear();
     take_seat(*ledger_, now);
   }
+  if (member() != nullptr)
+    backups_.poll(clock, log_.head(),
+                  in_step() && !clogged() && !ledger_->standing(self_.incarnation).named());
   finder_.poll(clock, {.have = log_.head(),
                        .wants_ledger = lacks_ledger(),
                        .cached = feed_.doubts_cache(),
@@ -91,6 +96,7 @@ Time HostMachine::poll(Time now) {
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   if (ledger_) children_.note_standings(*ledger_);
   children_.poll(clock, finder_.depth(), known_head());
+  subscribers_.poll(log_.head(), now);
   const ParentSender::Pace pace = poll_reports(clock);
   if (ledger_) poll_requests(clock, *ledger_, pace);
   return clock.wake();
@@ -145,6 +151,36 @@ void HostMachine::leave() {
   retried_at_ = kLongAgo;
 }
 
+void HostMachine::hand_over(Time now) {
+  if (finished() || is_checkpointer()) return;
+  children_.dismiss_if([](const Child&) { return true; });
+  backups_.resign();
+  sender_.flush();
+  finder_.send(Farewell{self_.incarnation, self_.session});
+  finder_.drop(now);
+  handed_over_ = true;
+}
+
+// A ledger that is at least as new as the position has every member that could be left out of it.
+Position HostMachine::punctual_through() const {
+  if (!ledger_) return {};
+  const Position through = std::min({punctual_.through.position, feed_.passed(), ledger_->point().position});
+  return through > healthy_through() ? through : Position{};
+}
+
+std::vector<const Member*> HostMachine::left_out() const {
+  std::vector<const Member*> members;
+  if (!ledger_) return members;
+  punctual_.left_out.for_each_not_in({}, [&](MemberBit slot) {
+    // The slot may since have been given up, or given to a newcomer.
+    const Member* other = ledger_->slots().contains(slot) ? &ledger_->in_slot(slot) : nullptr;
+    if (other != nullptr && other != member() && other->joined_at <= punctual_.through.position)
+      members.push_back(other);
+    return true;
+  });
+  return members;
+}
+
 HostStatus HostMachine::status() const {
   HostStatus status{.state = state_, .parent = finder_.next_hop(), .rooted = finder_.rooted()};
   for (const Child& child : children_.all()) status.children.push_back(child.address);
@@ -195,6 +231,7 @@ void HostMachine::reject_application(const std::string& application, Time now) {
 
 void HostMachine::finish(Departure why, Time now) {
   children_.dismiss_if([](const Child&) { return true; });
+  backups_.resign();
   finder_.drop(now);
   state_ = why == Departure::kLeft ? HostState::kLeft : HostState::kFenced;
   if (state_ == HostState::kFenced) breach_announcements_ = kBreachAnnouncements;
@@ -234,12 +271,17 @@ void HostMachine::follow(const std::shared_ptr<const Batch>& batch, Time now) {
     if (finished()) return;
   }
   healthy_ = std::max(healthy_, batch->healthy_through);
+  note_punctual(batch->punctual);
   feed_.push(batch);
 }
 
 void HostMachine::note_complete(Position through) {
   outbox_.note_complete(through);
   driver_.complete(through);
+}
+
+void HostMachine::note_punctual(const std::optional<Punctual>& punctual) {
+  if (punctual && punctual->through.position > punctual_.through.position) punctual_ = *punctual;
 }
 
 void HostMachine::note_ledger(const Ledger& ledger, Position since, Time now) {
@@ -341,6 +383,7 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
     lag_meter_.measure(*ledger_, head, children_,
                        LagMeter::Own{*self, own_claim_, own.applied, own.strained > 0, unapplied}, clock,
                        report);
+    stragglers_.measure(head.position, children_, own_claim_, clock, report);
   }
   // Nobody waits for the only member's claim, so it goes with the next records.
   const bool answered =

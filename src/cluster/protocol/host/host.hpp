@@ -205,11 +205,19 @@ class Host {
   /// Call only when no local reader can read again. The state becomes kLeft once it is HostStatus::drained,
   /// and earlier incarnations of this host are gone.
   virtual void leave() = 0;
+  /// The agent is about to stop, and the host stays a member. Sends its children to other relays, and tells
+  /// the root not to hold healthy waits for it. After this the host does nothing more.
+  virtual void hand_over(Time now) = 0;
   [[nodiscard]] virtual HostStatus status() const = 0;
   /// Whether batches have long been waiting while this host's own readers stand still.
   [[nodiscard]] virtual bool is_held(Time now) const = 0;
   /// This host has passed the position, as have most, and all that its ledger does not name as behind.
   [[nodiscard]] virtual Position healthy_through() const = 0;
+  /// This host has passed the position, as have most, and all but left_out(). It is none unless it is beyond
+  /// healthy_through().
+  [[nodiscard]] virtual Position punctual_through() const = 0;
+  /// The pointers last as long as ledger().
+  [[nodiscard]] virtual std::vector<const Member*> left_out() const = 0;
   /// The replica has applied all that was accepted by this time, if there is one.
   [[nodiscard]] virtual std::optional<Time> current_at() const = 0;
   /// Null until a parent has sent one. It may be ahead of the replica, and lasts until the next other call.

@@ -49,6 +49,20 @@ void HostMachine::handle(Address from, Findings findings, Time now) {
   children_.receive(from, std::move(findings), now);
 }
 
+void HostMachine::handle(Address /*from*/, const Farewell& farewell, Time /*now*/) {
+  if (finder_.rooted()) finder_.send(farewell);
+}
+
+void HostMachine::handle(Address from, const HeadRequest& request, Time now) {
+  if (!is_checkpointer()) subscribers_.receive(from, request, log_.head(), now);
+}
+
+void HostMachine::note_rerouted(Time now) {
+  if (!sender_.direct_route()) outbox_.rewind();
+  retried_at_ = kLongAgo;
+  if (sender_.has_relayed(now)) children_.note_rerouted();
+}
+
 void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
   std::shared_ptr<Ledger> offered;
   if (lacks_ledger()) {
@@ -56,10 +70,13 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
     offered = driver_.open_ledger(welcome.ledger->bytes);
     if (offered->point().batches < log_.head().batches) return;
   }
+  const bool keeps_root = finder_.rooted() && from >= config_.coordinators;
+  const bool parent_failed = !finder_.parent() || finder_.prefers(from);
   if (!finder_.receive(from, welcome, now)) return;
   problem_.clear();
   sender_.restart();
-  retry_now();
+  if (!keeps_root) sender_.leave_direct_route();
+  if (!keeps_root || parent_failed) note_rerouted(now);
   if (offered) {
     ledger_ = std::move(offered);
     note_ledger(*ledger_, {}, now);
@@ -147,6 +164,7 @@ void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
   }
   if (heartbeat.sent > log_.head().batches) sender_.missed(log_.head().batches, now);
   if (!was_rooted && finder_.rooted()) retry_now();
+  if (heartbeat.rerouted) note_rerouted(now);
 }
 
 void HostMachine::handle(Address from, const Grant& grant, Time now) {
@@ -157,6 +175,7 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
   };
   if (grant.healthy && has(*grant.healthy) && grant.standings_at <= log_.head().position)
     healthy_ = std::max(healthy_, grant.healthy->position);
+  if (grant.punctual && has(grant.punctual->through)) note_punctual(grant.punctual);
   const LogPoint& complete = grant.complete;
   if (has(complete) && complete.position <= feed_.passed()) note_complete(complete.position);
   if (grant.epoch < epoch_) return;

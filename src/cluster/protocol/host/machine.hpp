@@ -11,12 +11,14 @@
 #include "cluster/protocol/coordinator/waiting_room.hpp"
 #include "cluster/protocol/flow/apply_meter.hpp"
 #include "cluster/protocol/flow/lag_meter.hpp"
+#include "cluster/protocol/host/backups.hpp"
 #include "cluster/protocol/host/chase.hpp"
 #include "cluster/protocol/host/freshness.hpp"
 #include "cluster/protocol/host/handler_duty.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/host/parent_sender.hpp"
 #include "cluster/protocol/host/replica_feed.hpp"
+#include "cluster/protocol/host/straggler_report.hpp"
 
 namespace gracetree::protocol {
 
@@ -39,10 +41,13 @@ class HostMachine final : public Host {
   void set_notices(std::vector<Notice> notices) override;
   void set_draining(bool draining) override;
   void leave() override;
+  void hand_over(Time now) override;
   [[nodiscard]] HostStatus status() const override;
   [[nodiscard]] bool is_held(Time now) const override { return feed_.is_held(now); }
   [[nodiscard]] const Ledger* ledger() const override { return ledger_.get(); }
   [[nodiscard]] Position healthy_through() const override { return std::min(healthy_, feed_.passed()); }
+  [[nodiscard]] Position punctual_through() const override;
+  [[nodiscard]] std::vector<const Member*> left_out() const override;
   [[nodiscard]] std::optional<Time> current_at() const override { return freshness_.current_at(); }
   void request(Control control) override;
   void set_readiness(Readiness readiness) override;
@@ -61,7 +66,7 @@ class HostMachine final : public Host {
   /// The cache is for children, and a checkpointer takes none.
   [[nodiscard]] std::uint64_t cache_bytes() const { return is_checkpointer() ? 0 : config_.cache_bytes; }
   [[nodiscard]] bool finished() const {
-    return state_ == HostState::kLeft || state_ == HostState::kFenced || fatal_;
+    return state_ == HostState::kLeft || state_ == HostState::kFenced || fatal_ || handed_over_;
   }
   [[nodiscard]] const Member* member() const { return ledger_ ? ledger_->find(self_.incarnation) : nullptr; }
 
@@ -90,7 +95,9 @@ class HostMachine final : public Host {
   void handle(Address from, ProgressAck report, Time now) { children_.receive(from, std::move(report), now); }
   void handle(Address from, Findings findings, Time now);
   void handle(Address from, const Detach& detach, Time now) { children_.receive(from, detach, now); }
-  void handle(Address /*from*/, Requests requests, Time /*now*/) { sender_.relay(std::move(requests)); }
+  void handle(Address /*from*/, Requests requests, Time now) { sender_.relay(std::move(requests), now); }
+  void handle(Address from, const Farewell& farewell, Time now);
+  void handle(Address from, const HeadRequest& request, Time now);
   void handle(Address /*from*/, const Lead& /*lead*/, Time /*now*/) {}
   void handle(Address /*from*/, const Recall& /*recall*/, Time /*now*/) {}
   void handle(Address /*from*/, const BatchBody& /*body*/, Time /*now*/) {}
@@ -105,12 +112,18 @@ class HostMachine final : public Host {
   void handle(Address from, const Invite& invite, Time now);
   void handle(Address from, const Grant& grant, Time now);
   void handle(Address from, Tunnel tunnel, Time now);
+  void handle(Address from, const HeadNews& news, Time now) {
+    backups_.receive(from, news, log_.head(), now);
+  }
+  /// What this host and those below it have sent up the tree may be stuck in a relay that it has gone round.
+  void note_rerouted(Time now);
 
   // The log.
 
   void follow(const std::shared_ptr<const Batch>& batch, Time now);
   /// Every member has passed this position.
   void note_complete(Position through);
+  void note_punctual(const std::optional<Punctual>& punctual);
   /// Gives up the cached history, and follows the log from `start`.
   void drop_cache(CacheVerdict why, const LogPoint& start, Time now);
   void restart_log(const LogPoint& start, Time now);
@@ -160,6 +173,7 @@ class HostMachine final : public Host {
   HostState state_ = HostState::kCatchingUp;
   std::string problem_;
   bool fatal_ = false;
+  bool handed_over_ = false;
 
   LogCache log_;
   Epoch epoch_;                     ///< Of the last batch.
@@ -168,15 +182,20 @@ class HostMachine final : public Host {
   ReplicaFeed feed_;
   ParentFinder finder_;
   ParentSender sender_;
+  Backups backups_{config_, driver_, finder_};
+  Subscribers subscribers_{driver_};
   Children children_;
   WaitingRoom<Attach> waiting_;
   Outbox outbox_;
   ApplyMeter meter_{config_};
   LagMeter lag_meter_{config_};
+  StragglerReport stragglers_;
   Freshness freshness_;
   Position healthy_;
-  std::vector<Address> avoided_;  ///< Ancestors that the root has said to go round,
-  Time avoided_until_;            ///< for a while.
+  Punctual punctual_;
+  /// Only beside release 0.7.0: ancestors that the root has said to go round, for a while.
+  std::vector<Address> avoided_;
+  Time avoided_until_;
   Claim own_claim_;
   HandlerDuty duty_;
   std::vector<Finding> findings_;

@@ -10,12 +10,28 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
     finish(*why, now);
   } else if (const Member* self = member()) {
     std::vector<Address> addresses;
-    for (const Member* above : ledger.ancestors(*self, config_)) {
+    const std::vector<const Member*> ancestors = ledger.ancestors(*self, config_);
+    for (const Member* above : ancestors) {
       const Identity& relay = above->identity;
       if (!ledger.standing(relay.incarnation).slow && std::ranges::count(avoided_, relay.address) == 0)
         addresses.push_back(relay.address);
     }
-    finder_.seat(std::move(addresses), now, ledger.seating().detours(*self));
+    std::vector<Address> backups;
+    std::vector<Address> sources;
+    const auto offer = [&](const Identity& relay) {
+      if (relay.address != self_.address && !ledger.standing(relay.incarnation).named() &&
+          std::ranges::count(sources, relay.address) == 0)
+        sources.push_back(relay.address);
+    };
+    if (!ancestors.empty()) offer(ancestors.front()->identity);
+    for (const Member* backup : ledger.backups(*self, config_)) {
+      offer(backup->identity);
+      if (!ledger.standing(backup->identity.incarnation).slow) backups.push_back(backup->identity.address);
+    }
+    finder_.seat(std::move(addresses), now, ledger.seating().detours(*self), std::move(backups));
+    backups_.choose_among(
+        std::move(sources),
+        !ancestors.empty() && ledger.standing(ancestors.front()->identity.incarnation).behind);
   }
 }
 

@@ -31,8 +31,8 @@ ParentFinder::ParentFinder(const Config& config, Network& network, const Identit
 std::size_t ParentFinder::rank(Address address) const {
   if (address < config_.coordinators) return ancestors_.size();
   const auto found = std::find(ancestors_.begin(), ancestors_.end(), address);
-  return found == ancestors_.end() ? ancestors_.size() + 1
-                                   : static_cast<std::size_t>(found - ancestors_.begin());
+  if (found != ancestors_.end()) return static_cast<std::size_t>(found - ancestors_.begin());
+  return is_backup(address) ? 1 : ancestors_.size() + 1;
 }
 
 void ParentFinder::restart_search(Time now, std::size_t reach) {
@@ -41,11 +41,13 @@ void ParentFinder::restart_search(Time now, std::size_t reach) {
   asked_at_ = kLongAgo;
 }
 
-void ParentFinder::seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours) {
+void ParentFinder::seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours,
+                        std::vector<Address> backups) {
   // An earlier incarnation of this host may still hold a seat above it.
   std::erase(ancestors, self_.address);
   proxies_.choose_among(detours);
   detours_ = std::move(detours);
+  backups_ = std::move(backups);
   for (const Address ancestor : ancestors) std::erase(detours_, ancestor);
   if (seated_ && ancestors == ancestors_) return;
   seated_ = true;
@@ -82,10 +84,10 @@ bool ParentFinder::weigh_detour(Address from, Time now) {
 bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
-  const bool succeeds =
-      from == successor_ || (is_under_root() && from < config_.coordinators && now > doubted_at());
+  const bool succeeds = from == successor_ || from == preferred_ ||
+                        (is_under_root() && from < config_.coordinators && now > doubted_at());
   const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
-  const bool is_detour = seated_ && rank(from) > ancestors_.size();
+  const bool is_detour = seated_ && is_stranger(from);
   const bool is_early = better && is_detour && !weigh_detour(from, now);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better || is_early) {
     network_.send(from, to_frame(Detach{welcome.link}));
@@ -98,6 +100,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   parent_head_ = welcome.head;
   heard_at_ = now;
   successor_.reset();
+  preferred_.reset();
   redirect_.reset();
   failed_redirects_ = 0;
   detours_asked_ = 0;
@@ -226,7 +229,7 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
         clock.every(asked_standbys_at_, config_.heartbeat))
       return standbys();
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
-    if (rank(*parent_) == 0) return {};
+    if (rank(*parent_) == 0 || (stays_ && settled())) return {};
     if (reach_ < top && clock.due(widened_at_ + 4 * config_.link_timeout))
       restart_search(clock.now(), reach_ + 1);
     if (!clock.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
@@ -313,6 +316,7 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     network_.reset(*parent_);
     drop(clock.now());
   }
+  if (std::exchange(asks_preferred_, false) && preferred_) ask(*preferred_, attach);
   if (const std::optional<Address> detour = next_detour(clock)) {
     note_unanswered(*detour, clock.now());
     ask(*detour, attach);

@@ -1,7 +1,8 @@
 // The upward side of a host: finding a parent, noticing its silence, and moving back to the proper one.
 //
 // A member asks only its ancestors by seat, nearest first, and then the coordinators. A guest, which is any
-// host that is not a member, asks the coordinators and follows the root's redirection.
+// host that is not a member, asks the coordinators and follows the root's redirection. Under load,
+// Backups finds a member another parent long before this search would begin.
 //
 // A member that none of those takes may be cut off from them alone. It then takes a detour: any member that
 // has a root and is itself in its proper place. It moves back as soon as it can. A host that has no ledger
@@ -23,7 +24,16 @@ class ParentFinder {
   ParentFinder(const Config& config, Network& network, const Identity& self, Time now);
 
   /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
-  void seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours = {});
+  void seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours = {},
+            std::vector<Address> backups = {});
+  /// Asks this relay, once, to take the place of a parent that is late. An empty one withdraws the wish.
+  void prefer(std::optional<Address> relay) {
+    preferred_ = relay;
+    asks_preferred_ = relay.has_value();
+  }
+  /// While set, a member that has a root and is not on a detour looks for no better parent.
+  void stay(bool stays) { stays_ = stays; }
+  [[nodiscard]] bool prefers(Address relay) const { return preferred_ == relay; }
   /// Leaves the parent, if any, and starts a new search.
   void drop(Time now);
 
@@ -57,8 +67,9 @@ class ParentFinder {
   [[nodiscard]] bool rooted() const { return parent_ && parent_depth_ != kUnrooted; }
   [[nodiscard]] Depth depth() const { return rooted() ? static_cast<Depth>(parent_depth_ + 1) : kUnrooted; }
   [[nodiscard]] Duration unrooted_for(Time now) const { return rooted() ? Duration(0) : now - unrooted_at_; }
-  /// Whether the parent is an ancestor or the root. Only then is it safe to adopt members without a cycle.
-  [[nodiscard]] bool settled() const { return parent_ && rank(*parent_) <= ancestors_.size(); }
+  /// Whether the parent is an ancestor, a backup or the root. Only then is it safe to adopt members without a
+  /// cycle.
+  [[nodiscard]] bool settled() const { return parent_ && !is_stranger(*parent_); }
   [[nodiscard]] Duration allowance(const std::optional<Address>& peer) const {
     return peer ? network_.allowance(*peer) : Duration(0);
   }
@@ -66,10 +77,15 @@ class ParentFinder {
     return peer && network_.is_sending(*peer);
   }
   [[nodiscard]] Position parent_head() const { return parent_head_; }
+  [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
-  /// 0 for the proper parent, ancestors_.size() for a coordinator, and more for a stranger.
+  /// 0 for the proper parent, 1 for a backup, ancestors_.size() for a coordinator, and more for a stranger.
   [[nodiscard]] std::size_t rank(Address address) const;
+  [[nodiscard]] bool is_backup(Address address) const { return std::ranges::count(backups_, address) != 0; }
+  [[nodiscard]] bool is_stranger(Address address) const {
+    return rank(address) > ancestors_.size() && !is_backup(address);
+  }
   /// When a parent that stays silent has missed two heartbeats.
   [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat + allowance(parent_); }
   [[nodiscard]] bool is_under_root() const { return parent_ && *parent_ < config_.coordinators; }
@@ -94,6 +110,7 @@ class ParentFinder {
   bool seated_ = false;
   std::vector<Address> ancestors_;
   std::vector<Address> detours_;
+  std::vector<Address> backups_;
   Link link_;
   std::optional<Address> parent_;
   Address proxy_ = 0;  ///< As in the parent's Welcome.
@@ -116,6 +133,9 @@ class ParentFinder {
   unsigned announcements_ = 0;  ///< Calls of ask_coordinators().
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
+  std::optional<Address> preferred_;
+  bool asks_preferred_ = false;
+  bool stays_ = false;
   std::map<Address, Time> unanswered_since_;
   std::map<Address, Time> refused_at_;
   std::optional<Address> root_hint_;

@@ -5,6 +5,12 @@ namespace {
 
 constexpr std::size_t kRequestFrameBytes = 1 << 20;
 constexpr Duration kAnswerDelay = std::chrono::milliseconds(1);
+/// The least time between two reports that bring only news of stragglers.
+constexpr Duration kStragglersGap = std::chrono::milliseconds(2);
+
+Position furthest(const ProgressAck& report) {
+  return (report.ahead.empty() ? report.healthy_claim() : report.ahead.front()).passed;
+}
 
 }  // namespace
 
@@ -24,7 +30,8 @@ void ParentSender::missed(std::uint64_t batches, Time now) {
 bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt) {
   if (!finder_.parent()) return false;
   const bool has_answer = report.claim.passed > reported_.claim.passed ||
-                          report.healthy_claim().passed > reported_.healthy_claim().passed;
+                          report.healthy_claim().passed > reported_.healthy_claim().passed ||
+                          furthest(report) > furthest(reported_);
   const Time answer_due_at = answer_due_at_.value_or(clock.now() + kAnswerDelay);
   if (has_answer) answer_due_at_ = answer_due_at;
   const bool answers = has_answer && (prompt || clock.due(answer_due_at));
@@ -37,7 +44,8 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
   // The root may be holding every writer's records until it hears this.
   const bool confirms = report.readiness.confirmed > reported_.readiness.confirmed;
   const bool news = resend_ || answers || confirms || drained ||
-                    report.window_end >= reported_.window_end + config_.window_bytes / 4;
+                    report.window_end >= reported_.window_end + config_.window_bytes / 4 ||
+                    (report.ahead != reported_.ahead && clock.due(reported_at_ + kStragglersGap));
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.stored_files != reported_.stored_files || report.lag.late != reported_.lag.late ||
                      report.healthy_claim().cover != reported_.healthy_claim().cover;
@@ -71,13 +79,18 @@ void ParentSender::poll_findings(PollClock& clock) {
 
 void ParentSender::request(Control control) { requests_.controls.push_back(std::move(control)); }
 
-void ParentSender::relay(Requests requests) {
+void ParentSender::relay(Requests requests, Time now) {
+  relayed_at_ = now;
   for (Run& run : requests.runs) {
     urgent_ = urgent_ || run.expedited;
     requests_.runs.push_back(std::move(run));
   }
   for (Control& control : requests.controls) request(std::move(control));
   requests_.probes.insert(requests_.probes.end(), requests.probes.begin(), requests.probes.end());
+}
+
+void ParentSender::flush() {
+  if (!requests_.runs.empty() || !requests_.controls.empty()) send(std::exchange(requests_, {}));
 }
 
 void ParentSender::receive(Address from, const Grant& grant, Time now) {

@@ -21,8 +21,12 @@ class ParentSender {
   /// A batch after the first `batches` was lost.
   void missed(std::uint64_t batches, Time now);
   void set_findings(Findings findings);
-  void relay(Requests requests);
+  void relay(Requests requests, Time now);
   void request(Control control);
+  /// Sends what it has gathered for its parent, without waiting for more.
+  void flush();
+  /// Whether it has lately passed on requests of its children.
+  [[nodiscard]] bool has_relayed(Time now) const { return now - relayed_at_ < config_.link_timeout; }
 
   /// The root has answered this session. `from` is a coordinator.
   void receive(Address from, const Grant& grant, Time now);
@@ -65,6 +69,7 @@ class ParentSender {
   bool urgent_ = false;
   Time requested_at_ = kLongAgo;
   Time hurried_at_ = kLongAgo;
+  Time relayed_at_ = kLongAgo;
 
   std::optional<Address> direct_;
   Epoch epoch_;          ///< Of the latest Grant,

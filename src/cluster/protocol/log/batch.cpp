@@ -122,6 +122,7 @@ void Run::tally_decoded(std::uint8_t version) {
 void BatchBody::after_decode() const {
   require(std::max({freed_through, healthy_through, reclaimed_through}) <= previous.position,
           "it frees ahead of the log");
+  require(!punctual || punctual->through.position <= previous.position, "it ends a wait ahead of the log");
   require(skipped <= kMaxSkipped, "it skips too far");
   require(!switches_to || (runs.size() == 1 && runs.front().count() == 1), "a Switch shares its batch");
 }

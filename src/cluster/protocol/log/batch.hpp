@@ -5,6 +5,7 @@
 #include "cluster/protocol/log/client_table.hpp"
 #include "cluster/protocol/log/record.hpp"
 #include "cluster/protocol/log/roster.hpp"
+#include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
 
@@ -236,6 +237,15 @@ struct Raise {
 using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
                              Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds, Raise>;
 
+/// Every member that had joined by `through` has passed it, except perhaps those that are left out. They are
+/// fewer than half. It ends the healthy wait and decides nothing else: see straggler_watch.hpp.
+struct Punctual {
+  LogPoint through;
+  MemberSet left_out;
+
+  static void fields(auto& self, auto& visit) { visit(self.through, self.left_out); }
+};
+
 /// Its records take the positions after `previous` and `skipped`; the rest takes the one after those.
 struct BatchBody {
   LogPoint previous;
@@ -256,12 +266,14 @@ struct BatchBody {
   Position healthy_through;
   /// Each host may free its own copies through this, once its own readers have passed it.
   Position reclaimed_through;
+  std::optional<Punctual> punctual;
   FeatureLevel feature_level{};  ///< The level at which its records are judged.
 
   static void fields(auto& self, auto& visit) {
     visit(self.previous, self.epoch, self.freed_through, self.runs, self.controls);
     if (visit.version() >= 2) visit(self.skipped, self.switches_to, self.credit);
-    if (visit.version() >= 4) visit(self.time_ms, self.healthy_through, self.reclaimed_through);
+    if (visit.version() >= 4)
+      visit(self.time_ms, self.healthy_through, self.reclaimed_through, self.punctual);
     visit_vital(visit, self.feature_level);
   }
   void after_decode() const;

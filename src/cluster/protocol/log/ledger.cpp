@@ -291,16 +291,26 @@ void Ledger::reassign_handlers(Incarnation lost) {
   }
 }
 
-std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
+std::pair<TreeShape, std::size_t> Ledger::layout(const Member& member, const Config& config) const {
   constexpr std::size_t kSitesUnderRoot = 5;
   const std::string& site = member.identity.site;
   const std::size_t hosts = roster_.count_in(site);
   TreeShape shape = config.fanout_grows
                         ? shape_for(hosts, site)
                         : TreeShape{site.empty() ? config.fanout : Seating::kGateways, config.fanout};
-  if (config.root_fanout == 0) return seating_.ancestors(member, shape, kSitesUnderRoot);
+  if (config.root_fanout == 0) return {shape, kSitesUnderRoot};
   if (site.empty()) shape.top = config.root_fanout;
-  return seating_.ancestors(member, shape, std::max(1U, config.root_fanout / Seating::kGateways));
+  return {shape, std::max(1U, config.root_fanout / Seating::kGateways)};
+}
+
+std::vector<const Member*> Ledger::ancestors(const Member& member, const Config& config) const {
+  const auto [shape, sites_under_root] = layout(member, config);
+  return seating_.ancestors(member, shape, sites_under_root);
+}
+
+std::vector<const Member*> Ledger::backups(const Member& member, const Config& config) const {
+  const auto [shape, sites_under_root] = layout(member, config);
+  return seating_.backups(member, shape, sites_under_root);
 }
 
 std::uint64_t Ledger::smallest_heap() const {

@@ -103,6 +103,7 @@ class Ledger {
   [[nodiscard]] const Member& in_slot(MemberBit slot) const { return seating_.in_slot(slot); }
   /// Nearest first, without the root.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, const Config& config) const;
+  [[nodiscard]] std::vector<const Member*> backups(const Member& member, const Config& config) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const {
     return seating_.namesakes(name, except);
   }
@@ -130,6 +131,8 @@ class Ledger {
   void after_decode();
 
  private:
+  /// The shape of the member's site, and how many sites hang from the root.
+  [[nodiscard]] std::pair<TreeShape, std::size_t> layout(const Member& member, const Config& config) const;
   struct Departed {
     Remove removal;
     Position at;

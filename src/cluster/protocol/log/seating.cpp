@@ -10,6 +10,7 @@ constexpr std::uint32_t kLeastFanout = 4;
 constexpr std::uint32_t kMostFanout = 6;
 constexpr unsigned kUsualLevels = 3;
 constexpr std::size_t kDetourTurns = 8;
+constexpr std::size_t kBackups = 4;
 
 std::size_t seats_in(TreeShape shape, unsigned levels) {
   std::size_t seats = 0;
@@ -28,6 +29,24 @@ std::vector<std::size_t> seats_above(std::size_t seat, std::size_t width, std::s
     above.push_back(level + place % width);
   }
   return above;
+}
+
+/// Seats of the level above `seat` that have another top seat above them than it has, if there is another.
+std::vector<std::size_t> seats_beside_parent(std::size_t seat, TreeShape shape) {
+  std::size_t level = 0;  // The first seat of the parent's level.
+  std::size_t width = shape.top;
+  for (; seat >= level + width + width * shape.fanout; width *= shape.fanout) level += width;
+  const std::size_t place = seat - level - width;
+  // Seats that are a multiple of `top` apart share their top seat.
+  const std::size_t choices = shape.top > 1 ? width - width / shape.top : width - 1;
+  std::vector<std::size_t> seats;
+  for (std::size_t i = 0; i < std::min(kBackups, choices); ++i) {
+    // Neighbouring seats may be in one rack, so the choices alternate between the two halves.
+    const std::size_t choice = (place / width + i / 2 + i % 2 * ((choices + 1) / 2)) % choices;
+    const std::size_t distance = 1 + choice + (shape.top > 1 ? choice / (shape.top - 1) : 0);
+    seats.push_back(level + (place + distance) % width);
+  }
+  return seats;
 }
 
 }  // namespace
@@ -91,16 +110,21 @@ std::span<const MemberBit> Seating::seats_of(std::string_view site) const {
 
 // A machine serves the children of every seat that has its name, so it sits in the first of those. Otherwise
 // two machines that await a fence could each sit below the other's earlier incarnation.
+std::size_t Seating::serving_seat(const Member& member) const {
+  std::size_t seat = places_[member.slot].seat;
+  for (const Identity& other : namesakes(member.identity.name, member.identity.incarnation)) {
+    if (other.site == member.identity.site && other.address == member.identity.address)
+      seat = std::min<std::size_t>(seat, places_[find(other.incarnation)->slot].seat);
+  }
+  return seat;
+}
+
 std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape shape,
                                               std::size_t sites_under_root) const {
   const std::size_t own = find_site(member.identity.site);
   const Site& site = sites_[own];
   std::vector<const Member*> result;
-  std::size_t top = places_[member.slot].seat;
-  for (const Identity& other : namesakes(member.identity.name, member.identity.incarnation)) {
-    if (other.site == site.name && other.address == member.identity.address)
-      top = std::min<std::size_t>(top, places_[find(other.incarnation)->slot].seat);
-  }
+  std::size_t top = serving_seat(member);
   for (const std::size_t seat : seats_above(top, shape.top, shape.fanout)) {
     result.push_back(&in_slot(site.seats[seat]));
     top = seat;
@@ -112,6 +136,22 @@ std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape sh
   for (const std::size_t above : seats_above(own - first_named, sites_under_root, kSitesUnderSite)) {
     const std::vector<MemberBit>& seats = sites_[first_named + above].seats;
     result.push_back(&in_slot(seats[top % seats.size()]));
+  }
+  return result;
+}
+
+std::vector<const Member*> Seating::backups(const Member& member, TreeShape shape,
+                                            std::size_t sites_under_root) const {
+  const std::size_t own = serving_seat(member);
+  std::vector<const Member*> result;
+  if (own >= shape.top) {
+    const std::span<const MemberBit> seats = seats_of(member.identity.site);
+    for (const std::size_t seat : seats_beside_parent(own, shape)) result.push_back(&in_slot(seats[seat]));
+  } else if (const std::vector<const Member*> above = ancestors(member, shape, sites_under_root);
+             !above.empty()) {
+    // A gateway hangs from a gateway of another site, and falls back on that one's partner.
+    const std::span<const MemberBit> seats = seats_of(above.front()->identity.site);
+    if (seats.size() >= kGateways) result.push_back(&in_slot(seats[(own + 1) % kGateways]));
   }
   return result;
 }

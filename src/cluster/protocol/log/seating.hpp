@@ -63,6 +63,10 @@ class Seating {
   /// Whom the member asks to be its parent, best first, without the root. `shape` is that of its site.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape,
                                                      std::size_t sites_under_root) const;
+  /// A few relays beside the member's proper parent, in other branches of the tree. Siblings get different
+  /// ones. They sit as high as that parent does, so taking one for a parent makes no cycle.
+  [[nodiscard]] std::vector<const Member*> backups(const Member& member, TreeShape shape,
+                                                   std::size_t sites_under_root) const;
   /// A few others that may reach a root which the member cannot: the top seats of its own site and of the
   /// rest.
   [[nodiscard]] std::vector<Address> detours(const Member& member) const;
@@ -87,6 +91,7 @@ class Seating {
 
   /// Where that site is in sites_, or would be.
   [[nodiscard]] std::size_t find_site(std::string_view name) const;
+  [[nodiscard]] std::size_t serving_seat(const Member& member) const;
   void take_last_seat(std::size_t index);
   void swap_seats(Site& site, std::size_t a, std::size_t b);
   void count_in(const Member& member);

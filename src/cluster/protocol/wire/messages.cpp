@@ -11,6 +11,8 @@ constexpr std::uint8_t kRecall = 13;
 static_assert(std::is_same_v<std::variant_alternative_t<kRecall, Message>, Recall>);
 constexpr std::uint8_t kTunnel = 14;
 static_assert(std::is_same_v<std::variant_alternative_t<kTunnel, Message>, Tunnel>);
+constexpr std::uint8_t kFarewell = 15;
+static_assert(std::is_same_v<std::variant_alternative_t<kFarewell, Message>, Farewell>);
 constexpr std::uint8_t kBatch = 10;
 static_assert(std::is_same_v<std::variant_alternative_t<kBatch, Message>, BatchBody>);
 
@@ -79,7 +81,7 @@ bool is_of_unknown_kind(std::string_view frame) { return kind_of(frame) >= std::
 
 bool is_for_coordinator(std::string_view frame) {
   const std::optional<std::size_t> kind = kind_of(frame);
-  return kind && (*kind < kFirstDownward || *kind == kRecall || *kind == kTunnel);
+  return kind && (*kind < kFirstDownward || *kind == kRecall || *kind == kTunnel || *kind == kFarewell);
 }
 
 std::shared_ptr<const Batch> encode_batch(BatchBody body) {

@@ -14,6 +14,7 @@ using Depth = std::uint8_t;
 inline constexpr Depth kUnrooted = 255;
 
 inline constexpr std::size_t kMaxFindings = 4096;
+inline constexpr std::size_t kMaxClaimsAhead = 8;
 
 /// "Each member in `cover` has applied the log through `passed` and seen a local grace period since, or
 /// cannot read until it has." Once true it stays true, so a late, repeated or re-routed claim does no harm.
@@ -25,6 +26,9 @@ struct Claim {
                  ///< not sent.
 
   void merge(const Claim& other);
+  friend bool operator==(const Claim& a, const Claim& b) {
+    return a.passed == b.passed && a.cover == b.cover;
+  }
   static void fields(auto& self, auto& visit) { visit(self.passed, self.cover, self.slowest); }
 };
 
@@ -118,11 +122,12 @@ struct ProgressAck {
   Progress progress;
   Lag lag;
   std::uint64_t sent_at = 0;  ///< In microseconds, on the child's clock.
+  std::vector<Claim> ahead;   ///< Higher claims of fewer members, highest first: see straggler_report.hpp.
 
   [[nodiscard]] const Claim& healthy_claim() const { return lag.healthy ? *lag.healthy : claim; }
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
-          self.stored_files, self.progress, self.lag, self.sent_at);
+          self.stored_files, self.progress, self.lag, self.sent_at, self.ahead);
   }
 };
 
@@ -160,6 +165,29 @@ struct Detach {
   Link link;
 
   static void fields(auto& self, auto& visit) { visit(self.link); }
+};
+
+/// This session's agent is about to stop. Relays pass that on to the root: see straggler_watch.hpp.
+struct Farewell {
+  Incarnation incarnation;
+  Session session;
+
+  static void fields(auto& self, auto& visit) { visit(self.incarnation, self.session); }
+};
+
+/// Asks a relay for HeadNews each time that its count of batches, plus `phase`, reaches a multiple of
+/// `every`. If that is 0, the relay answers once, at once, and then stops. See backups.hpp.
+struct HeadRequest {
+  std::uint32_t every = 0;
+  std::uint32_t phase = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.every, self.phase); }
+};
+
+struct HeadNews {
+  LogPoint head;
+
+  static void fields(auto& self, auto& visit) { visit(self.head); }
 };
 
 /// From the root to each standby, and back.
@@ -265,9 +293,11 @@ struct Heartbeat {
   Position head;
   std::optional<Current> current;
   bool log_lost = false;  ///< The root logs no record: see loss_watch.hpp.
+  bool rerouted =
+      false;  ///< A relay above has been left behind, perhaps with requests that it was to pass on.
 
   static void fields(auto& self, auto& visit) {
-    visit(self.link, self.depth, self.sent, self.head, self.current, self.log_lost);
+    visit(self.link, self.depth, self.sent, self.head, self.current, self.log_lost, self.rerouted);
   }
 };
 
@@ -281,7 +311,8 @@ struct Dismiss {
 /// it, nor for an earlier root to step down.
 struct Invite {
   Epoch epoch;
-  std::vector<Address> avoid;  ///< If there are any, it says instead to go round these relays, which lag.
+  /// Only beside release 0.7.0. If there are any, it says instead to go round these relays, which lag.
+  std::vector<Address> avoid;
 
   static void fields(auto& self, auto& visit) { visit(self.epoch, self.avoid); }
 };
@@ -306,10 +337,11 @@ struct Grant {
   std::optional<Probed> probed;
   std::optional<LogPoint> healthy;  ///< As BatchBody::healthy_through,
   Position standings_at;            ///< for a host whose ledger has the standings of this position.
+  std::optional<Punctual> punctual;
 
   static void fields(auto& self, auto& visit) {
     visit(self.epoch, self.origin, self.session, self.committed, self.complete, self.credit, self.direct,
-          self.probed, self.healthy, self.standings_at);
+          self.probed, self.healthy, self.standings_at, self.punctual);
   }
 };
 
@@ -322,9 +354,11 @@ struct Tunnel {
   static void fields(auto& self, auto& visit) { visit(self.root, self.child, self.frame); }
 };
 
-/// The order is part of the format. A Coordinator takes those before Welcome, Recall and Tunnel.
-using Message = std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse,
-                             Heartbeat, Dismiss, BatchBody, Invite, Grant, Recall, Tunnel>;
+/// The order is part of the format. A Coordinator takes those before Welcome, and Recall, Tunnel and
+/// Farewell.
+using Message =
+    std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat, Dismiss,
+                 BatchBody, Invite, Grant, Recall, Tunnel, Farewell, HeadRequest, HeadNews>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -45,12 +45,12 @@ def way_to(host, first=()):
 
 
 class Command(Caller):
-    def __init__(self, host, table=None, first_servers=(), life=None, timeout=None):
+    def __init__(self, host, table=None, first_servers=(), life=None, timeout=None, wait=None):
         """The command is killed after `life` seconds."""
         super().__init__(host, table, interface="command")
         self.life, self.way = life, way_to(host, first_servers)
         self.timed = [*self.way, "--timeout", timeout or random.choice([0.3, 2, 2, 5])]
-        self.wait = random.choice([[], [], ["--wait"], ["--wait-healthy"]])
+        self.wait = wait or random.choice([[], [], ["--wait"], ["--wait-healthy", *random.choice([[], ["--allowance", "0.2"]])]])
         self.writing = [*self.timed, "--table", self.table, "--author", self.author, *self.wait]
 
     def run(self, *words, lines=()):

@@ -11,13 +11,14 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from auditor.faults import send
 from history.record import SECOND
+from history.command_client import Command
 from rig.core import need, until
 from rig.network import now
 from rig.slow_disks import slow_flushes
 
 COMMON = """kill kill stop kill-often pause cut deaf mute cut-some kill-client pause-client leave copy reboot
     reboot-under-clients old-disk empty-disk swap-disk blackout root-and-host storm late-relay
-    servers cut-clients revoke away retune slow-flushes stalled-reader silent-host calm""".split()
+    servers cut-clients revoke away retune slow-flushes stalled-reader silent-host stragglers calm""".split()
 OF_THREE = """cut-etcd kill-etcd pause-etcd two-coordinators long-link long-cut long-root-from-hosts
     long-root-from-standbys long-etcd long-agent long-away""".split()
 OF_VOLUMES = "full-disk", "power-loss", "power-loss-everywhere"
@@ -190,6 +191,17 @@ class Faults:
         self.c.signal(self.host, SIGSTOP)
         self.poll("a silent host", now(), lambda: any(each["silent"] and each["name"] == self.host for each in hosts()))
         self.wake_all()
+
+    def stragglers(self):
+        """Each host's agent is paused or stopped for less than it takes to name it, while its readers go on."""
+        for host in self.run.hosts:
+            stops = self.dice.random() < 0.3
+            self.c.stop(host) if stops else self.c.signal(host, SIGSTOP)
+            others, end = [each for each in self.run.hosts if each != host], time.monotonic() + 0.7
+            while others and time.monotonic() < end:
+                Command(self.dice.choice(others), "main", timeout=2, wait=["--wait-healthy"]).ask("edit")
+            self.c.start(host) if stops else self.wake_all()
+            self.wait(0.5, 1)
 
     # Links
 

@@ -80,7 +80,7 @@ class Program(Caller):
             receipt, id, healthy = self.write(op, request), self.open[0], random.random() < 0.5
             self.receive(receipt)
             self.is_unsure |= op in SWITCHES and receipt.effect == UNKNOWN
-            if receipt and random.random() < 0.2 and (waited := self.client.wait(receipt.position, healthy)):
+            if receipt and random.random() < 0.2 and (waited := self.client.wait(receipt.position, healthy, random.choice([0, 0.2]))):
                 self.note("healthy" if healthy else "forced", id=id, left_out=waited.left_out)
         elif op not in SWITCHES:
             self.send(op, **request)

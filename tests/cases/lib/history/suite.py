@@ -65,12 +65,12 @@ def judge(label, with_bounds):
     finish(0, f"right: {label}: {h.counts.total()} checks held, and {caught} forgeries were caught")
 
 
-def main(single, short_faults):
+def main(single, short_faults, short_hosts=2, **short_settings):
     """The short form deals each of `short_faults` once, and judges no bound on time. The long form draws from them all."""
     seed, seconds = int(os.environ.get("SEED", 1)), float(os.environ.get("HISTORY_SECONDS", 0))
     has_volumes = any(kind in faults.OF_VOLUMES for kind in short_faults)
-    settings = {} if seconds else {"retired_limit_bytes": 2 * 10**7, "reclaim": "cluster"}
-    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else 2, has_volumes, **settings)
+    settings = {} if seconds else {"retired_limit_bytes": 2 * 10**7, "reclaim": "cluster", **short_settings}
+    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else short_hosts, has_volumes, **settings)
     kinds = os.environ.get("FAULTS", "").split() or [*faults.COMMON, *faults.OF_THREE * (not single), *faults.OF_VOLUMES * 6 * has_volumes]
 
     def drawn():

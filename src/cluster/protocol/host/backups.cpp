@@ -1,0 +1,137 @@
+#include "cluster/protocol/host/backups.hpp"
+
+namespace gracetree::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Added to the usual time between a backup's news and the parent's batch.
+constexpr Duration kMargin = 8ms;
+/// A parent forwards a batch only once it has all of it, so a large one gets the time of a modest link.
+constexpr std::uint64_t kBytesInAMicrosecond = 25;
+constexpr unsigned kMostDoublings = 6;
+constexpr Duration kRenewalPeriod = 3s;
+
+}  // namespace
+
+void Backups::choose_among(std::vector<Address> relays, bool proper_parent_lags) {
+  relays_ = std::move(relays);
+  proper_parent_lags_ = proper_parent_lags;
+  chosen_under_.reset();
+}
+
+void Backups::resign() {
+  for (const Address relay : std::exchange(sources_, {})) network_.send(relay, to_frame(HeadRequest{}));
+}
+
+void Backups::note_arrival(Duration took) {
+  if (took <= usual_.allowance(kMargin)) tried_.reset();
+  usual_.note(took);
+}
+
+void Backups::receive(Address from, const HeadNews& news, const LogPoint& head, Time now) {
+  if (from == finder_.parent()) {
+    if (parent_ == Parent::kAsked && awaited_ && news.head.batches < awaited_->head.batches)
+      parent_ = Parent::kLacksIt;
+    return;
+  }
+  if (std::ranges::count(sources_, from) == 0) return;
+  if (news.head.batches > head.batches) {
+    newest_ = {from, news.head, now};
+  } else if (!awaited_) {
+    note_arrival({});
+  }
+}
+
+// A backup that has restarted has forgotten this member.
+void Backups::unreachable(Address peer, Time now) {
+  if (std::ranges::count(sources_, peer) != 0) renew_at_ = std::min(renew_at_, now + 3 * config_.heartbeat);
+}
+
+void Backups::subscribe(PollClock& clock) {
+  if (finder_.parent() && std::exchange(chosen_under_, finder_.parent()) != finder_.parent()) {
+    const std::vector<Address> before = std::exchange(sources_, relays_);
+    std::erase(sources_, *finder_.parent());
+    sources_.resize(std::min<std::size_t>(sources_.size(), kMostSources));
+    for (const Address relay : before) {
+      if (std::ranges::count(sources_, relay) == 0) network_.send(relay, to_frame(HeadRequest{}));
+    }
+    if (sources_ != before) renew_at_ = kLongAgo;
+  }
+  if (sources_.empty() || !clock.due(renew_at_, config_.link_timeout)) return;
+  renew_at_ = clock.now() + kRenewalPeriod;
+  HeadRequest turn{.every = kBatchesForEachNews * static_cast<std::uint32_t>(sources_.size())};
+  for (const Address relay : sources_) {
+    network_.send(relay, to_frame(turn));
+    turn.phase += kBatchesForEachNews;
+  }
+}
+
+Duration Backups::patience(std::uint64_t lacking_bytes) const {
+  return std::min(usual_.allowance(kMargin) * (1 << recent_tries_), 3 * config_.heartbeat) +
+         Duration(std::min<std::uint64_t>(lacking_bytes, kMaxFrameBytes) / kBytesInAMicrosecond) +
+         finder_.allowance(finder_.parent());
+}
+
+bool Backups::blames_parent(PollClock& clock, Duration patience) {
+  const std::optional<Address> parent = finder_.parent();
+  if (!parent || parent_ == Parent::kLacksIt || clock.due(finder_.heard_at() + patience)) return true;
+  if (std::exchange(parent_, Parent::kAsked) == Parent::kUnasked)
+    network_.send(*parent, to_frame(HeadRequest{}));
+  return false;
+}
+
+void Backups::poll(PollClock& clock, const LogPoint& head, bool may_move) {
+  const Time now = clock.now();
+  subscribe(clock);
+  for (; recent_tries_ > 0 && now - eased_at_ >= config_.link_timeout; --recent_tries_)
+    eased_at_ += config_.link_timeout;
+  if (awaited_ && (head.batches >= awaited_->head.batches || !may_move)) {
+    if (may_move) note_arrival(now - awaited_->at);
+    awaited_.reset();
+    parent_ = Parent::kUnasked;
+    finder_.prefer(std::nullopt);
+  }
+  if (!may_move) newest_ = {};
+  if (!awaited_ && newest_.head.batches > head.batches) awaited_ = newest_;
+  finder_.stay(proper_parent_lags_ || has_moved());
+  if (!awaited_ || has_moved() || newest_.by == finder_.parent()) return;
+
+  const Duration wait = patience(awaited_->head.offset - std::min(awaited_->head.offset, head.offset));
+  const Time since = finder_.parent() ? std::max(awaited_->at, tried_at_) : tried_at_;
+  // Each try needs fresh news, since the backup may have failed as well.
+  if (newest_.at <= tried_at_ || !clock.due(since + wait) || !blames_parent(clock, wait)) return;
+  tried_ = newest_.by;
+  finder_.prefer(tried_);
+  parent_ = Parent::kUnasked;
+  recent_tries_ = std::min(recent_tries_ + 1, kMostDoublings);
+  tried_at_ = eased_at_ = now;
+}
+
+void Subscribers::receive(Address from, const HeadRequest& request, const LogPoint& head, Time now) {
+  if (request.every == 0) {
+    forget(from);
+    return network_.send(from, to_frame(HeadNews{head}));
+  }
+  Subscriber& subscriber = subscribers_.try_emplace(from, Subscriber{.told = head.batches}).first->second;
+  subscriber.turn = request;
+  subscriber.asked_at = now;
+}
+
+void Subscribers::poll(const LogPoint& head, Time now) {
+  if (std::exchange(polled_batches_, head.batches) == head.batches) return;
+  std::erase_if(subscribers_,
+                [now](const auto& each) { return now - each.second.asked_at > 3 * kRenewalPeriod; });
+  Frame news;
+  for (auto& [address, subscriber] : subscribers_) {
+    const auto turn = [&turn = subscriber.turn](std::uint64_t batches) {
+      return (batches + turn.phase) / turn.every;
+    };
+    if (turn(head.batches) == turn(subscriber.told)) continue;
+    subscriber.told = head.batches;
+    if (!news) news = to_frame(HeadNews{head});
+    network_.send(address, news);
+  }
+}
+
+}  // namespace gracetree::protocol

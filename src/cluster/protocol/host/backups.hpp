@@ -1,0 +1,95 @@
+// A member's second way to the log, for when its parent is late.
+//
+// Two relays of other branches take turns to tell the member how far their logs have got. If a batch that one
+// of them has announced does not come in time, the member asks that relay to be its parent. It keeps the
+// old parent until the answer comes, so nothing is decided about who is dead, and a wrong guess costs a move.
+// ParentFinder takes it back once its proper parent is level again.
+//
+// A member whose own link is slow would be late under any parent. So it moves only if its parent is silent,
+// or says that it lacks the batch too. And having moved, it stays there until it has been on time again.
+#pragma once
+
+#include "cluster/protocol/host/parent_finder.hpp"
+#include "cluster/protocol/wave_timer.hpp"
+
+namespace gracetree::protocol {
+
+class Backups {
+ public:
+  /// A member hears from one backup or the other after this many batches, each of which costs it two
+  /// messages.
+  static constexpr std::uint32_t kBatchesForEachNews = 3;
+  /// With two, the member finds its way round a parent that fails together with one of them.
+  static constexpr std::uint32_t kMostSources = 2;
+  static constexpr std::uint32_t kLongestTurn = kBatchesForEachNews * kMostSources;
+
+  Backups(const Config& config, Network& network, ParentFinder& finder)
+      : config_(config), network_(network), finder_(finder) {}
+
+  /// The relays that may serve, best first. The one that is the parent just now is passed over.
+  /// `proper_parent_lags` keeps a member that has left that parent from going back.
+  void choose_among(std::vector<Address> relays, bool proper_parent_lags);
+  /// Asks for no more news.
+  void resign();
+  void receive(Address from, const HeadNews& news, const LogPoint& head, Time now);
+  void unreachable(Address peer, Time now);
+  /// `may_move` is false while this member is late through its own fault.
+  void poll(PollClock& clock, const LogPoint& head, bool may_move);
+
+ private:
+  struct Announced {
+    Address by = 0;
+    LogPoint head;
+    Time at;
+  };
+  enum class Parent : std::uint8_t { kUnasked, kAsked, kLacksIt };
+
+  void subscribe(PollClock& clock);
+  void note_arrival(Duration took);
+  [[nodiscard]] bool has_moved() const { return tried_ && tried_ == finder_.parent(); }
+  [[nodiscard]] Duration patience(std::uint64_t lacking_bytes) const;
+  /// Whether the parent is to blame for the batch that has not come.
+  bool blames_parent(PollClock& clock, Duration patience);
+
+  const Config& config_;
+  Network& network_;
+  ParentFinder& finder_;
+
+  std::vector<Address> relays_;
+  bool proper_parent_lags_ = false;
+  std::vector<Address> sources_;         ///< Those that have been asked for news,
+  std::optional<Address> chosen_under_;  ///< while this was the parent.
+  Time renew_at_ = kLongAgo;
+
+  Announced newest_;
+  std::optional<Announced> awaited_;  ///< The oldest news of a batch that has not come.
+  Parent parent_ = Parent::kUnasked;  ///< About that batch.
+  UsualTime usual_;
+  std::optional<Address> tried_;  ///< The last relay that it has asked, unless it has been on time since.
+  unsigned recent_tries_ = 0;     ///< Each doubles the patience for a while.
+  Time tried_at_ = kLongAgo;
+  Time eased_at_ = kLongAgo;
+};
+
+/// The members whose backup this relay is.
+class Subscribers {
+ public:
+  explicit Subscribers(Network& network) : network_(network) {}
+
+  void receive(Address from, const HeadRequest& request, const LogPoint& head, Time now);
+  void forget(Address peer) { subscribers_.erase(peer); }
+  void poll(const LogPoint& head, Time now);
+
+ private:
+  struct Subscriber {
+    HeadRequest turn;
+    std::uint64_t told = 0;  ///< The number of batches when it last had its turn.
+    Time asked_at;
+  };
+
+  Network& network_;
+  std::map<Address, Subscriber> subscribers_;
+  std::uint64_t polled_batches_ = 0;
+};
+
+}  // namespace gracetree::protocol

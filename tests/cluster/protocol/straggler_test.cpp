@@ -1,0 +1,275 @@
+// Backups, reports without stragglers, and the healthy wait that leaves those out.
+#include <gmock/gmock.h>
+
+#include "cluster/protocol/scenarios.hpp"
+#include "cluster/protocol/wire/messages.hpp"
+#include "harness/sim/setbacks.hpp"
+
+namespace gracetree::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Three levels.
+Setup busy(std::uint32_t hosts = 21) {
+  Setup setup{.hosts = hosts,
+              .writers = 1,
+              .writers_near_root = true,
+              .records_per_second = 2000,
+              .writer_period = 1ms,
+              .handler_share = 0,
+              .synchronize_chance = 0};
+  setup.config.fanout = 3;
+  setup.config.batch_interval = 8ms;
+  return setup;
+}
+
+void settle(World& world) {
+  world.start();
+  world.run_for(2s);
+}
+
+const Member& member_of(World& world, const Machine& host) {
+  return *world.host(0).ledger().find(host.incarnation());
+}
+
+Machine& proper_parent(World& world, const Machine& host) {
+  return world.machine(
+      world.host(0).ledger().ancestors(member_of(world, host), world.setup.config).front()->identity.address);
+}
+
+/// In the third level, and not below the writer.
+Machine& a_deep_host(World& world) {
+  for (const Member& member : world.host(0).ledger().members()) {
+    const auto above = world.host(0).ledger().ancestors(member, world.setup.config);
+    if (above.size() == 2 && !world.machine(above.back()->identity.address).writes())
+      return world.machine(member.identity.address);
+  }
+  throw Violation("the tree has no such host");
+}
+
+/// How long the first host's healthy wait takes for the log's last record.
+Duration healthy_wait(World& world) {
+  const Time since = world.now();
+  const Position last = world.oracle.last_record();
+  while (world.host(0).healthy_wait_ends_at() < last && world.now() - since < 5s) world.run_for(1ms);
+  return world.now() - since;
+}
+
+class ProtocolSetback : public testing::TestWithParam<int> {};
+
+TEST_P(ProtocolSetback, DelaysNoOtherHostBy100MsWhetherTheWriterGetsGrantsOrNot) {
+  const auto setback = static_cast<Setback>(GetParam());
+  for (const std::uint32_t direct_writers : {16, 0}) {
+    sim::Setup setup = busy();
+    setup.config.direct_writers = direct_writers;
+    World world(setup);
+    settle(world);
+    const SetbackTimes times = run_setback(world, setback, 600ms);
+    EXPECT_LT(times.readers.longest, 100ms) << direct_writers;
+    if (setback != Setback::kPauseRelayAndBackup) {
+      EXPECT_LT(times.healthy.longest, setback == Setback::kRestartInTurn ? 50ms : 100ms) << direct_writers;
+    }
+    EXPECT_EQ(times.wronged, 0) << direct_writers;
+    EXPECT_THAT(alerts_of(world), IsEmpty());
+    world.drain(30s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ProtocolSetback, testing::Range(0, static_cast<int>(Setback::kCount)),
+                         [](const auto& each) {
+                           std::string name(name_of(static_cast<Setback>(each.param)));
+                           std::replace(name.begin(), name.end(), '-', '_');
+                           return name;
+                         });
+
+TEST(ProtocolBackups, AreInOtherBranchesAtTheParentsLevelAndSiblingsStartWithDifferentOnes) {
+  World world(busy(39));
+  world.start();
+  const Ledger& ledger = world.host(0).ledger();
+  std::set<std::pair<const Member*, const Member*>> first_choices;
+  for (const Member& member : ledger.members()) {
+    const auto above = ledger.ancestors(member, world.setup.config);
+    const auto backups = ledger.backups(member, world.setup.config);
+    ASSERT_EQ(backups.size(), std::min<std::size_t>(4, 2 * above.size()));
+    for (const Member* backup : backups) {
+      const auto its = ledger.ancestors(*backup, world.setup.config);
+      EXPECT_EQ(its.size() + 1, above.size());
+      EXPECT_NE(its.empty() ? backup : its.back(), above.back());
+    }
+    if (above.size() == 2) {
+      EXPECT_TRUE(first_choices.emplace(above.front(), backups.front()).second);
+    }
+  }
+}
+
+TEST(ProtocolBackups, CostAtMostAFifthMoreMessagesAndMoveNobodyWhileAllIsCalm) {
+  World world(busy(39));
+  settle(world);
+  std::size_t others = 0;
+  std::size_t of_backups = 0;
+  world.drops = [&](const Frame& frame) {
+    const Message message = from_frame(frame);
+    EXPECT_FALSE(std::holds_alternative<Attach>(message));
+    ++(std::holds_alternative<HeadNews>(message) || std::holds_alternative<HeadRequest>(message) ? of_backups
+                                                                                                 : others);
+    return false;
+  };
+  for (const double rate : {2000, 10, 0}) {
+    world.setup.records_per_second = rate;
+    others = of_backups = 0;
+    world.run_for(4s);
+    EXPECT_LT(5 * of_backups, others) << rate;
+  }
+}
+
+TEST(ProtocolBackups, AHostGoesBackOnceItsParentIsLevelAgain) {
+  World world(busy());
+  settle(world);
+  Machine& host = a_deep_host(world);
+  Machine& parent = proper_parent(world, host);
+  parent.pause();
+  world.run_for(100ms);
+  EXPECT_NE(host.host_status().parent, parent.address());
+  parent.resume();
+  EXPECT_TRUE(world.run_until([&] { return host.host_status().parent == parent.address(); }, 2s));
+}
+
+TEST(ProtocolBackups, AHostThatHasGoneRoundOneRelayGoesRoundTheNextAsQuickly) {
+  World world(busy());
+  settle(world);
+  Machine& host = a_deep_host(world);
+  proper_parent(world, host).crash();
+  world.run_for(3s);
+  world.machine(host.host_status().parent.value()).pause();
+  world.run_for(20ms);
+  const Position head = world.oracle.head().position;
+  EXPECT_TRUE(world.run_until([&] { return host.replica().point.position >= head; }, 80ms));
+}
+
+TEST(ProtocolBackups, TheHostsBelowALaggingRelayMoveThoughItIsNeverSilent) {
+  sim::Setup setup = busy();
+  setup.config.batch_interval = 2ms;
+  World world(setup);
+  settle(world);
+  Machine& host = a_deep_host(world);
+  Machine& relay = proper_parent(world, host);
+  for (const Member* backup : world.host(0).ledger().backups(member_of(world, relay), setup.config))
+    world.cut_link(relay.address(), backup->identity.address);
+  relay.link_bytes_per_second = 140'000;
+  world.run_for(400ms);
+  EXPECT_NE(host.host_status().parent, relay.address());
+  const Position head = world.oracle.head().position;
+  EXPECT_TRUE(world.run_until([&] { return host.replica().point.position >= head; }, 20ms));
+}
+
+TEST(ProtocolBackups, ALoneRecordGoesRoundARelayThatDiesBeforeOrAfterPassingItOn) {
+  for (const bool after : {false, true}) {
+    World world(busy());
+    settle(world);
+    world.drain(5s);
+    world.writing = false;
+    world.run_for(1s);
+    Machine& host = a_deep_host(world);
+    Machine& relay = proper_parent(world, host);
+    if (!after) relay.pause();
+    const Position before = world.oracle.last_record();
+    world.writing = true;
+    while (world.oracle.last_record() == before) world.run_for(10us);
+    world.writing = false;
+    while (after && host.replica().point.position <= before) world.run_for(10us);
+    if (after) relay.pause();
+    EXPECT_LT(healthy_wait(world), 100ms) << after;
+    EXPECT_THAT(world.host(0).left_out(), ElementsAre(relay.address())) << after;
+  }
+}
+
+TEST(ProtocolBackups, RecordsThatWereInASilentRelayAreSentAgainAtOnce) {
+  sim::Setup setup = busy();
+  setup.writers = setup.hosts;
+  setup.config.direct_writers = 0;
+  World world(setup);
+  settle(world);
+  Machine* host = &world.host(0);
+  while (world.host(0).ledger().ancestors(member_of(world, *host), setup.config).size() < 2)
+    host = &world.machine(host->address() + 1);
+  // The host stays with its own parent, which goes round the silent one.
+  for (const Member* backup : world.host(0).ledger().backups(member_of(world, *host), setup.config))
+    world.cut_link(host->address(), backup->identity.address);
+  host->writer().tally = {};
+  proper_parent(world, proper_parent(world, *host)).pause();
+  world.run_for(400ms);
+  EXPECT_LT(host->writer().tally.slowest_answer, 100ms);
+}
+
+TEST(ProtocolStragglers, ASilentHostDoesNotSetThePace) {
+  sim::Setup setup = busy();
+  setup.records_per_second = 50'000;
+  World world(setup);
+  settle(world);
+  world.host(0).writer().tally = {};
+  a_deep_host(world).pause();
+  world.run_for(1s);
+  EXPECT_LT(world.host(0).writer().tally.slowest_answer, 30ms);
+}
+
+TEST(ProtocolStragglers, AreLeftOutOnlyWhileTheyAreFewAndNothingComesInForceWithoutThem) {
+  World world(busy());
+  settle(world);
+  Machine& first = a_deep_host(world);
+  first.stall_reader(true);
+  world.run_for(20ms);
+  const Position stalled_at = world.oracle.head().position;
+  EXPECT_LT(healthy_wait(world), 80ms);
+  EXPECT_THAT(world.host(0).left_out(), ElementsAre(first.address()));
+  proper_parent(world, first).stall_reader(true);
+  world.run_for(20ms);
+  EXPECT_GT(healthy_wait(world), 500ms);
+  EXPECT_LE(world.oracle.freed_through(), stalled_at);
+}
+
+TEST(ProtocolStragglers, OneOfTwoHostsIsNeverLeftOut) {
+  World world(busy(2));
+  settle(world);
+  world.host(1).stop_agent();
+  world.run_for(20ms);
+  EXPECT_GE(healthy_wait(world), 5s);
+}
+
+TEST(ProtocolStragglers, AHostWaitsForItsOwnReaders) {
+  World world(busy());
+  settle(world);
+  world.host(0).stall_reader(true);
+  world.run_for(20ms);
+  EXPECT_GE(healthy_wait(world), 5s);
+}
+
+TEST(ProtocolStragglers, AHostThatIsAlwaysLateIsWaitedFor) {
+  World world(busy(6));
+  world.host(5).section = 150ms;
+  settle(world);
+  world.run_for(2s);
+  EXPECT_EQ(run_setback(world, Setback::kNone, 2s).wronged, 0);
+}
+
+TEST(ProtocolStragglers, NobodyIsLeftOutOfAWaveThatIsSlowEverywhere) {
+  World world(busy(6));
+  settle(world);
+  for (std::uint32_t index = 0; index < 6; ++index) world.host(index).section = 200ms + index * 2ms;
+  EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
+}
+
+TEST(ProtocolStragglers, ARestartedAgentIsWaitedForAgainOnceItIsLevel) {
+  World world(busy(6));
+  settle(world);
+  world.host(5).stop_agent();
+  world.run_for(200ms);
+  world.host(5).start_agent();
+  world.run_for(300ms);
+  world.host(5).section = 15ms;
+  EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
+}
+
+}  // namespace
+}  // namespace gracetree::sim
