@@ -11,8 +11,20 @@ endfunction()
 gracetree_add_example(first.cpp)
 gracetree_add_example(config_swap.cpp)
 gracetree_add_example(shared_table.cpp)
-gracetree_add_example(hash_table.cpp)
+gracetree_add_example(flow_table.cpp)
 gracetree_add_example(polling_loop.c)
+
+# A sanitized library needs its runtime, which rustc does not link.
+find_program(RUSTC rustc)
+if(RUSTC AND NOT CMAKE_CROSSCOMPILING AND NOT GRACETREE_SANITIZE)
+  set(program ${CMAKE_CURRENT_BINARY_DIR}/linked_list)
+  set(folder $<TARGET_FILE_DIR:gracetree_shared>)
+  add_test(NAME Example.linked_list
+           COMMAND sh -c "'${RUSTC}' --edition 2021 -D warnings linked_list.rs -L '${folder}' -o '${program}' &&
+                          LD_LIBRARY_PATH='${folder}' '${program}'"
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(Example.linked_list PROPERTIES TIMEOUT 120)
+endif()
 
 # It needs a running system, which tests/classifier/table gives it.
 add_executable(example_forward_packets forward_packets.cpp)

@@ -47,6 +47,10 @@ typedef struct gracetree_slot {
   uint64_t bits;
 } gracetree_slot;
 
+/* A pointer to a block that means the same in every process, with a tag of 16 bits for your own use. 0 is
+ * null. */
+typedef uint64_t gracetree_ref;
+
 /* The strings last until the callback returns. */
 typedef struct gracetree_report {
   const char* kind; /* as in `gracetree watch --json` */
@@ -76,6 +80,10 @@ typedef struct gracetree_options {
   void (*on_report)(const gracetree_report* report, void* context); /* takes the place of the log */
   void* context;
   gracetree_sharing sharing;
+  uint64_t stall_after_ns;
+  uint64_t hold_limit_ns;
+  uint64_t core_dump_bytes;
+  bool group_access;
 } gracetree_options;
 
 /* Opens the named domain, creating it if need be; a NULL name makes a private one. `options` may be NULL. */
@@ -87,10 +95,16 @@ void gracetree_close(gracetree_domain* domain);
 /* False if there was no such domain. `directory` may be NULL. */
 bool gracetree_remove(const char* name, const char* directory);
 
+/* Writes a checksummed backup of a domain that no process has open, and makes a new domain of one. */
+bool gracetree_export(const char* name, const char* file, const gracetree_options* options);
+bool gracetree_import(const char* file, const char* name, const gracetree_options* options);
+
 /* A named slot, null at first. */
 gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name);
 /* Named, zeroed memory that lasts as long as the domain. */
 void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes);
+/* The region and its size, or NULL if nobody has made it. */
+void* gracetree_find_region(gracetree_domain* domain, const char* name, size_t* bytes);
 /* Takes memory now for the heap's next blocks, on huge pages where the kernel has them. */
 bool gracetree_reserve(gracetree_domain* domain, size_t bytes);
 
@@ -155,16 +169,36 @@ GRACETREE_INLINE void gracetree_quiescent(gracetree_processor* processor) {
   if (gracetree_watch_due(processor->watch)) gracetree_pass_safe_point(processor);
 }
 
-/* The slot's block, or NULL. Acquire: pairs with the swap in gracetree_replace. */
+/* What the slot holds. Acquire: pairs with the swap in gracetree_replace. */
+GRACETREE_INLINE gracetree_ref gracetree_load(const gracetree_slot* slot) {
+  const uint64_t bits = __atomic_load_n(&slot->bits, __ATOMIC_ACQUIRE);
+  return (bits & 1) != 0 ? bits : 0;
+}
+
+/* The block's address in this process, or NULL. */
+GRACETREE_INLINE const void* gracetree_get(const gracetree_processor* processor, gracetree_ref ref) {
+  const uint64_t offset_mask = (UINT64_C(1) << 48) - 2;
+  return (ref & 1) != 0 ? processor->base + (ref & offset_mask) : NULL;
+}
+
+/* The slot's block, or NULL. */
 GRACETREE_INLINE const void* gracetree_read(const gracetree_processor* processor,
                                             const gracetree_slot* slot) {
 #ifdef GRACETREE_CHECKED
   gracetree_require_section(processor);
 #endif
-  const uint64_t offset_mask = (UINT64_C(1) << 48) - 2;
-  const uint64_t bits = __atomic_load_n(&slot->bits, __ATOMIC_ACQUIRE);
-  return (bits & 1) != 0 ? processor->base + (bits & offset_mask) : NULL;
+  return gracetree_get(processor, __atomic_load_n(&slot->bits, __ATOMIC_ACQUIRE));
 }
+
+/* The reference to a block or draft, or 0 for NULL. Store it in a block, or in the `bits` of a slot that no
+ * reader can reach yet. */
+GRACETREE_INLINE gracetree_ref gracetree_ref_of(const gracetree_processor* processor, const void* block,
+                                                uint16_t tag) {
+  /* NOLINTNEXTLINE(google-readability-casting) */
+  return block != NULL ? (uint64_t)tag << 48 | (uint64_t)((const char*)block - processor->base) | 1 : 0;
+}
+
+GRACETREE_INLINE uint16_t gracetree_tag(gracetree_ref ref) { return ref >> 48 & 0xFFFF; }
 
 /* NOLINTEND(misc-definitions-in-headers) */
 
@@ -195,6 +229,46 @@ gracetree_status gracetree_replace(gracetree_processor* processor, gracetree_slo
 /* The same, if the slot holds `expected`, which was read in a section that is still open. */
 gracetree_status gracetree_replace_if(gracetree_processor* processor, gracetree_slot* slot,
                                       const void* expected, void* draft);
+
+/* How a retired block is to be freed; see Disposal in <gracetree/types.hpp>. A NULL or zeroed one frees it to
+ * the heap. */
+typedef struct gracetree_disposal {
+  uint8_t kind;
+  uint64_t note[2]; /* NOLINT(modernize-avoid-c-arrays) */
+  uint64_t gate;    /* if not 0, the free also waits for gracetree_open_gate() */
+} gracetree_disposal;
+
+/* The rest of one swap. All of it happens or none, wherever the writer is killed. */
+typedef struct gracetree_change {
+  uint16_t tag;              /* published with the draft */
+  void* const* also_publish; /* drafts that the new block points to */
+  size_t also_publish_count;
+  const gracetree_ref* also_retire; /* up to 15 blocks that the swap makes unreachable */
+  size_t also_retire_count;
+  bool keep_old; /* do not retire the old block */
+  bool moved;    /* what is retired lives on in copies, so handlers find it zeroed */
+  gracetree_disposal disposal;
+} gracetree_change;
+
+/* The general form of gracetree_replace_if. Tags count in the comparison. `change` may be NULL. */
+gracetree_status gracetree_swap(gracetree_processor* processor, gracetree_slot* slot, gracetree_ref expected,
+                                void* draft, const gracetree_change* change);
+/* Puts each draft in its slot, in order, and stops at the first that fails. It is the fastest way to write.
+ */
+gracetree_status gracetree_replace_batch(gracetree_processor* processor, gracetree_slot* const* slots,
+                                         void* const* drafts, size_t count,
+                                         const gracetree_disposal* disposal, size_t* done);
+/* Frees a block that is already unreachable, after a grace period. */
+gracetree_status gracetree_retire(gracetree_processor* processor, gracetree_ref block,
+                                  const gracetree_disposal* disposal);
+/* Makes a draft a live block without publishing it. It leaks if the caller dies before linking it. */
+gracetree_ref gracetree_keep(gracetree_processor* processor, void* draft);
+/* Frees a block that no reader can reach, with no grace period. */
+gracetree_status gracetree_free_now(gracetree_domain* domain, gracetree_ref block);
+/* The bytes that a block really has. */
+size_t gracetree_block_bytes(gracetree_domain* domain, gracetree_ref block);
+/* Lets gated frees up to and including `gate` run. */
+void gracetree_open_gate(gracetree_processor* processor, uint64_t gate);
 /* Runs this processor's due frees, and returns how many still wait. */
 size_t gracetree_collect(gracetree_processor* processor);
 
@@ -217,6 +291,28 @@ uint8_t gracetree_register_kind(gracetree_domain* domain, const char* name,
 gracetree_status gracetree_defer(gracetree_processor* processor, uint8_t kind, const void* payload,
                                  size_t bytes);
 
+/* Structures and extents; see <gracetree/structure.hpp> */
+
+/* A set of blocks that are freed when its root is. It means the same in every process. 0 is none. */
+typedef uint64_t gracetree_structure;
+
+/* Makes a draft the root of a new, empty structure. */
+gracetree_status gracetree_begin_structure(gracetree_processor* processor, void* root,
+                                           gracetree_structure* structure);
+/* Between these two, the processor can add live blocks to the structure, with no section. */
+void gracetree_begin_building(gracetree_processor* processor, gracetree_structure structure);
+void gracetree_end_building(gracetree_processor* processor);
+gracetree_status gracetree_build(gracetree_processor* processor, size_t bytes, void** block);
+gracetree_status gracetree_build_extent(gracetree_processor* processor, size_t bytes, void** block);
+/* A draft in the structure, for editing it after it is published. */
+gracetree_status gracetree_allocate_in(gracetree_processor* processor, size_t bytes,
+                                       gracetree_structure structure, void** draft);
+/* A zeroed draft of any size, in units of 2 MiB. With `back_later`, give each part to gracetree_back() before
+ * touching it. */
+gracetree_status gracetree_allocate_extent(gracetree_processor* processor, size_t bytes,
+                                           gracetree_structure structure, bool back_later, void** draft);
+gracetree_status gracetree_back(gracetree_domain* domain, void* part, size_t bytes);
+
 /* Waiting. On a busy processor each of these is a safe point. */
 
 /* Waits until every section that was open at the call has ended. */
@@ -226,9 +322,19 @@ gracetree_status gracetree_synchronize_expedited(gracetree_processor* processor)
 /* Waits until every free, and every call of this process's, that was accepted earlier has run. */
 gracetree_status gracetree_barrier(gracetree_processor* processor);
 
+/* The same three, with a time limit. Past it they return GRACETREE_TIMED_OUT. */
+gracetree_status gracetree_synchronize_for(gracetree_processor* processor, uint64_t limit_ns);
+gracetree_status gracetree_synchronize_expedited_for(gracetree_processor* processor, uint64_t limit_ns);
+gracetree_status gracetree_barrier_for(gracetree_processor* processor, uint64_t limit_ns);
+/* As gracetree_busy() and gracetree_lock(), which wait while a host is not a member of its cluster. */
+gracetree_status gracetree_try_busy(gracetree_processor* processor, uint64_t limit_ns);
+gracetree_status gracetree_try_lock(gracetree_processor* processor, uint64_t limit_ns);
+
 /* For any thread: a ticket, and whether its grace period is over. */
 uint64_t gracetree_start_grace_period(gracetree_domain* domain);
 bool gracetree_poll(gracetree_domain* domain, uint64_t ticket);
+/* Waits for that, on a thread that is in no section. */
+gracetree_status gracetree_wait(gracetree_domain* domain, uint64_t ticket, uint64_t limit_ns);
 
 #ifdef __cplusplus
 }

@@ -1,4 +1,5 @@
-target_sources(gracetree PRIVATE c_api.cpp c_inlined_calls.cpp default_domain.cpp environment.cpp one_copy.cpp rcu.cpp domain_chain.cpp)
+target_sources(gracetree PRIVATE c_api.cpp c_blocks.cpp c_inlined_calls.cpp c_map.cpp default_domain.cpp environment.cpp map.cpp
+                                 one_copy.cpp rcu.cpp domain_chain.cpp)
 # A project that enables only C links with the C compiler, which leaves out the C++ runtime.
 target_link_libraries(gracetree INTERFACE $<$<LINK_LANGUAGE:C>:stdc++> $<$<LINK_LANGUAGE:C>:m>)
 

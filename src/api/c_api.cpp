@@ -4,7 +4,7 @@
 #include <cstring>
 #include <string>
 
-#include "api/c_handles.hpp"
+#include "api/c_processor.hpp"
 #include "host/segment/segment.hpp"
 
 struct gracetree_domain {
@@ -14,7 +14,10 @@ struct gracetree_domain {
 namespace {
 
 using namespace gracetree;
+using c_api::Handle;
 using c_api::or_zero;
+using c_api::text;
+using c_api::to_c;
 
 // The inlined C read side repeats these layouts.
 static_assert(sizeof(gracetree_slot) == sizeof(Slot) && Ref::kOffsetMask == (std::uint64_t{1} << 48) - 2);
@@ -28,7 +31,6 @@ static_assert(offsetof(gracetree_watch, started) == offsetof(SafePointWatch, sta
 static_assert(SafePointWatch::kReady == GRACETREE_WATCH_READY && SafePointWatch::kIn == GRACETREE_WATCH_IN &&
               ~SafePointWatch::kBusy == GRACETREE_WATCH_GUARDS);
 
-constexpr gracetree_status to_c(Status status) { return static_cast<gracetree_status>(status); }
 static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRACETREE_CONFLICT &&
               to_c(Status::over_limit) == GRACETREE_OVER_LIMIT &&
               to_c(Status::heap_full) == GRACETREE_HEAP_FULL &&
@@ -39,44 +41,25 @@ static_assert(to_c(Status::ok) == GRACETREE_OK && to_c(Status::conflict) == GRAC
 static_assert(static_cast<int>(Sharing::never_yield) + 1 == GRACETREE_SHARING_NEVER_YIELD &&
               static_cast<int>(Sharing::yield_long_slice) + 1 == GRACETREE_SHARING_YIELD_LONG_SLICE);
 
-struct Handle : gracetree_processor {
-  Handle(const Domain& domain, std::string_view name) : gracetree_processor{}, processor(domain, name) {
-    watch = reinterpret_cast<gracetree_watch*>(&processor.watch());
-    base = reinterpret_cast<const char*>(domain.base());
-  }
+Processor& unwrap(gracetree_processor* processor) { return c_api::handle(processor).processor; }
 
-  // The draft at that address; for NULL, an empty one.
-  Draft* find(const void* address) {
-    const auto found = std::ranges::find_if(
-        drafts, [&](const Draft& draft) { return (draft ? draft.data() : nullptr) == address; });
-    return found == drafts.end() ? nullptr : &*found;
-  }
-
-  Status replace(Slot& slot, Ref expected, const void* address) {
-    if (address == nullptr) return expected ? processor.erase(slot, expected) : Status::ok;
-    Draft* draft = find(address);
-    return draft == nullptr ? Status::invalid : processor.replace(slot, expected, *draft);
-  }
-
-  Processor processor;
-  std::array<Draft, kMaxDrafts> drafts;
-};
-
-Handle& handle(gracetree_processor* processor) { return *static_cast<Handle*>(processor); }
-Processor& unwrap(gracetree_processor* processor) { return handle(processor).processor; }
-Slot& unwrap(gracetree_slot* slot) { return *reinterpret_cast<Slot*>(slot); }
+std::chrono::nanoseconds limit_of(std::uint64_t nanoseconds) {
+  return std::chrono::nanoseconds(std::min<std::uint64_t>(nanoseconds, kForever.count()));
+}
 
 // The buffer has no destructor, since atexit handlers and keys' destructors run after those of thread_local
 // objects.
 constinit thread_local std::array<char, 1024> last_error{};
-
-std::string_view text(const char* name) { return name == nullptr ? "" : name; }
 
 Options from_c(const gracetree_options& given) {
   Options options;
   if (given.heap_bytes != 0) options.heap_bytes = given.heap_bytes;
   if (given.retired_limit != 0) options.retired_limit = given.retired_limit;
   if (given.max_processors != 0) options.max_processors = given.max_processors;
+  if (given.stall_after_ns != 0) options.stall_after = limit_of(given.stall_after_ns);
+  if (given.hold_limit_ns != 0) options.hold_limit = limit_of(given.hold_limit_ns);
+  if (given.core_dump_bytes != 0) options.core_dump_bytes = given.core_dump_bytes;
+  options.group_access = given.group_access;
   if (given.directory != nullptr) options.directory = given.directory;
   if (static_cast<unsigned>(given.sharing) > GRACETREE_SHARING_YIELD_LONG_SLICE)
     throw Error("`sharing` is not a gracetree_sharing");
@@ -150,12 +133,32 @@ bool gracetree_remove(const char* name, const char* directory) {
       [&] { return Domain::remove(text(name), directory == nullptr ? kDefaultDirectory : directory); });
 }
 
+bool gracetree_export(const char* name, const char* file, const gracetree_options* options) {
+  return or_zero([&] {
+    Domain::export_to(text(name), text(file), options == nullptr ? Options{} : from_c(*options));
+    return true;
+  });
+}
+
+bool gracetree_import(const char* file, const char* name, const gracetree_options* options) {
+  return or_zero([&] {
+    Domain::import_from(text(file), text(name), options == nullptr ? Options{} : from_c(*options));
+    return true;
+  });
+}
+
 gracetree_slot* gracetree_root(gracetree_domain* domain, const char* name) {
   return or_zero([&] { return reinterpret_cast<gracetree_slot*>(&domain->domain.root(text(name))); });
 }
 
 void* gracetree_region(gracetree_domain* domain, const char* name, size_t bytes) {
   return or_zero([&] { return domain->domain.region(text(name), bytes).data(); });
+}
+
+void* gracetree_find_region(gracetree_domain* domain, const char* name, size_t* bytes) {
+  const std::span<std::byte> found = or_zero([&] { return domain->domain.find_region(text(name)); });
+  *bytes = found.size();
+  return found.data();
 }
 
 bool gracetree_reserve(gracetree_domain* domain, size_t bytes) {
@@ -201,33 +204,6 @@ void gracetree_interrupt(gracetree_processor* processor, void (*body)(void*), vo
   body(argument);
 }
 
-gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft) {
-  *draft = nullptr;
-  Draft* place = handle(processor).find(nullptr);
-  if (place == nullptr) return GRACETREE_INVALID;
-  *place = unwrap(processor).allocate(bytes);
-  if (*place) *draft = place->data();
-  return to_c(place->status());
-}
-
-void gracetree_discard(gracetree_processor* processor, void* draft) {
-  if (Draft* found = handle(processor).find(draft)) *found = Draft{};
-}
-
-gracetree_status gracetree_replace(gracetree_processor* processor, gracetree_slot* slot, void* draft) {
-  Status status = Status::conflict;
-  while (status == Status::conflict)
-    status = handle(processor).replace(unwrap(slot), unwrap(slot).load(), draft);
-  return to_c(status);
-}
-
-gracetree_status gracetree_replace_if(gracetree_processor* processor, gracetree_slot* slot,
-                                      const void* expected, void* draft) {
-  const Ref current = unwrap(slot).load();
-  if (unwrap(processor).domain().get<std::byte>(current) != expected) return GRACETREE_CONFLICT;
-  return to_c(handle(processor).replace(unwrap(slot), current, draft));
-}
-
 size_t gracetree_collect(gracetree_processor* processor) { return unwrap(processor).collect(); }
 
 gracetree_status gracetree_call(gracetree_domain* domain, void (*function)(void*), void* argument,
@@ -263,6 +239,30 @@ gracetree_status gracetree_synchronize_expedited(gracetree_processor* processor)
 
 gracetree_status gracetree_barrier(gracetree_processor* processor) {
   return to_c(unwrap(processor).barrier());
+}
+
+gracetree_status gracetree_synchronize_for(gracetree_processor* processor, uint64_t limit_ns) {
+  return to_c(unwrap(processor).synchronize(limit_of(limit_ns)));
+}
+
+gracetree_status gracetree_synchronize_expedited_for(gracetree_processor* processor, uint64_t limit_ns) {
+  return to_c(unwrap(processor).synchronize_expedited(limit_of(limit_ns)));
+}
+
+gracetree_status gracetree_barrier_for(gracetree_processor* processor, uint64_t limit_ns) {
+  return to_c(unwrap(processor).barrier(limit_of(limit_ns)));
+}
+
+gracetree_status gracetree_try_busy(gracetree_processor* processor, uint64_t limit_ns) {
+  return to_c(unwrap(processor).try_busy(limit_of(limit_ns)));
+}
+
+gracetree_status gracetree_try_lock(gracetree_processor* processor, uint64_t limit_ns) {
+  return to_c(unwrap(processor).try_lock(limit_of(limit_ns)));
+}
+
+gracetree_status gracetree_wait(gracetree_domain* domain, uint64_t ticket, uint64_t limit_ns) {
+  return to_c(domain->domain.wait(Ticket{ticket}, limit_of(limit_ns)));
 }
 
 uint64_t gracetree_start_grace_period(gracetree_domain* domain) {

@@ -11,6 +11,8 @@ namespace gracetree::c_api {
 
 const Domain& domain_of(const gracetree_domain* domain) noexcept;
 Processor& processor_of(gracetree_processor* processor) noexcept;
+constexpr gracetree_status to_c(Status status) { return static_cast<gracetree_status>(status); }
+inline std::string_view text(const char* name) { return name == nullptr ? "" : name; }
 // Sets what gracetree_last_error() gives this thread.
 void set_last_error(const char* text) noexcept;
 

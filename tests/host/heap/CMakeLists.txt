@@ -3,5 +3,4 @@ gracetree_add_test(host_heap_test SOURCES extents_test.cpp queues_test.cpp regio
 gracetree_add_test(host_heap_crash_test SOURCES crash_test.cpp LIBRARIES gracetree_instrumented
                    PROCESSORS 2 LABELS no-tsan)
 target_include_directories(host_heap_crash_test PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-gracetree_add_test(hash_table_test SOURCES hash_table_test.cpp LIBRARIES scenario_support PROCESSORS 3 LABELS no-tsan)
 gracetree_add_test(host_heap_sizes_test SOURCES heap_test.cpp LIBRARIES gracetree PROCESSORS 2)
