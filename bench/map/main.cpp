@@ -84,6 +84,9 @@ class Lfht {
   explicit Lfht(std::size_t /*keys*/)
       : table_(cds_lfht_new_flavor(1024, 1024, 0, CDS_LFHT_AUTO_RESIZE | CDS_LFHT_ACCOUNTING,
                                    &urcu_qsbr_flavor, nullptr)) {}
+  // Its own resizing may lag behind the insertions.
+  void settle(std::size_t keys) { cds_lfht_resize(table_, std::bit_ceil(keys)); }
+
   class Thread {
    public:
     Thread(Lfht& table, unsigned /*number*/) : table_(table.table_) {
@@ -240,7 +243,7 @@ void run(std::string_view name, std::size_t keys, Clock::duration length) {
   fmt::print("{} {} keys: insert {} ns, longest {:.2f} ms;", name, keys,
              static_cast<std::size_t>((time - begin) / 1ns) / keys,
              std::chrono::duration<double, std::milli>(longest).count());
-  std::this_thread::sleep_for(3s);  // for a resize to end
+  if constexpr (std::is_same_v<Table, Lfht>) table.settle(keys);
   for (const bool is_even : {false, true}) {
     std::vector<std::vector<Key>> traces;
     for (unsigned i = 0; i <= kReaders; ++i) traces.push_back(make_trace(keys, is_even, i, i < kReaders));
