@@ -19,28 +19,46 @@ namespace fs = std::filesystem;
 constexpr cluster::HandlerKind kDeleteFile{1};
 constexpr int kVersions = 20;
 
-// The replicated data: the number of the current version.
+// The replicated data: a block in the domain's heap that names the current version.
 class CurrentVersion final : public cluster::Replica {
  public:
-  explicit CurrentVersion(const gracetree::Domain& domain)
-      : number_(*reinterpret_cast<std::atomic<int>*>(domain.region("version", sizeof(int)).data())) {}
+  explicit CurrentVersion(const gracetree::Domain& domain) : domain_(domain), slot_(domain.root("version")) {}
 
-  int get() const { return number_; }
-  void apply(const cluster::Record& record) override {
-    int number = get();
-    std::from_chars(record.update.begin(), record.update.end(), number);
-    number_ = number;
+  // The caller is in a section.
+  int get(const gracetree::Processor& reader) const {
+    const int* const number = reader.read<int>(slot_);
+    return number != nullptr ? *number : 0;
   }
-  void release(cluster::Position /*through*/) override {}  // no memory is retired, only files
-  void snapshot(std::ostream& out) override { out << get(); }
+
+  bool has_data() const override { return static_cast<bool>(slot_.load()); }
+  // The old block waits behind the record's gate, which release() opens once no host's readers can hold it.
+  void apply(const cluster::Record& record) override {
+    int number = 0;
+    if (std::from_chars(record.update.begin(), record.update.end(), number).ec == std::errc{})
+      set(number, {.gate = static_cast<std::uint64_t>(record.gate())});
+  }
+  void release(cluster::Position through) override { domain_.open_gate(static_cast<std::uint64_t>(through)); }
+  void snapshot(std::ostream& out) override {
+    gracetree::Processor self(domain_, "replica");
+    const gracetree::Guard guard(self);
+    out << get(self);
+  }
   void restore(std::istream& in) override {
     int number = 0;
     in >> number;
-    number_ = number;
+    set(number, {});  // No processor is reading, so the old block needs no gate.
   }
 
  private:
-  std::atomic<int>& number_;
+  // A busier replica would keep one processor for the agent's thread. If this throws, the agent tries again.
+  void set(int number, const gracetree::Disposal& disposal) {
+    gracetree::Processor self(domain_, "replica");
+    const gracetree::Status status = self.replace(slot_, self.make<int>(number), {.disposal = disposal});
+    if (status != gracetree::Status::ok) throw std::runtime_error(std::string(to_string(status)));
+  }
+
+  gracetree::Domain domain_;
+  gracetree::Slot& slot_;
 };
 
 // A ticket comes again if its host was lost while running it, and by then the name may be a new file's. So
@@ -79,7 +97,7 @@ int read_files(const Node& node, const fs::path& store) {
   int missing = 0;
   for (int version = 0; version < kVersions;) {
     const gracetree::Guard guard(self);
-    version = node.version.get();
+    version = node.version.get(self);
     std::this_thread::sleep_for(std::chrono::milliseconds(5));  // however slow, the file is still there
     missing += std::ifstream(store / std::to_string(version)).is_open() ? 0 : 1;
   }
@@ -91,7 +109,8 @@ void write_files(cluster::Client& client, const fs::path& store) {
     const std::string name = std::to_string(version);
     const std::string old_name = std::to_string(version - 1);
     std::ofstream(store / name) << "contents\n";
-    const auto receipt = client.submit({.update = name, .handler = kDeleteFile, .payload = old_name});
+    const auto receipt =
+        client.submit({.update = name, .retired_bytes = 64, .handler = kDeleteFile, .payload = old_name});
     if (!receipt) throw std::runtime_error(std::string(describe(receipt.outcome)));
   }
 }
@@ -123,6 +142,9 @@ int run(const fs::path& directory) {
 
   while (std::distance(fs::directory_iterator(store / "deleted"), {}) < kVersions) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  for (const Node& node : nodes) {
+    if (node.domain.barrier() != gracetree::Status::ok) return 1;  // Each old block has been freed.
   }
   std::cout << kVersions << " old versions deleted; a reader's file was missing " << missing << " times\n";
   return missing == 0 ? 0 : 1;

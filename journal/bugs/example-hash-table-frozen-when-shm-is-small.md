@@ -11,3 +11,5 @@
 **Test.** `tests/cases/host/example-hash-table-frozen-when-shm-is-small`.
 
 **Cost.** Each growth takes its whole estimate of memory, at least 16 MiB.
+
+**Later.** [The map](../concurrent-map.md) replaced this example, and `tests/cases/host/map-is-filled-in-a-small-file-system` replaced its case.

@@ -14,3 +14,5 @@ Reserved spans past the heap's frontier are never given back, so the failure can
 **Test.** `tests/cases/host/example-hash-table-reserves-the-last-of-shm` steps the room by 32 KiB. Without the fix 6 of its 225 tables refuse an erasure.
 
 **Cost.** The table stops growing a little sooner. Any other caller of `reserve` must still leave that room itself.
+
+**Later.** [The map](../concurrent-map.md) replaced this example, and `tests/cases/host/map-is-filled-in-a-small-file-system` replaced its case.

@@ -17,3 +17,5 @@ the older test. Sizes are now powers of two.
 
 **Cost.** A bucket takes at least 256 bytes. If others take the room in mid-growth, or the file system fills, writes still fail
 until there is room.
+
+**Later.** [The map](../concurrent-map.md) replaced this example, and `tests/cases/host/map-is-filled-in-a-small-file-system` replaced its case.

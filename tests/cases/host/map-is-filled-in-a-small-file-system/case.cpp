@@ -1,0 +1,25 @@
+#include "case.hpp"
+
+#include <gracetree/map.hpp>
+using namespace gracetree;
+
+int main() {
+  const Domain domain = Domain::open("t", {.max_processors = 8, .directory = "small"});
+  Processor self(domain, "writer");
+  const Map<std::uint64_t, std::uint64_t> map(domain, "map");
+  const auto key_of = [](std::uint64_t number) {
+    return __builtin_bswap64(number);
+  };  // only the top bytes differ
+  std::uint64_t keys = 0;
+  Status status;
+  while ((status = map.put(self, key_of(keys), keys)) == Status::ok) ++keys;
+  if (status != Status::memory_full || keys < 1000) set_up_failed("the file system did not fill");
+  std::uint64_t wrong = 0;
+  for (std::uint64_t i = 0; i < keys; ++i) {
+    wrong += map.get(self, key_of(i)) != i;
+    if (i % 100 == 0) wrong += map.put(self, key_of(i), 0) != Status::ok;
+    wrong += map.erase(self, key_of(i)) != Status::ok;
+  }
+  std::printf("full after %lu keys; then %lu calls went wrong\n", keys, wrong);
+  finish(wrong != 0 || map.size(self) != 0);
+}

@@ -1,0 +1,3 @@
+add_test(NAME Manual.SnippetsCompile
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/snippets.py ${CMAKE_CXX_COMPILER} ${CMAKE_C_COMPILER})
+set_tests_properties(Manual.SnippetsCompile PROPERTIES LABELS release-only TIMEOUT 300)
