@@ -17,6 +17,9 @@
 #include <stdint.h>
 
 #include "watch.h"
+#ifdef GRACETREE_CHECKED
+#include "address_checks.h"
+#endif
 
 #ifdef __cplusplus
 extern "C" {

@@ -349,3 +349,7 @@ class Interrupt {
 };
 
 }  // namespace gracetree
+
+#ifdef GRACETREE_CHECKED
+#include "gracetree/address_checks.h"
+#endif

@@ -75,7 +75,11 @@ bool Domain::set_owner(const std::optional<Owner>& expected, Owner desired) cons
 
 std::size_t Domain::block_bytes(Ref block) const noexcept {
   const auto id = attachment_->tracker.heap.locate(block);
-  return id ? attachment_->tracker.heap.bytes(*id) : 0;
+  if (!id) return 0;
+  host::Heap& heap = attachment_->tracker.heap;
+  if (heap.checks().on() && heap.state(*id).use() != host::Use::free) [[unlikely]]
+    heap.checks().allow(heap.contents(*id));  // The caller may now use them all.
+  return heap.bytes(*id);
 }
 
 std::size_t Domain::rounded_bytes(std::size_t bytes) noexcept {
@@ -98,6 +102,7 @@ std::span<std::byte> Domain::region(std::string_view name, std::size_t bytes) co
   host::Tracker& tracker = attachment_->usable().tracker;
   const std::span<std::byte> found = tracker.directory.region(name, bytes, tracker.roster);
   tracker.segment.show_in_core_dump();
+  tracker.heap.checks().allow(found);
   return found;
 }
 

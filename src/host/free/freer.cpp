@@ -79,6 +79,7 @@ Free Freer::prepare(const Entry& entry) noexcept {
   const Ref ref = tracker_.heap.ref(block);
   const std::size_t bytes =
       entry.target.bytes() >= FreeTarget::kMovedBlock ? tracker_.heap.bytes(block) : entry.target.bytes();
+  tracker_.heap.checks().allow({tracker_.heap.data(ref), bytes});
   if (entry.target.bytes() == FreeTarget::kMovedBlock) std::memset(tracker_.heap.data(ref), 0, bytes);
   return {.id = entry.id,
           .kind = entry.free_kind(),

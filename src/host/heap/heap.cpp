@@ -57,6 +57,13 @@ bool Heap::keep_format(std::uint32_t span, Format format) noexcept {
   return false;
 }
 
+// If the swap succeeds, the block has had this size throughout.
+bool Heap::free_checked(BlockVersion claim) noexcept {
+  return checks_.forbid_if(contents(claim.block), [&] {
+    return swap_if(states_[claim.block], claim.state.bits(), claim.state.then(Use::free).bits());
+  });
+}
+
 bool Heap::release(BlockVersion claim) noexcept {
   if (!advance(claim, Use::free)) return false;
   step("release.freed");

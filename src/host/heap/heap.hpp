@@ -30,6 +30,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "host/heap/address_checks.hpp"
 #include "host/heap/span_word.hpp"
 #include "host/os/steps.hpp"
 #include "host/segment/segment.hpp"
@@ -104,11 +105,15 @@ class Heap {
   BlockState state(BlockId block) const noexcept { return BlockState{states_[block].load()}; }
   // Moves the block on from the claim's state. False if it has moved on already.
   bool advance(BlockVersion claim, Use use, ActorId holder = {}) noexcept {
+    if (use == Use::free && checks_.on()) [[unlikely]]
+      return free_checked(claim);
     return swap_if(states_[claim.block], claim.state.bits(), claim.state.then(use, holder).bits());
   }
   // The same without a swap, if nobody else can move the block anywhere else meanwhile.
   // Release: pairs with the swap in try_allocate().
   void move(BlockVersion held, Use use) noexcept {
+    if (use == Use::free && checks_.on()) [[unlikely]]
+      return static_cast<void>(free_checked(held));
     states_[held.block].store(held.state.then(use).bits(), kRelease);
   }
   const Word* word_of(BlockId block) const noexcept { return &states_[block]; }
@@ -148,6 +153,8 @@ class Heap {
                             std::uint64_t{block.index()} * kClasses[size_class].bytes);
   }
   std::byte* data(Ref block) const noexcept { return base_ + block.offset(); }
+  std::span<std::byte> contents(BlockId block) const noexcept { return {data(ref(block)), bytes(block)}; }
+  AddressChecks& checks() noexcept { return checks_; }
 
   // Whether nothing in the span is in use. `last_in_use` is where to look first, and gets a block that is in
   // use.
@@ -234,6 +241,8 @@ class Heap {
   SpanRun withheld(Frontier frontier) const noexcept;
   bool is_withheld(std::uint32_t span) const noexcept;
 
+  bool free_checked(BlockVersion claim) noexcept;
+
   // extents.cpp
   std::optional<Use> cession_of(std::uint32_t span) const noexcept;
   bool backed_later(std::uint32_t head) const noexcept;
@@ -251,6 +260,7 @@ class Heap {
   std::uint64_t extent_charge_;
   std::uint32_t overdraft_spans_;
   std::atomic<std::uint64_t> allowed_overdraft_ = 0;
+  AddressChecks checks_{segment_.heap, segment_.anonymous()};
 };
 
 inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor,

@@ -54,6 +54,7 @@ void Writer::allocate(std::span<const std::uint32_t> bytes, Structure structure,
         Status::ok)
       break;
     hand_out(drafts[i], index, tracker_.heap.ref(block, size_class));
+    tracker_.heap.checks().allow({drafts[i].data(), kClasses[size_class].bytes});
   }
   if (structure != Structure::none && !tracker_.structures.alive(structure)) [[unlikely]] {
     for (Draft& draft : drafts.first(bytes.size())) draft = {};
@@ -68,9 +69,14 @@ void Writer::allocate(std::span<const std::uint32_t> bytes, Structure structure,
 }
 
 Draft Writer::allocate(std::size_t bytes, Structure structure) noexcept {
+  AddressChecks& checks = tracker_.heap.checks();
   return make_draft(
       bytes != 0 && bytes <= kMaxBlockBytes, structure, [&](Racy<BlockVersion>& record, BlockId& block) {
-        return cache_.allocate({class_of(bytes), Structures::pool_of(structure)}, record, block);
+        const Status status = cache_.allocate(
+            {class_of(checks.with_margin(bytes)), Structures::pool_of(structure)}, record, block);
+        if (checks.on() && status == Status::ok) [[unlikely]]
+          checks.allow(tracker_.heap.contents(block), bytes);
+        return status;
       });
 }
 
@@ -79,6 +85,7 @@ Draft Writer::allocate_extent(std::size_t bytes, Structure structure, Backing ba
     const Status status =
         tracker_.heap.allocate_extent(bytes, Structures::pool_of(structure), backing, id_, record);
     block = record.load().block;
+    if (status == Status::ok) tracker_.heap.checks().allow(tracker_.heap.contents(block));
     return status;
   });
 }
