@@ -192,7 +192,7 @@ class Segment {
   }
   bool upgrade(const std::filesystem::path& path, std::optional<Origin> vouched);
   void convert_records(const std::filesystem::path& path, std::optional<Origin> vouched);
-  bool switch_version();
+  void switch_version(const std::filesystem::path& path);
   void notice_version_3_restore(const std::filesystem::path& path) const;
   bool judge_old_segment(const std::filesystem::path& path, std::optional<Origin> vouched) const;
 

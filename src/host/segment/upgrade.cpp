@@ -151,12 +151,12 @@ std::size_t version_3_tracking_bytes(const Shape& shape) {
 bool Segment::upgrade(const std::filesystem::path& path, std::optional<Origin> vouched) {
   const short rival = file_.lock_alone(path);
   if (rival == F_WRLCK) return false;
+  if (is_upgraded() && shape().version == kSegmentVersion) return true;
+  if (rival == F_RDLCK) refuse_beside_old_program(path);
   if (is_upgraded()) {
-    // Beside an old program, the segment serves as it is.
-    if (rival == F_UNLCK && shape().version != kSegmentVersion) std::ignore = switch_version();
+    switch_version(path);
     return true;
   }
-  if (rival == F_RDLCK) refuse_beside_old_program(path);
   if (shape().version < kLastLayoutVersion) {
     const auto length = file_.examine(path).st_size;
     try {
@@ -207,16 +207,15 @@ void Segment::convert_records(const std::filesystem::path& path, std::optional<O
     if (presences[place].life.load() != 0) set_bit(tracking.used_places[place / 64], place);
   }
   if (needs_identity) take_identity();
-  const bool switched = switch_version();
-  if (!switched && errno == EAGAIN) refuse_beside_old_program(path);
-  require(switched);
+  switch_version(path);
 }
 
-// Returns as run_as_only_opener() does.
-bool Segment::switch_version() {
+void Segment::switch_version(const std::filesystem::path& path) {
   holdings.header->home.settle(directory_);
-  return run_as_only_opener(file_.get(),
-                            [&] { std::atomic_ref(front_->shape.version).store(kSegmentVersion); });
+  if (run_as_only_opener(file_.get(), [&] { std::atomic_ref(front_->shape.version).store(kSegmentVersion); }))
+    return;
+  if (errno == EAGAIN) refuse_beside_old_program(path);
+  throw_errno("cannot upgrade " + path.string(), errno);
 }
 
 }  // namespace gracetree::host
