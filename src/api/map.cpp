@@ -41,6 +41,28 @@ std::size_t block_bytes(std::size_t bytes) {
   return (bytes + step - 1) / step * step;
 }
 
+// Finding that the heap lacks a size takes milliseconds, so for a while the thread tries that size last.
+Draft allocate_at_least(Processor& self, std::size_t bytes) {
+  static constinit thread_local std::uint64_t lacking = 0;  // a bit for each size
+  static constinit thread_local host::Instant lacking_until;
+  if (lacking != 0 && host::now() > lacking_until) lacking = 0;
+  const std::uint64_t tried_last = lacking;
+  const std::size_t largest = std::min(16 * block_bytes(bytes), kMaxBlockBytes);
+  if (bytes > largest) return self.allocate(bytes);  // which refuses it
+  Draft draft;
+  for (const std::uint64_t sizes : {~tried_last, tried_last}) {
+    for (std::size_t size = block_bytes(bytes); size <= largest; size = block_bytes(size + 1)) {
+      const std::uint64_t own = host::bit(host::class_of(size) / 2);
+      if ((sizes & own) == 0) continue;
+      draft = self.allocate(size);
+      if (draft || draft.status() == Status::invalid) return draft;
+      lacking |= own;
+      lacking_until = host::now() + std::chrono::milliseconds(200);
+    }
+  }
+  return draft;
+}
+
 }  // namespace
 
 // One try at changing one part, inside a section.
@@ -150,13 +172,8 @@ class RawMap::Change {
   // takes, and other changes make do with a larger one.
   Draft allocate(std::size_t bytes) {
     if (status_ != Status::ok) return {};
-    std::size_t size = block_bytes(bytes);
-    Draft draft = self_.allocate(size);
-    Status status = draft && grows_ ? self_.allocate(size).status() : draft.status();
-    while (!grows_ && !draft && (size = block_bytes(size + 1)) <= 16 * block_bytes(bytes) &&
-           size <= kMaxBlockBytes)
-      draft = self_.allocate(size);
-    if (grows_ || !draft) status_ = status;
+    Draft draft = grows_ ? self_.allocate(block_bytes(bytes)) : allocate_at_least(self_, bytes);
+    status_ = draft && grows_ ? self_.allocate(block_bytes(bytes)).status() : draft.status();
     return draft;
   }
 
