@@ -7,6 +7,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 ## The host library
 
 - [What the slowest frees wait for, and the hypervisor's ticks](beats.md)
+- [The concurrent map](concurrent-map.md)
 - [Closures during an exit](closures-at-exit.md)
 - [The last to report climbs](climb.md)
 - [How `<gracetree/rcu.hpp>` and the C interface sit on the tracker](compat-layers.md)

@@ -43,7 +43,7 @@ static void use_a_table() {
   for (std::uint32_t i = 0; i < 20'000; ++i) {
     const RuleKey key{i % 5000 + 1, parse_match("dport " + std::to_string(i % 5000))};
     writer.apply(
-        {i < 5000 ? Operation::kInsert : (i < 15'000 ? Operation::kReplace : Operation::kDelete), key, i});
+        {i < 5000 ? Operation::kInsert : (i < 15'000 ? Operation::kReplace : Operation::kErase), key, i});
   }
 }
 
