@@ -41,27 +41,27 @@ std::size_t block_bytes(std::size_t bytes) {
   return (bytes + step - 1) / step * step;
 }
 
-// Finding that the heap lacks a size takes milliseconds, so for a while the thread tries that size last.
-Draft allocate_at_least(Processor& self, std::size_t bytes) {
-  static constinit thread_local std::uint64_t lacking = 0;  // a bit for each size
-  static constinit thread_local host::Instant lacking_until;
-  if (lacking != 0 && host::now() > lacking_until) lacking = 0;
-  const std::uint64_t tried_last = lacking;
-  const std::size_t largest = std::min(16 * block_bytes(bytes), kMaxBlockBytes);
-  if (bytes > largest) return self.allocate(bytes);  // which refuses it
-  Draft draft;
-  for (const std::uint64_t sizes : {~tried_last, tried_last}) {
-    for (std::size_t size = block_bytes(bytes); size <= largest; size = block_bytes(size + 1)) {
-      const std::uint64_t own = host::bit(host::class_of(size) / 2);
-      if ((sizes & own) == 0) continue;
-      draft = self.allocate(size);
-      if (draft || draft.status() == Status::invalid) return draft;
-      lacking |= own;
-      lacking_until = host::now() + std::chrono::milliseconds(200);
-    }
+// Advice: the sizes of block that the thread has lately found a heap to lack. Finding that takes
+// milliseconds.
+class Shortage {
+ public:
+  void note(std::size_t bytes) {
+    sizes_ |= bit_of(bytes);
+    until_ = host::now() + std::chrono::milliseconds(200);
   }
-  return draft;
-}
+  bool lasts() {
+    if (sizes_ != 0 && host::now() > until_) sizes_ = 0;
+    return sizes_ != 0;
+  }
+  bool has(std::size_t bytes) { return lasts() && (sizes_ & bit_of(bytes)) != 0; }
+
+ private:
+  static std::uint64_t bit_of(std::size_t bytes) { return host::bit(host::class_of(bytes) / 2 % 64); }
+
+  std::uint64_t sizes_ = 0;
+  host::Instant until_;
+};
+constinit thread_local Shortage shortage;
 
 }  // namespace
 
@@ -101,9 +101,10 @@ class RawMap::Change {
     if (wanted == MapEdit::keep || (wanted == MapEdit::erase && found == nullptr)) return Status::conflict;
     if (wanted != MapEdit::set && wanted != MapEdit::erase) return Status::invalid;
 
-    grows_ = found == nullptr;
-    changes_size_ = grows_ || wanted == MapEdit::erase;
-    Leaf fresh = begin_leaf(wanted == MapEdit::erase ? leaf.count - 1U : leaf.count + (grows_ ? 1U : 0U));
+    const bool grows = found == nullptr;
+    changes_size_ = grows || wanted == MapEdit::erase;
+    Leaf fresh =
+        begin_leaf(wanted == MapEdit::erase ? leaf.count - 1U : leaf.count + (grows ? 1U : 0U), leaf);
     if (status_ != Status::ok) return status_;
     if (wanted == MapEdit::erase) {
       for_each_entry(leaf, [&](const std::byte* other) {
@@ -113,7 +114,7 @@ class RawMap::Change {
       std::copy_n(map_.base_ + leaf.offset, leaf.count * layout_.entry_bytes, entries_of(fresh));
       fresh.taken = leaf.taken;
       fresh.count = leaf.count;
-      if (grows_) {
+      if (grows) {
         add(fresh, entry);
       } else {
         std::memcpy(entries_of(fresh) + (found - (map_.base_ + leaf.offset)), entry, layout_.value_bytes);
@@ -138,14 +139,13 @@ class RawMap::Change {
   static std::size_t sibling_of(std::size_t index) { return index - std::bit_floor(index); }
 
   void split() {
-    grows_ = true;
     const std::size_t last = leaves_.size();
     const Leaf& whole = leaves_[sibling_of(last)];
     const auto moves = [&](const std::byte* entry) { return index_of(hash_of(entry), last + 1) == last; };
     std::size_t moving = 0;
     for_each_entry(whole, [&](const std::byte* entry) { moving += moves(entry) ? 1 : 0; });
-    Leaf kept = begin_leaf(whole.count - moving);
-    Leaf moved = begin_leaf(moving);
+    Leaf kept = begin_leaf(whole.count - moving, whole);
+    Leaf moved = begin_leaf(moving, kEmptyLeaf);
     if (status_ != Status::ok) return;
     for_each_entry(whole, [&](const std::byte* entry) { add(moves(entry) ? moved : kept, entry); });
     retire(whole);
@@ -154,7 +154,8 @@ class RawMap::Change {
 
   void merge() {
     const std::size_t last = leaves_.size() - 1;
-    Leaf whole = begin_leaf(std::size_t{leaves_[last].count} + leaves_[sibling_of(last)].count);
+    Leaf whole = begin_leaf(std::size_t{leaves_[last].count} + leaves_[sibling_of(last)].count,
+                            leaves_[sibling_of(last)]);
     if (status_ != Status::ok) return;
     for (const std::size_t half : {last, sibling_of(last)}) {
       for_each_entry(leaves_[half], [&](const std::byte* entry) { add(whole, entry); });
@@ -168,20 +169,32 @@ class RawMap::Change {
   }
   std::byte* entries_of(const Leaf& leaf) const { return map_.domain_.base() + leaf.offset; }
 
-  // A full heap must not stop the erasures that would empty it. So growth leaves a block of each size that it
-  // takes, and other changes make do with a larger one.
-  Draft allocate(std::size_t bytes) {
+  // A full heap must not stop the erasures that would empty it. A block of the size of the one that it
+  // replaces takes no room for long. One of another size must leave two more free, which is what such a
+  // change needs.
+  Draft allocate(std::size_t bytes, Ref replaced) {
     if (status_ != Status::ok) return {};
-    Draft draft = grows_ ? self_.allocate(block_bytes(bytes)) : allocate_at_least(self_, bytes);
-    status_ = draft && grows_ ? self_.allocate(block_bytes(bytes)).status() : draft.status();
+    const std::size_t best = block_bytes(bytes);
+    const std::size_t old = map_.domain_.block_bytes(replaced);
+    if (best > old || (best < old && !shortage.has(best))) {
+      std::array<Draft, 3> three;
+      for (std::size_t i = 0; i < three.size() && status_ == Status::ok; ++i) three[i] = take(best);
+      if (status_ == Status::ok || best > old) return std::move(three[0]);
+    }
+    return take(old);
+  }
+  Draft take(std::size_t bytes) {
+    Draft draft = self_.allocate(bytes);
+    status_ = draft.status();
+    if (!draft) shortage.note(bytes);
     return draft;
   }
 
   // An empty leaf with room for so many entries.
-  Leaf begin_leaf(std::size_t entries) {
+  Leaf begin_leaf(std::size_t entries, const Leaf& replaced) {
     if (entries > kMostInLeaf) status_ = Status::invalid;
     if (entries == 0) return kEmptyLeaf;
-    const Draft& draft = drafts_[drafted_++] = allocate(entries * layout_.entry_bytes);
+    const Draft& draft = drafts_[drafted_++] = allocate(entries * layout_.entry_bytes, ref_of(replaced));
     return {.taken = 0, .offset = draft.ref().offset() & Ref::kOffsetMask, .count = 0};
   }
 
@@ -196,15 +209,16 @@ class RawMap::Change {
     ++leaf.count;
   }
 
+  static Ref ref_of(const Leaf& leaf) { return leaf.count != 0 ? Ref::from_offset(leaf.offset) : Ref{}; }
   void retire(const Leaf& leaf) {
-    if (leaf.count != 0) retiring_[retired_++] = Ref::from_offset(leaf.offset);
+    if (leaf.count != 0) retiring_[retired_++] = ref_of(leaf);
   }
 
   Status publish(std::size_t size, std::initializer_list<std::pair<std::size_t, Leaf>> changed) {
     const gracetree::Change rest{.also_publish = std::span(drafts_).first(drafted_),
                                  .also_retire = std::span(retiring_).first(retired_)};
     if (size == 1 && drafted_ == 0) return self_.erase(slot_, old_, rest);
-    Draft directory = allocate(size * sizeof(Leaf));
+    Draft directory = allocate(size * sizeof(Leaf), old_);
     if (status_ != Status::ok) return status_;
     std::copy_n(leaves_.begin(), std::min(size, leaves_.size()), directory.as<Leaf>());
     for (const auto& [index, leaf] : changed) directory.as<Leaf>()[index] = leaf;
@@ -220,7 +234,6 @@ class RawMap::Change {
   const std::span<const Leaf> leaves_;
 
   Status status_ = Status::ok;  // of the first allocation that failed
-  bool grows_ = false;
   bool changes_size_ = false;
   std::array<Draft, 2> drafts_;
   std::size_t drafted_ = 0;
@@ -264,10 +277,13 @@ Status RawMap::update(Processor& self, const void* key, Editor editor, void* con
   const auto lacks_room = [](Status status) {
     return status == Status::over_limit || status == Status::heap_full || status == Status::memory_full;
   };
+  const host::Duration limit = host::Attachment::of(domain_).tracker.options.hold_limit;
+  // Getting the last change's blocks back is far quicker than finding that the heap has no others.
+  if (shortage.lasts() && !self.in_section() && self.synchronize(limit) == Status::ok) [[unlikely]]
+    self.collect();
   Status status = attempt();
   if (!lacks_room(status) || self.in_section()) [[likely]]
     return status;
-  const host::Duration limit = host::Attachment::of(domain_).tracker.options.hold_limit;
   const host::Instant begin = host::now();
   do {
     if (self.barrier(limit - (host::now() - begin)) == Status::in_section) break;

@@ -41,7 +41,9 @@ static void use_a_table() {
   Table table = Table::create_own(domain);
   Writer writer(table, self);
   for (std::uint32_t i = 0; i < 20'000; ++i) {
-    const RuleKey key{i % 5000 + 1, parse_match("dport " + std::to_string(i % 5000))};
+    const RuleKey key{
+        i % 5000 + 1,
+        parse_match("@10.0.0.0/8 0.0.0.0/0 0 : 65535 0 : " + std::to_string(i % 5000) + " 0x06/0xFF")};
     writer.apply(
         {i < 5000 ? Operation::kInsert : (i < 15'000 ? Operation::kReplace : Operation::kErase), key, i});
   }
