@@ -201,7 +201,7 @@ GRACETREE_INLINE gracetree_ref gracetree_ref_of(const gracetree_processor* proce
   return block != NULL ? (uint64_t)tag << 48 | (uint64_t)((const char*)block - processor->base) | 1 : 0;
 }
 
-GRACETREE_INLINE uint16_t gracetree_tag(gracetree_ref ref) { return ref >> 48 & 0xFFFF; }
+GRACETREE_INLINE uint16_t gracetree_tag(gracetree_ref ref) { return (uint16_t)(ref >> 48); }
 
 /* NOLINTEND(misc-definitions-in-headers) */
 
