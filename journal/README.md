@@ -125,6 +125,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [When the store goes back to an older copy](lost-log.md)
 - [One store of files for loads, checkpoints and rollback images](store-of-files.md)
 - [The lone log](lone-log.md)
+- [History and backups are a checkpoint and the log after it](history-and-backups.md)
 - [One log for each authority](founding-a-log.md)
 
 ## Measuring

@@ -221,6 +221,10 @@ struct NodeStatus {
   /// roll back the last load. It may be false for a moment after a start or a load.
   bool holds_data = false;
   std::string disk_lacks;  ///< Otherwise what is missing, for people.
+  /// Coordinators: how far back the history on this disk goes, in milliseconds since 1970, or zero.
+  std::uint64_t history_since_ms = 0;
+  std::uint64_t history_bytes = 0;
+  std::string history_problem;  ///< Why it is shorter than Config::history_bytes allows, for people.
 
   /// Whether a coordinator leads, and whether a host's processors may read.
   [[nodiscard]] bool is_root() const { return state == "root"; }

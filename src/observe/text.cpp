@@ -203,6 +203,15 @@ void add_advice(Page& page, const Sample& sample) {
   if (!advice.empty()) page.list("to do", advice);
 }
 
+std::string history_text(const cluster::NodeStatus& coordinator) {
+  const auto seconds = static_cast<std::int64_t>(coordinator.history_since_ms / 1000);
+  const std::string extent = seconds == 0 ? "none yet"
+                                          : fmt::format("the last {} s, in {}", since(seconds).count(),
+                                                        size_text(coordinator.history_bytes));
+  return coordinator.history_problem.empty() ? extent
+                                             : printable(extent + "; " + coordinator.history_problem);
+}
+
 void add_stages(Page& page, const cluster::Status& status) {
   std::vector<std::string> stages;
   for (const auto& [stage, time] : stage_times(status))
@@ -272,6 +281,7 @@ void add_cluster(Page& page, const Sample& sample, const cluster::Status* before
                                       written == 0 ? "no checkpoint"
                                                    : fmt::format("the newest checkpoint is {} s old",
                                                                  since(written).count())));
+  page.field("history", history_text(*status.root));
   std::vector<std::string> newest_first;
   for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
     // The detail of a host's own report is its whole log line.

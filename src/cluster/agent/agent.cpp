@@ -18,6 +18,7 @@
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 #include "cluster/config/settings.hpp"
+#include "cluster/history/server.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -128,6 +129,8 @@ class Agent::Impl {
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
     if (coordinator_) proposer_.emplace(context_, replica_, host_.applier(), coordinator_->machine());
     if (coordinator_) serve_roster(context_, coordinator_->machine());
+    if (coordinator_) history_.emplace(context_, host_.files(), coordinator_->log_store());
+    if (history_) history_server_.emplace(context_, host_.files().store, *history_);
     tick();
   }
 
@@ -223,6 +226,7 @@ class Agent::Impl {
     NodeStatus status{.name = context_.member().name, .traffic = transport_.traffic()};
     host_.describe(status);
     if (coordinator_) coordinator_->describe(status, host_.awaits_checkpoint());
+    if (history_) history_->describe(status);
     if (transport_.name_taken()) {
       status.detail =
           fmt::format("another machine is running as {}, and answers; stop one of the two", status.name);
@@ -319,6 +323,8 @@ class Agent::Impl {
   protocol::Time stirred_at_ = now();
   std::optional<Proposer> proposer_;
   std::optional<Upgrader> upgrader_;
+  std::optional<history::Keeper> history_;
+  std::optional<history::Server> history_server_;
 
   mutable std::mutex status_mutex_;
   NodeStatus status_;  // As of the last tick.

@@ -20,6 +20,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   ~CoordinatorRole() override;
 
   [[nodiscard]] protocol::Coordinator& machine() { return *coordinator_; }
+  [[nodiscard]] Store& log_store() { return *store_; }
   /// To be called a few times a second.
   void tick();
   /// As of the last tick. `awaits_checkpoint` is the checkpointer's.

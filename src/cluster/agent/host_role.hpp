@@ -48,6 +48,7 @@ class HostRole : private Networked<protocol::HostDriver> {
   void describe(NodeStatus& status) const;
   [[nodiscard]] Applier& applier() { return applier_; }
   [[nodiscard]] const MemberFiles& files() const { return replica_.files(); }
+  [[nodiscard]] MemberFiles& files() { return replica_.files(); }
   /// For a coordinator: whether its disk has yet to get files that the log needs.
   [[nodiscard]] bool awaits_checkpoint() const;
 

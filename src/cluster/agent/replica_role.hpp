@@ -17,6 +17,7 @@ class ReplicaRole {
   [[nodiscard]] const Applier& applier() const { return applier_; }
 
   [[nodiscard]] const MemberFiles& files() const { return files_; }
+  [[nodiscard]] MemberFiles& files() { return files_; }
   [[nodiscard]] CheckpointShelf& shelf() { return files_.shelf; }
 
   [[nodiscard]] protocol::History history_of(const protocol::LogPoint& point) const {

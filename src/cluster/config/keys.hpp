@@ -66,6 +66,7 @@ void for_each_setting(auto& config, const auto& visit) {
   visit(Key{.name = "tls_directory", .omit_if_empty = true}, config.tls_directory);
   visit(Key{"etcd_program"}, config.etcd_program);
   visit(kHeapKey, config.heap_bytes);
+  visit(Key{.name = "history_bytes", .least = kMiB, .omit_if_empty = true}, config.history_bytes);
   visit(kMaxProcessorsKey, config.max_processors);
   visit(Key{.name = "housekeeping_cores", .omit_if_empty = true}, config.housekeeping_cores);
   visit(Key{"fence_program"}, config.fence_program);

@@ -22,6 +22,7 @@ enum class Channel : std::uint8_t {
   kIntroduction,  ///< The answer: the greeting that this member would send.
   kShutOut,       ///< Why the peer is no longer accepted, for its operator.
   kStarved,       ///< How many milliseconds late the sender's messages may be. See Slowness.
+  kHistoryGreeting,
 };
 
 /// What a stream is for. Each is the type of the stream's first frame.
@@ -29,6 +30,7 @@ enum class StreamKind : std::uint8_t {
   kOperator = static_cast<std::uint8_t>(Channel::kGreeting),
   kFile = static_cast<std::uint8_t>(Channel::kFileGreeting),
   kArchive = static_cast<std::uint8_t>(Channel::kArchiveGreeting),
+  kHistory = static_cast<std::uint8_t>(Channel::kHistoryGreeting),
 };
 
 /// A command that runs where ca.key is greets with these. No member can have a name with a space.

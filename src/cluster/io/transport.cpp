@@ -398,7 +398,9 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
     throw Malformed("another machine answers it as " + self_.name);
   }
   const auto kind = static_cast<StreamKind>(frame.type);
-  const bool is_stream = (kind == StreamKind::kFile || kind == StreamKind::kArchive) && !peer.member;
+  const bool is_stream =
+      (kind == StreamKind::kFile || kind == StreamKind::kArchive || kind == StreamKind::kHistory) &&
+      !peer.member;
   if (static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream)
     throw Malformed("it is no gracetree member");
   const auto [cluster, from, to] = Greeting::decode(frame.body);

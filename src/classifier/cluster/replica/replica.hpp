@@ -178,7 +178,7 @@ class TableReplica {
                            const Stage& next) const;
   std::optional<Conditions> conditions_of(std::string_view header) const;
   void restore_extras(const TableExtras& extras);
-  void switch_to(Stage& stage, const Conditions& conditions, cluster::Position position);
+  void switch_to(Stage& stage, const Conditions& conditions, const cluster::Record& record);
   void publish(StagedRules& rules, const Terms& terms);
   void sweep_counters();
   void allow_counters();

@@ -205,7 +205,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     shared_.superseded =
         static_cast<std::uint32_t>(std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
     hold_room(record, conditions.value_or(Conditions{}));
-    switch_to(*stage, conditions.value_or(Conditions{}), record.position);
+    switch_to(*stage, conditions.value_or(Conditions{}), record);
   }
   set_stage(nullptr);
   last_edits_.forget();
@@ -216,7 +216,8 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
   return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
 }
 
-void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Position position) {
+void TableReplica::switch_to(Stage& stage, const Conditions& conditions, const cluster::Record& record) {
+  const Position position = record.position;
   if (stage.notes != NoteCounts{}) sizes_.begin_counting();
   shared_.switching_position = position;
   shared_.switching_load = stage.load;
@@ -225,10 +226,16 @@ void TableReplica::switch_to(Stage& stage, const Conditions& conditions, Positio
   sizes.notes = stage.notes;
   sizes.set_undeclared_allowance(
       undeclared_allowance_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
-  const std::uint64_t revision = store_->totals().revision + 1;
+  // Only a restore loads an image that has a revision, and only into a table that has had no change.
+  const bool restores =
+      record.feature_level >= cluster::FeatureLevel::k0_8 && conditions.revision == 0 && !stage.is_rollback;
+  const std::uint64_t revision =
+      std::max(store_->totals().revision + 1, restores ? stage.totals.value_or(Totals{}).revision : 0);
   for (const RuleKey& key : stage.counted) add_counter(key, revision);
   sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, revision);
-  publish(*stage.rules, terms_at(position, position));
+  Terms terms = terms_at(position, position);
+  terms.revision = revision;
+  publish(*stage.rules, terms);
   sizes_.commit();
   tell_observer(position, store_->totals().revision);
 }

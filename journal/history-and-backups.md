@@ -1,0 +1,51 @@
+# History and backups are a checkpoint and the log after it
+
+## The problem
+
+At 50,000 changes a second a host forgot who had changed a rule after 11.5 s, and no old value was kept anywhere. The only backup was `rules list`,
+which copies one table without its revision or the settings. Two tables that were listed one after the other were not of one moment.
+
+## The design
+
+The coordinators already write checkpoints, and are given every batch. Keeping those for longer gives the state at any moment by a replay, so old values
+need no second store. One folder format, a *recording*, serves as a coordinator's history and as a backup.
+
+| Part | Where it runs | What it does |
+|---|---|---|
+| `Keeper` | A background thread of each coordinator | Appends the batches that the replica is given, and makes hard links to loaded files and to some checkpoints |
+| `Server` | A background thread for each reader | Sends a checkpoint, a file, or the log from a point on |
+| `BackupWriter` | The command | Copies a checkpoint from a standby, and then follows any coordinator's history |
+| The replay | The command | Feeds a private compact replica through the `Replica` interface, as an agent would |
+
+The event loop only puts a pointer into a queue. Checkpoints stay opaque to everything but the replica, so a new field in a table's image needs no change here.
+Files are named by their SHA-256, and each batch bears the hash of all before it. So one checksum on the index vouches for the whole folder.
+
+## The options
+
+**Where a backup gets its state.**
+
+| Option | Result |
+|---|---|
+| List each table on a host | The tables are not of one moment, and a list starts again when it falls 65,000 edits behind |
+| Have the local agent fetch a checkpoint, and copy its file | The host's disk needs room for it, and its agent does the work beside the readers |
+| **The command dials a coordinator with the member's certificate** | Chosen. No host's agent takes part, and a full destination harms only the command |
+
+**Where a follower gets the log.** The store trims the log as soon as two coordinators have a checkpoint, which for a small table is every few seconds. A follower
+that reads the store would keep finding gaps, and would share the lone log's lock with commits. A follower that held the trim back could fill the log. So it reads the history,
+and the store is read only to fill what a restarted coordinator has missed.
+
+**How a restore gets into the log.**
+
+| Option | Result |
+|---|---|
+| Put the checkpoint into the new coordinators' folders before they start | It needs a step on each machine. The checkpoint also holds the old log's positions, sessions and held room |
+| One switch that replaces every table | It is atomic. But a replica has no way to judge its room, or to build it beside the applier |
+| **One load for each table** | Chosen. The log judges the room as usual. A load of an image that has a revision, into a table at revision 0, takes that revision |
+
+Several loads are not atomic. So an empty table marks the cluster while they go on, and its name tells the next run which state was being restored.
+
+**Gaps.** A history with gaps would have to prove that its earlier part belongs to the live log, and not to one that was given up. An unbroken chain of hashes needs no
+such proof. So a history that meets a gap starts again, and readers ask the coordinator whose history is longest. Filling a gap from another coordinator would be the next step.
+
+**Flushes.** The history is flushed every 2 s, and not with each batch, since it would compete with the log's own flushes. After a kill, the batches that were only written are
+taken in again by their hashes.

@@ -1,0 +1,189 @@
+// A restore is a load of each table, so the log judges its room as it does any other's. An empty table marks
+// the cluster from before the first load until after the last, and names the state that is being restored.
+#include "gracetree/classifier/backup.hpp"
+
+#include <fmt/format.h>
+
+#include "classifier/cluster/client/change_encoder.hpp"
+#include "classifier/cluster/past/backup_reader.hpp"
+#include "cluster/config/settings.hpp"
+#include "cluster/history/backup_writer.hpp"
+#include "host/os/bulk_work.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+namespace fs = std::filesystem;
+
+void require_applied(const ChangeReceipt& receipt, std::string_view what) {
+  if (!receipt)
+    throw cluster::Error(fmt::format("cannot {}: {}; run the restore again", what, receipt.reason));
+}
+
+class Restore {
+ public:
+  Restore(const cluster::Config& config, cluster::MemberIndex host, std::chrono::milliseconds timeout)
+      : config_(config),
+        host_(host),
+        options_{.timeout = timeout, .wait_for_room = true},
+        main_(config, host, options_) {}
+
+  // Cheap, so that a cluster with data is refused before the backup is read.
+  void refuse_data() {
+    const std::vector<TableInfo> tables = current_tables();
+    const auto is_marker = [](const TableInfo& table) { return table.name.starts_with(kMarker); };
+    if ((tables.size() > 1 || tables.front().revision != 0) && std::ranges::none_of(tables, is_marker))
+      throw InputError(kHasData);
+    if (cluster::applied_feature_level(main_.table().domain()) < cluster::FeatureLevel::k0_8)
+      throw InputError(std::string(cluster::describe(cluster::Outcome::kNeedsUpgrade)));
+  }
+
+  void run(const BackedUpState& state) {
+    const std::vector<TableInfo> wanted = list_tables(state.tables->domain());
+    const std::string marker = fmt::format("{}{:016x}", kMarker, state.cluster ^ state.point.hash);
+    const std::vector<TableInfo> found = current_tables();
+    const auto has = [&](std::string_view name) {
+      return std::ranges::count(found, name, &TableInfo::name) != 0;
+    };
+    refuse_other_data(found, wanted, marker);
+    refuse_shortage(wanted);
+    const protocol::Settings settings = fitted(state.settings);
+
+    if (!has(marker)) require_applied(main_.create_table(marker), "begin the restore");
+    set(settings);
+    for (const TableInfo& table : wanted) {
+      // The marker must make way for the last table that a cluster can have.
+      if (&table == &wanted.back() && wanted.size() > kMaxNamedTables) finish(marker);
+      if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
+      if (table.quota_bytes)
+        require_applied(main_.set_table(table.name, {table.quota_bytes}),
+                        "set the quota of table " + table.name);
+      load(table, state.tables->replica());
+    }
+    if (wanted.size() <= kMaxNamedTables) finish(marker);
+  }
+
+ private:
+  static constexpr std::string_view kMarker = "unfinished-restore-";
+  static constexpr const char* kHasData =
+      "the cluster already has data; restore into a new one, made by `gracetree up` or `gracetree init`";
+
+  std::vector<TableInfo> current_tables() {
+    require_applied(main_.catch_up(), "learn the cluster's tables");
+    return list_tables(main_.table().domain());
+  }
+
+  static void refuse_other_data(std::span<const TableInfo> found, std::span<const TableInfo> wanted,
+                                std::string_view marker) {
+    const bool goes_on = std::ranges::count(found, marker, &TableInfo::name) != 0;
+    for (const TableInfo& table : found) {
+      if (table.name == marker || (table.name == kMainTableName && table.revision == 0)) continue;
+      const auto own = std::ranges::find(wanted, table.name, &TableInfo::name);
+      if (!goes_on || own == wanted.end() || (table.revision != 0 && table.revision != own->revision))
+        throw InputError(kHasData);
+    }
+  }
+
+  void refuse_shortage(std::span<const TableInfo> wanted) const {
+    std::uint64_t needed = 0;
+    for (const TableInfo& table : wanted) needed += table.used_bytes;
+    const std::uint64_t room =
+        table_status(main_.table().domain(), config_).value_or(TableStatus{}).room_bytes;
+    if (needed <= room) return;
+    throw InputError(
+        fmt::format("the backup's tables need {} MB, and this cluster has room for {} MB; raise heap_bytes "
+                    "in the cluster file",
+                    needed / 1'000'000 + 1, room / 1'000'000));
+  }
+
+  // The cap on retired bytes follows a smaller heap, as it does in a cluster file.
+  protocol::Settings fitted(const protocol::Settings& settings) const {
+    cluster::Config restored = config_;
+    cluster::assign(restored, settings);
+    restored.retired_limit_bytes = std::min(restored.retired_limit_bytes, config_.heap_bytes / 4);
+    return cluster::settings_of(restored);
+  }
+
+  // Some settings bound others, so one that is refused at first gets a second turn.
+  void set(const protocol::Settings& settings) {
+    for (const bool is_last_turn : {false, true}) {
+      const auto current = main_.cluster().settings();
+      for (const auto& [key, value] : settings) {
+        try {
+          if (const auto text = cluster::spell_setting(key, value); text != current.at(key))
+            main_.cluster().set_setting(key, text);
+        } catch (const cluster::Error&) {
+          if (is_last_turn) throw;
+        }
+      }
+    }
+  }
+
+  // An image that has a revision gives it to a table that is still at revision 0.
+  void load(const TableInfo& table, cluster::Replica& from) {
+    const RuleScope scope{.table = table.name, .author = "restore"};
+    RuleClient client(config_, host_, options_, scope);
+    if (client.table().revision() == table.revision) return;
+    Conditions conditions =
+        ChangeEncoder(config_, config_.members[host_], client.cluster(), scope, client.table())
+            .conditions_with_room();
+    conditions.revision = 0;
+    const std::string header = encode_change(conditions);
+    const cluster::LoadReceipt receipt =
+        cluster::Loader(config_, host_)
+            .load([&](std::ostream& out) { from.snapshot_part(table.id, out); },
+                  {.header = header, .timeout = options_.timeout, .part = client.table().id()});
+    if (receipt) return;
+    const bool is_rejected = receipt.outcome == cluster::LoadOutcome::kRejected;
+    require_applied(
+        is_rejected ? RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict})
+                    : ChangeReceipt{.reason = receipt.reason},
+        "restore table " + table.name);
+  }
+
+  void finish(std::string_view marker) { require_applied(main_.delete_table(marker), "finish the restore"); }
+
+  const cluster::Config& config_;
+  const cluster::MemberIndex host_;
+  const cluster::ClientOptions options_;
+  RuleClient main_;
+};
+
+}  // namespace
+
+BackupEnd create_backup(const cluster::Config& config, cluster::MemberIndex member, const fs::path& folder,
+                        const BackupOptions& options) {
+  const host::BulkWork bulk;
+  cluster::history::BackupWriter writer(config, member, folder, options.timeout);
+  const auto end = [&] {
+    return BackupEnd{cluster::Position{writer.span().end.position.value},
+                     cluster::history::time_of(writer.span().end_time_ms)};
+  };
+  const auto saved = [&] {
+    if (options.saved) options.saved(end());
+  };
+  const auto stalled = [&](const std::string& why) {
+    if (options.stalled) options.stalled(why);
+  };
+  if (!options.follow || writer.is_empty()) writer.add_checkpoint();
+  if (options.follow) saved();
+  if (options.follow) writer.follow(options.stop, {saved, stalled});
+  return end();
+}
+
+BackupContents verify_backup(const fs::path& folder) {
+  const host::BulkWork bulk;
+  return read_backup(folder, std::nullopt).contents();
+}
+
+BackupContents restore_backup(const cluster::Config& config, cluster::MemberIndex host,
+                              const fs::path& folder, const RestoreOptions& options) {
+  const host::BulkWork bulk;
+  Restore restore(config, host, options.timeout);
+  restore.refuse_data();
+  const BackedUpState state = read_backup(folder, options.at_time);
+  restore.run(state);
+  return state.contents();
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,33 @@
+// A replica in this process's own memory, on which a backup or a coordinator's history is replayed.
+#pragma once
+
+#include "classifier/cluster/replica/room.hpp"
+#include "cluster/config/keys.hpp"
+
+namespace gracetree::classifier {
+
+class ScratchReplica {
+ public:
+  // `heap_bytes` is the cluster's. Memory is taken only as it is used.
+  explicit ScratchReplica(std::uint64_t heap_bytes, ReplicaOptions options = {})
+      : domain_(make_domain(heap_bytes)), replica_(make_replica(domain_, compact(std::move(options)))) {}
+
+  cluster::Replica& replica() { return *replica_; }
+  const Domain& domain() const { return domain_; }
+
+ private:
+  static Domain make_domain(std::uint64_t heap_bytes) {
+    const std::uint64_t bytes =
+        2 * std::clamp(heap_bytes, cluster::kHeapKey.least, cluster::kHeapKey.most / 2);
+    return Domain::anonymous({.heap_bytes = bytes, .retired_limit = bytes, .log_reports = false});
+  }
+  static ReplicaOptions compact(ReplicaOptions options) {
+    options.compact = true;
+    return options;
+  }
+
+  Domain domain_;
+  std::unique_ptr<cluster::Replica> replica_;
+};
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,36 @@
+// Where a replay gets its files and batches: from a folder, or from a coordinator.
+#pragma once
+
+#include "cluster/files/block_stream.hpp"
+#include "cluster/files/manifest.hpp"
+#include "cluster/history/index.hpp"
+#include "cluster/protocol/log/record.hpp"
+
+namespace gracetree::cluster::history {
+
+/// A stored file that is being read.
+struct FileReader {
+  Manifest manifest;
+  /// Takes each index in turn. Throws Error unless the bytes are those that the manifest names.
+  std::function<std::string(std::size_t index)> read_chunk;
+
+  [[nodiscard]] BlockInput contents() const {
+    return BlockInput([this, index = std::size_t{0}]() mutable {
+      return index < manifest.chunks().size() ? read_chunk(index++) : std::string();
+    });
+  }
+};
+
+/// Failures throw Error, which names the file or the coordinator.
+class Source {
+ public:
+  /// Returns whether to go on.
+  using Visit = std::function<bool(const protocol::Delivery&)>;
+
+  virtual ~Source() = default;
+  virtual FileReader open(const FileId& file) = 0;
+  /// Visits the batches from `after` through `end`. Each has been checked to extend the one before.
+  virtual void read_log(const LogPoint& after, const LogPoint& end, const Visit& visit) = 0;
+};
+
+}  // namespace gracetree::cluster::history
