@@ -34,6 +34,9 @@ class ReleasedTable : public testing::TestWithParam<std::string> {
     new (&header->reaping) host::JobLease{};
     header->normal_starts = header->expedited_starts = header->next_roll_call = host::Instant{};
     file.seekp(0).write(reinterpret_cast<const char*>(header.get()), sizeof *header);
+    file.close();
+    // From this version on a segment knows that it is a copy. Its table stays as the release left it.
+    if (header->shape.version >= 3) Domain::vouch("sample", Origin::copy, {.directory = folder_ / ""});
   }
 
   Domain open() const {
