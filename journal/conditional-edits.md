@@ -15,10 +15,12 @@ None of the designs that lost was built. Their figures are worked out from the l
 | A hash table of every number | It takes 430 MB at 43 million rules, and about 200 MB more in each checkpoint. Each replacement gets one more miss to memory, growth needs a pause or a second table, and checkpoints need a copy on write |
 | An array of revisions, by the number modulo its size | It cannot tell a collision from a change, so it would call rules changed that are not |
 | A ring of the latest edits | Writes are sequential. But one busy rule pushes out all the others, so a table of ten rules would forget within seconds. A question needs a scan or a second index |
-| **Pages of 100,000 numbers, each a hash table** | A rule that is edited again takes no more memory, so a table in which at most 100,000 numbers are edited never forgets. Only the newest page is written, and its 1 MiB stays in the cache. Nothing is ever rehashed or moved |
+| **Pages of 100,000 numbers, each a hash table** | A rule that is edited again takes no more memory, so a table in which at most 100,000 numbers are edited never forgets. Only the newest page is written, and its 1 MiB stays in the cache. No full page is ever rehashed or moved |
 
 A table keeps two pages, and one more for each 100,000 rules, up to 16. Before the oldest page's revisions the verdict is `kTooOld`, which is a refusal of its own, so no verdict is ever wrong.
 With 50,000 replacements a second spread evenly over 43 million rules, the pages cover 30 s. A load or a rollback empties them, since it counts as a change of every rule.
+
+A table's first page starts at 4 KiB. At first it did not, and then 256 small tables took 256 MiB more on each member, which each checkpoint had to scan.
 
 The pages are the same for both stores, and lie beside them. Only the count of numbers in a page decides when it is full, so each member may seed its own hash.
 

@@ -33,5 +33,5 @@ Two tables that both flood with `--emergency` can still use the reserve up, and 
 The room itself is still judged by spans and peaks, with packing and the overdraft behind it, and a table of ten rules still takes about 9 MB. A simpler rule needs three things that a quota does not:
 
 - Tables must share spans. Today a table is one heap structure, which owns its spans so that it can be freed whole.
-- A table's fixed parts must shrink. Its slot takes 928 KiB, mostly for the rings that listings and readers use, and its first page of [remembered edits](conditional-edits.md) takes 1 MiB.
+- A table's fixed parts must shrink. Its slot takes 928 KiB, mostly for the rings that listings and readers use.
 - Blocks must have one size, with long details chained, or else fragmentation must still be predicted. That needs lookups to be timed first.

@@ -117,6 +117,22 @@ TEST_F(IfUnchanged, AgreesWithAModelOfEveryRulesLastChange) {
   EXPECT_GT(std::min(seen[Rejection::kNone], seen[Rejection::kChanged]), 300);
 }
 
+TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
+  const LastEdits pages(host_.domain, SharedState::of(host_.domain).last_edits);
+  for (std::uint32_t number = 1; number <= 1000; ++number) {
+    EXPECT_EQ(edit_range(Operation::kInsert, number, 1), number);
+    if (number == 300) {
+      EXPECT_EQ(pages.bytes(), LastEdits::kSmallPageBytes);
+    }
+  }
+  EXPECT_EQ(pages.bytes(), LastEdits::kPageBytes);
+  for (std::uint32_t number = 1; number <= 1000; ++number) {
+    ASSERT_EQ(probe(number, number - 1), Rejection::kChanged);
+    ASSERT_EQ(probe(number, number), Rejection::kNone);
+  }
+  host_.expect_no_leak();
+}
+
 TEST_F(IfUnchanged, EditingTheSameRulesAgainForgetsNothing) {
   edit_range(Operation::kInsert, 1, 1);
   for (const Operation operation :

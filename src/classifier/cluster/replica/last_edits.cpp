@@ -9,7 +9,6 @@
 #include <cstring>
 #include <random>
 
-#include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/table/directory.hpp"
 #include "classifier/table/heap_full.hpp"
@@ -20,6 +19,7 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr auto kRelease = std::memory_order_release;
+constexpr std::string_view kProcessorName = "tables";
 constexpr std::size_t kEditsTogether = 64;  // whose cache misses overlap
 
 static_assert(kMaxEditsInRecord <= EditedRules::kNumbersInPage, "a change fits in an empty page");
@@ -31,13 +31,28 @@ std::size_t pages_for(std::uint64_t rules) {
 
 bool is_in_use(const StoredLastEdits::Page& page) { return page.last.load(kRelaxed) != 0; }
 
+// It is marked as moved so that Options::on_free does not take the cells for a rule.
+Change retirement(const Domain& domain) {
+  return {.disposal = local_retirement(domain).disposal, .moved = true};
+}
+
+void require(Status status) {
+  if (status != Status::ok)
+    throw_refusal(status, fmt::format("cannot remember a table's edits: {}", to_string(status)));
+}
+
 }  // namespace
 
 LastEdits::Cell& LastEdits::Cells::cell_of(std::uint32_t number) const {
-  for (std::uint32_t place = home_of(number);; place = (place + 1) % kCells) {
-    const std::uint64_t held = first[place].load(kRelaxed);
-    if (held == 0 || held >> 32 == number) return first[place];
+  for (std::size_t place = home_of(number);; place = (place + 1) & (all.size() - 1)) {
+    const std::uint64_t held = all[place].load(kRelaxed);
+    if (held == 0 || held >> 32 == number) return all[place];
   }
+}
+
+LastEdits::Cells LastEdits::cells_of(const Page& page) const {
+  const Ref block = page.cells.load();
+  return {{domain_.get<Cell>(block), domain_.block_bytes(block) / sizeof(Cell)}, page.seed};
 }
 
 LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) const {
@@ -54,7 +69,7 @@ LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std:
 
 void LastEdits::prefetch(std::span<const RuleEdit> edits) const {
   if (newest_ == nullptr) return;
-  for (const RuleEdit& edit : edits) __builtin_prefetch(&cells_.first[cells_.home_of(edit.number)], 1);
+  for (const RuleEdit& edit : edits) __builtin_prefetch(&cells_.all[cells_.home_of(edit.number)], 1);
 }
 
 // A page that has the revision already was found to have room before the change was interrupted.
@@ -92,9 +107,25 @@ void LastEdits::note(std::span<const RuleEdit> edits, std::uint64_t revision) {
 }
 
 void LastEdits::put(std::uint32_t number, std::uint64_t offset) {
+  if (numbers_ == kNumbersInSmallPage && is_newest_small()) [[unlikely]]
+    enlarge_newest();
   Cell& cell = cells_.cell_of(number);
   numbers_ += cell.load(kRelaxed) == 0 ? 1 : 0;
   cell.store(std::uint64_t{number} << 32 | offset, kRelease);
+}
+
+[[gnu::noinline]] void LastEdits::enlarge_newest() {
+  Processor processor(domain_, kProcessorName, Admission::exempt);
+  Draft draft = processor.allocate(kPageBytes);
+  require(draft.status());
+  std::memset(draft.data(), 0, kPageBytes);
+  const Cells larger{{draft.as<Cell>(), kPageBytes / sizeof(Cell)}, cells_.seed};
+  for (const Cell& cell : cells_.all) {
+    if (const std::uint64_t held = cell.load(kRelaxed); held != 0)
+      larger.cell_of(static_cast<std::uint32_t>(held >> 32)) = held;
+  }
+  require(processor.replace(newest_->cells, std::move(draft), retirement(domain_)));
+  cells_ = larger;
 }
 
 void LastEdits::find_newest() {
@@ -104,14 +135,15 @@ void LastEdits::find_newest() {
   newest_ = &page;
   cells_ = cells_of(page);
   const auto is_taken = [](const Cell& cell) { return cell.load(kRelaxed) != 0; };
-  numbers_ = static_cast<std::uint32_t>(std::count_if(cells_.first, cells_.first + kCells, is_taken));
+  numbers_ = static_cast<std::uint32_t>(std::ranges::count_if(cells_.all, is_taken));
 }
 
 // Pages take their blocks in order and keep them, so the first that is not in use has one if any has.
 void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
   Page& page = *std::ranges::find_if_not(stored_.pages, is_in_use);
-  if (const Ref block = page.cells.load()) std::memset(domain_.get<std::byte>(block), 0, kPageBytes);
-  give_zeroed_block(domain_, page.cells, kPageBytes);
+  if (const Ref block = page.cells.load())
+    std::memset(domain_.get<std::byte>(block), 0, domain_.block_bytes(block));
+  give_zeroed_block(domain_, page.cells, &page == stored_.pages.data() ? kSmallPageBytes : kPageBytes);
   page.seed = std::random_device()();
   page.base = base;
   page.last = last;
@@ -131,7 +163,7 @@ EditedRules LastEdits::copy() const {
     if (!is_in_use(page)) continue;
     edited.horizon = stored_.horizon;
     EditedRules::Page& copied = edited.pages.emplace_back(EditedRules::Page{page.base, page.last});
-    for (const Cell& cell : std::span(cells_of(page).first, kCells)) {
+    for (const Cell& cell : cells_of(page).all) {
       if (const std::uint64_t held = cell.load(kRelaxed); held != 0)
         copied.entries.push_back({static_cast<std::uint32_t>(held >> 32), static_cast<std::uint32_t>(held)});
     }
@@ -151,20 +183,17 @@ void LastEdits::restore(const EditedRules& edited) {
 }
 
 std::uint64_t LastEdits::bytes() const {
-  const auto has_block = [](const Page& page) { return static_cast<bool>(page.cells.load()); };
-  return kPageBytes * static_cast<std::uint64_t>(std::ranges::count_if(stored_.pages, has_block));
+  std::uint64_t sum = 0;
+  for (const Page& page : stored_.pages)
+    sum += page.cells.load() ? domain_.block_bytes(page.cells.load()) : 0;
+  return sum;
 }
 
 void LastEdits::free_pages() {
   forget();
+  Processor processor(domain_, kProcessorName, Admission::exempt);
   for (Page& page : stored_.pages) {
-    const Ref block = page.cells.load();
-    if (!block) continue;
-    Change how = local_retirement(domain_);
-    how.moved = true;  // so that Options::on_free does not take the cells for a rule
-    const Status status = replica_processor(domain_)->erase(page.cells, block, how);
-    if (status != Status::ok)
-      throw_refusal(status, fmt::format("cannot free a table's memory: {}", to_string(status)));
+    if (const Ref block = page.cells.load()) require(processor.erase(page.cells, block, retirement(domain_)));
   }
 }
 

@@ -40,6 +40,8 @@ struct StoredLastEdits {
 class LastEdits {
  public:
   static constexpr std::uint64_t kPageBytes = 1 << 20;
+  // A table's first page has only this much until it needs more.
+  static constexpr std::uint64_t kSmallPageBytes = 4 << 10;
 
   enum class Answer : std::uint8_t { kUnchanged, kChanged, kForgotten };
 
@@ -49,12 +51,13 @@ class LastEdits {
   Answer ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) const;
 
   void prefetch(std::span<const RuleEdit> edits) const;
-  // The steps that note the change which gives `revision`. A table with more `rules` keeps more pages.
-  // add_page() throws Error if memory is short.
+  // The steps that note the change which gives `revision`. A table with more `rules` keeps more pages. The
+  // last two throw Error if memory is short.
   bool needs_page(std::span<const RuleEdit> edits, std::uint64_t revision);
   void add_page(std::uint64_t revision, std::uint64_t rules);
   void note(std::span<const RuleEdit> edits, std::uint64_t revision);
   void forget();
+  bool is_newest_small() const { return cells_.all.size_bytes() == kSmallPageBytes; }
 
   EditedRules copy() const;
   void restore(const EditedRules& edited);
@@ -67,22 +70,23 @@ class LastEdits {
   using Page = StoredLastEdits::Page;
   // A number in the high half, and in the low half how far its revision is past the page's base. 0 is free.
   using Cell = std::atomic<std::uint64_t>;
-  static constexpr std::uint32_t kCells = kPageBytes / sizeof(Cell);
-  static_assert(EditedRules::kNumbersInPage < kCells);
+  static_assert(EditedRules::kNumbersInPage < kPageBytes / sizeof(Cell));
+  static constexpr std::uint32_t kNumbersInSmallPage = kSmallPageBytes / sizeof(Cell) * 3 / 4;
 
   // A page's cells, as this process finds them.
   struct Cells {
-    Cell* first = nullptr;
+    std::span<Cell> all;  // a power of two
     std::uint64_t seed = 0;
 
-    std::uint32_t home_of(std::uint32_t number) const { return mix(seed + number) % kCells; }
+    std::size_t home_of(std::uint32_t number) const { return mix(seed + number) & (all.size() - 1); }
     // The number's cell, or else the free one that it would take.
     Cell& cell_of(std::uint32_t number) const;
   };
 
-  Cells cells_of(const Page& page) const { return {domain_.get<Cell>(page.cells.load()), page.seed}; }
+  Cells cells_of(const Page& page) const;
   void find_newest();
   void begin_page(std::uint64_t base, std::uint64_t last);
+  void enlarge_newest();
   void put(std::uint32_t number, std::uint64_t offset);
 
   const Domain domain_;

@@ -26,7 +26,8 @@ inline void open_overdraft(const Domain& domain) { allow_overdraft(domain, host:
 // the rules none of their room.
 inline std::uint64_t close_overdraft(const Domain& domain, std::uint64_t for_pages = 0) {
   const bool is_tiny = host::Attachment::of(domain).tracker.heap.capacity() / 4 < kSmallestTable;
-  const std::uint64_t spans = (for_pages + kExtentUnitBytes - 1) / kExtentUnitBytes;
+  // Each of their two sizes may leave a span partly empty.
+  const std::uint64_t spans = for_pages != 0 ? for_pages / kExtentUnitBytes + 2 : 0;
   return allow_overdraft(domain, spans * kExtentUnitBytes + (is_tiny ? kSmallestTable : 0));
 }
 

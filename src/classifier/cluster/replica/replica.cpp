@@ -260,11 +260,13 @@ std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
 void TableReplica::note_edits(const cluster::Record& record, std::span<const RuleEdit> edits,
                               std::uint64_t revision) try {
   if (record.feature_level < cluster::FeatureLevel::k0_8) return;
-  if (last_edits_.needs_page(edits, revision)) [[unlikely]] {
+  const bool needs_page = last_edits_.needs_page(edits, revision);
+  if (needs_page) [[unlikely]]
     last_edits_.add_page(revision, store_->totals_in_batch().rules);
-    charge_pages();
-  }
+  const bool was_small = last_edits_.is_newest_small();
   last_edits_.note(edits, revision);
+  if (needs_page || was_small != last_edits_.is_newest_small()) [[unlikely]]
+    charge_pages();
 } catch (const HeapFull&) {
   lacked_page_ = true;
   throw;
