@@ -151,6 +151,10 @@ void add_tables(Families& out, const std::vector<TableSample>& tables) {
       out.gauge("named_table_revision", "Rises with each change of that table.", labels,
                 table->info.revision);
     }
+    if (const auto& quota = table->info.quota_bytes) {
+      out.gauge("table_quota_bytes", "The largest size that a table may have.", labels, *quota);
+      out.gauge("table_size_bytes", "The size of a table that has a quota.", labels, table->info.size_bytes);
+    }
     const std::size_t most = series_left / tables_left--;
     std::map<std::uint32_t, classifier::RuleCount> shown;
     std::size_t omitted = 0;

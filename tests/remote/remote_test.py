@@ -142,6 +142,7 @@ class Commands(Fleet):
             self.assertRegex(rules("load", "-", text="".join(policy[:6])), "^loaded 6 rules")
             self.assertRegex(rules("insert", "9", "dst 10.0.0.9", "--emergency"), "^exit 2: .*would pass its quota of 1 kB")
             self.assertIn("team            6 rules at revision 1, 960 bytes of a quota of 1 kB\n", tables("list"))
+            self.assertRegex(run("metrics", "--host", "host0"), r'(?s)table_quota_bytes{table="team"} 1000\n.*table_size_bytes{table="team"} \d')
             self.assertRegex(tables("set", "team", "--quota", "959"), "^exit 2: .*larger than that quota, at 960 bytes")
             for wrong in ("team", "--quota", "much"), ("team", "--quota", "-1"), ("team",), ("absent", "--quota", "1"):
                 self.assertRegex(tables("set", *wrong), "^exit 2", wrong)
