@@ -27,7 +27,10 @@ gracetree_configure(fill_room)
 target_link_libraries(fill_room PRIVATE gracetree_classifier)
 add_test(NAME FillRoom.EveryAcceptedChangeIsApplied
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fill_room.py ${PROJECT_BINARY_DIR}/gracetree $<TARGET_FILE:fill_room> 7 1 150)
-set_tests_properties(FillRoom.EveryAcceptedChangeIsApplied PROPERTIES PROCESSORS 2 TIMEOUT 600 LABELS release-only)
+add_test(NAME FillRoom.SoIsEveryEmergency
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fill_room.py ${PROJECT_BINARY_DIR}/gracetree $<TARGET_FILE:fill_room> 1003 1 150)
+set_tests_properties(FillRoom.EveryAcceptedChangeIsApplied FillRoom.SoIsEveryEmergency
+                     PROPERTIES PROCESSORS 2 TIMEOUT 600 LABELS release-only)
 
 # Its readers take every core.
 add_test(NAME MainJob.UnpinnedReaders COMMAND ${main_job} --count 3000 --hosts 1 --readers 128 --unpinned)

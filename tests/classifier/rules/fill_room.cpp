@@ -49,7 +49,7 @@ class StalledReader {
 
 class History {
  public:
-  explicit History(std::uint64_t seed) : random_(seed) {
+  explicit History(std::uint64_t seed) : random_(seed), uses_emergencies_(seed >= 1000) {
     constexpr std::array kSizes{64U, 256U, 1024U, 3000U, 10'000U, 40'000U, 100'000U, 300'000U, 700'000U};
     sizes_.resize(1 + below(6));
     std::ranges::generate(sizes_, [&] { return kSizes[below(kSizes.size())]; });
@@ -138,13 +138,15 @@ class History {
 
   void edit() {
     const std::vector<RuleEdit> edits = draw_edits();
-    await(std::async(std::launch::async, [&] { return client_.submit(edits); }), "a change", [this, edits] {
-      for (const RuleEdit& edit : edits) {
-        Kept& kept = rules_[edit.number];
-        kept = {edit.action.value_or(kept.action), edit.bytes.value_or(kept.bytes)};
-        if (edit.operation == Operation::kErase) rules_.erase(edit.number);
-      }
-    });
+    const ChangeOptions options{.emergency = uses_emergencies_ && below(2) == 0};
+    await(std::async(std::launch::async, [&] { return client_.submit(edits, options); }), "a change",
+          [this, edits] {
+            for (const RuleEdit& edit : edits) {
+              Kept& kept = rules_[edit.number];
+              kept = {edit.action.value_or(kept.action), edit.bytes.value_or(kept.bytes)};
+              if (edit.operation == Operation::kErase) rules_.erase(edit.number);
+            }
+          });
   }
 
   // Its size is about what the room has left, or a part of that.
@@ -183,6 +185,7 @@ class History {
   const cluster::Config config_ = cluster::Config::load(cluster::default_cluster_file());
   RuleClient client_{config_, config_.index_of("host0"), {.timeout = 2 * kHang}};
   std::mt19937_64 random_;
+  const bool uses_emergencies_;  // for half of the changes, which so take the table past its room
   std::vector<std::uint32_t> sizes_;
   std::optional<StalledReader> stalled_;
   std::map<std::uint64_t, std::function<void()>> effects_;  // of the step's changes, by revision

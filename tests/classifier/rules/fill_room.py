@@ -15,7 +15,7 @@ from pathlib import Path
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("gracetree")
 parser.add_argument("client", help="built from fill_room.cpp")
-parser.add_argument("first_seed", type=int)
+parser.add_argument("first_seed", type=int, help="from 1000 on, half of the changes are emergencies")
 parser.add_argument("seeds", type=int)
 parser.add_argument("steps", type=int)
 options = parser.parse_args()
