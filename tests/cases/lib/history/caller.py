@@ -99,9 +99,14 @@ class Caller(Recorder):
         lines = [f"{key} {some_match(key)}{random.choice([action, ''])}{notes(key, True)}" for key in keys]
         return {"lines": lines, "bulk": ["", MANY, random.randrange(random.choice([200] * 7 + [FILLERS])), random.choice([action, ""])]}
 
+    def diff(self):
+        """Lines with no deadlines, whose differences depend on no clock."""
+        keys = [key for key in range(1, KEYS + 1) if random.random() < 0.8]
+        return {"lines": [f"{key} {some_match(key)}{random.choice(['', ' counter'])}" for key in keys], "bulk": ["", MANY, 100, ""]}
+
     def draw(self, card):
         """The operation and the request for a card of a deck."""
-        makers = {"change": self.change, "large": self.large_change, "load": self.load,
+        makers = {"change": self.change, "large": self.large_change, "load": self.load, "diff": self.diff,
                   "rollback": lambda: {"allow_empty": random.random() < 0.5},
                   "lookup": lambda: {"value": random.randrange(2 * KEYS)}, "set": lambda: {"value": random.randrange(40_000, 80_000_000)}}
         return "change" if card == "large" else card, makers.get(card, dict)()

@@ -15,8 +15,8 @@ def main(role, id, seed, host=None):
         return tour()
     changes = deck(change=30, sync=1)
     whole_tables = deck(list=8, load=4, rollback=3, counters=4, change=4, large=1)
-    commands = deck(edit=14, stream=8, revision=6, list=6, lookup=10, counters=5, rollback=1, load=2)
-    calls = deck(stream=24, change=30, list=6, lookup=6, counters=6, tables=4, create=2, delete=1, load=3, rollback=2, large=1)
+    commands = deck(edit=14, stream=8, revision=6, list=6, lookup=10, diff=3, counters=5, rollback=1, load=2)
+    calls = deck(stream=24, change=30, list=6, lookup=6, diff=2, counters=6, tables=4, create=2, delete=1, load=3, rollback=2, large=1)
     administration = deck(create=5, delete=1, tables=3, set=3, get=4)
     risks = deck(load=4, rollback=2, stream=2, edit=1, set=2, delete=1, create=1)
     step = {

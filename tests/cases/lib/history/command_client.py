@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from auditor.model import Rejection
 from history.caller import LASTING, PASSING, Caller, servers
-from history.model import MANY, QUOTAS, digest_of, lines_of, packet_text, time_value
+from history.model import MANY, QUOTAS, digest_of, lines_of, numbers_in, packet_text, time_value
 from history.python_client import unreliable
 from history.record import APPLIED, REFUSED, UNKNOWN
 from rig.served import gracetree
@@ -96,6 +96,14 @@ class Command(Caller):
                 self.note_wait(id, result)
         self.note("stream", sent=len(ids), verdicts=[word for word, *_ in verdicts], code=result.returncode, reason=result.stderr)
 
+    def compare(self, request):
+        id = self.send("diff", **request)
+        result = self.run("rules", "diff", "-", "--json", *self.timed, "--table", self.table, lines=lines_of(**request))
+        if not result.stdout.endswith("\n"):
+            return self.note("done", id=id, effect=UNKNOWN, reason=result.stderr)
+        said = json.loads(result.stdout)
+        self.note("done", id=id, effect=APPLIED, revision=said["revision"], answer=numbers_in(said["edits"]))
+
     def read(self, op, request):
         of_table = [*self.timed, "--table", self.table]
         words, value_of = {
@@ -133,6 +141,8 @@ class Command(Caller):
             self.write(op, request, "rules", op, *words, lines=lines_of(**request))
         elif op in ("create", "delete"):
             self.write(op, request, "tables", op, self.table, *["--quota", QUOTAS.get(self.table)] * (op == "create" and self.table in QUOTAS))
+        elif op == "diff":
+            self.compare(request)
         else:
             self.read(op, request)
 
@@ -173,7 +183,7 @@ def tour():
         remote(PASSING[1]).ask("load", bulk=["", MANY, fillers, ""])
     for allow_empty in False, True:
         remote(PASSING[0]).ask("rollback", allow_empty=allow_empty)
-    for card in "load", "load", "rollback", "list", "delete", "revision", "create", "load", "tables":
+    for card in "load", "load", "rollback", "list", "diff", "delete", "revision", "create", "load", "tables":
         remote(PASSING[0]).ask(card)
 
 

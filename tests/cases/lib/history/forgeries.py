@@ -172,6 +172,7 @@ def forgeries(record, h):
         "nothing crashes": [lambda: f.event("crash")],
         "the cluster recovers": [lambda: f.event("stuck")],
         "a list": [lambda: f.receipt(r := f.request("list"), answer=r.answer + 1)],
+        "a diff": [lambda: f.receipt(r := f.request("diff"), answer=r.answer + 1)],
         "a lookup": [lambda: stale_lookup(f)],
         "the list of tables": [lambda: f.receipt(f.request("tables"), answer={})],
         "every host lists its tables at the end": [lambda: f.added(absent().client.name, {"k": "final", "t": 0})],

@@ -76,6 +76,11 @@ def digest_of(lines):
     return sum(zlib.crc32(line.encode()) for line in lines if not line.startswith("#"))
 
 
+def numbers_in(edits):
+    """A digest of which rules the edits name."""
+    return digest_of({edit.split()[1] for edit in edits})
+
+
 def mix(number, rule):
     return (rule.action + 1_000_003 * rule.version) * (2 * number + 1) % 1_000_000_007
 
@@ -153,6 +158,11 @@ class Table:
 
     def loaded(self, lines, ms):
         return self._switched(model.loaded(dict(enumerate(rule for _, rule in self.rules())), lines).items(), ms, self)
+
+    def difference_from(self, lines):
+        """As numbers_in(), for the rules that a load of the lines would change in more than their versions."""
+        plain = lambda table: {(number, rule._replace(version=0)) for number, rule in table.rules()}
+        return digest_of({str(number) for number, _ in plain(self) ^ plain(self.loaded(lines, 0))})
 
     def rolled_back(self, ms):
         return self._switched(self.before_load.rules(), ms, self.before_load)

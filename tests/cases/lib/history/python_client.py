@@ -6,7 +6,7 @@ import time
 
 from auditor.model import Rejection
 from history.caller import PASSING, Caller, servers
-from history.model import QUOTAS, digest_of, lines_of, packet_text
+from history.model import QUOTAS, digest_of, lines_of, numbers_in, packet_text
 from history.record import APPLIED, REFUSED, UNKNOWN
 from rig.served import Relay, gracetree
 
@@ -61,6 +61,9 @@ class Program(Caller):
         if op == "list":
             listing = self.client.list_rules()
             return {"revision": listing.revision, "answer": digest_of(listing.rules)}
+        if op == "diff":
+            difference = self.client.diff(lines_of(**request))
+            return {"revision": difference.revision, "answer": numbers_in(difference.edits)}
         if op == "counters":
             counts = self.client.counters()
             return {"answer": [[each.number, each.packets, each.bytes] for each in counts.rules], "missing": counts.missing_hosts}

@@ -3,7 +3,7 @@ import bisect
 from collections import Counter, defaultdict
 
 from auditor.model import Rejection
-from history.check import Floor, after_change
+from history.check import Floor, after_change, edits_of
 from history.model import key_of, rule_text
 from history.record import APPLIED, NEVER
 
@@ -22,6 +22,9 @@ def lists_and_lookups(h):
     for r in answered(h, "list"):
         tables = h.tables_met(r)
         h.expect(any(each and r.revision in (None, each.revision) and each.digest == r.answer for each in tables), "a list", r, tables[:3])
+    for r in answered(h, "diff"):
+        tables = [each for each in h.tables_met(r) if each and each.revision == r.revision]
+        h.expect(any(each.difference_from(edits_of(r.content())) == r.answer for each in tables), "a diff", r, tables)
     for r in answered(h, "lookup"):
         h.expect(any(each and r.answer in answers_to(each, r.value) for each in h.tables_met(r)), "a lookup", r)
     for r in answered(h, "tables"):
