@@ -151,8 +151,11 @@ class Judge {
     return spread;
   }
 
-  // In the first answer that was asked for after the wait had ended.
+  // As the wait ended, or in the first answer that was asked for after that.
   bool names_healthy_host(std::span<const Naming> namings, const Change& change) const {
+    for (const std::uint16_t straggler : change.stragglers) {
+      if (straggler != 0 && !hosts_.at(straggler - 1U).is_excused(change.due, change.healthy)) return true;
+    }
     const auto first = std::ranges::lower_bound(namings, change.healthy, {}, &Naming::asked);
     for (auto naming = first; naming != namings.end() && naming->asked == first->asked; ++naming) {
       if (naming->host != Naming::kNobody &&

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -29,7 +30,8 @@ struct Change {
   std::uint64_t revision;
   std::uint16_t table;
   bool applied;
-  bool ahead_of_some;  // Its healthy wait ended before it was in force.
+  bool ahead_of_some;                       // Its healthy wait ended before it was in force.
+  std::array<std::uint16_t, 6> stragglers;  // The first hosts that it then named, each plus 1.
 };
 
 // A reader, between two read sections, saw a table at a new revision. It had last looked at `before`.

@@ -35,6 +35,17 @@ RuleEdit edit_of(std::uint32_t number, std::uint32_t version) {
   return {.number = number, .action = seal(number, version), .version = version};
 }
 
+// Their names last only until they catch up, so they are taken at once. Release 0.7.0 has none.
+void note_stragglers(const auto& client, Change& change) {
+  if constexpr (requires { client.stragglers(); }) {
+    std::size_t noted = 0;
+    for (const std::string& name : client.stragglers()) {
+      if (name.starts_with("host") && noted < change.stragglers.size())
+        change.stragglers[noted++] = static_cast<std::uint16_t>(std::stoul(name.substr(4)) + 1);
+    }
+  }
+}
+
 class Writer {
  public:
   Writer(const Shape& shape, unsigned host)
@@ -48,7 +59,8 @@ class Writer {
   }
 
   void submit(Time due, unsigned table, std::uint32_t number) {
-    Change& change = changes_.add({due, now(), 0, 0, 0, 0, static_cast<std::uint16_t>(table), false, false});
+    Change& change =
+        changes_.add({due, now(), 0, 0, 0, 0, static_cast<std::uint16_t>(table), false, false, {}});
     const RuleEdit edit = edit_of(number, ++version_);
     ++unfinished_;
     clients_[table]->submit({&edit, 1},
@@ -77,6 +89,7 @@ class Writer {
       if (reached) change.healthy = now();
       change.ahead_of_some = reached && client.progress().in_force < position;
       if (change.ahead_of_some) must_ask_ = true;
+      if (change.ahead_of_some) note_stragglers(client, change);
       --unfinished_;
     });
     client.when_in_force(position, [this, &change, number, version](const cluster::Receipt& reached) {

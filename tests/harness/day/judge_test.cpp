@@ -21,7 +21,7 @@ class DayJudge : public testing::Test {
   DayJudge() {
     std::filesystem::create_directories(shape_.folder);
     shape_.log<Change>("changes", 0)
-        .add({10 * kMs, 10 * kMs, 12 * kMs, 15 * kMs, 900 * kMs, 7, 0, true, true});
+        .add({10 * kMs, 10 * kMs, 12 * kMs, 15 * kMs, 900 * kMs, 7, 0, true, true, {}});
     see(0, 12);
     see(1, 14);
   }
@@ -72,6 +72,13 @@ TEST_F(DayJudge, ALateHostIsExcusedOnlyByAFaultOfItsOwnAtThatTime) {
 TEST_F(DayJudge, AWaitThatNamesAHealthyHostHasLeftItOut) {
   see(2, 13);
   name(2);
+  EXPECT_THAT(judged(), HasSubstr(R"("left_out": 1)"));
+  EXPECT_THAT(judged("fault 2 0 850000000"), Not(HasSubstr("left_out")));
+}
+
+TEST_F(DayJudge, SoHasOneWhoseStragglerIsHealthy) {
+  see(2, 13);
+  shape().log<Change>("changes", 0).items().front().stragglers = {3};
   EXPECT_THAT(judged(), HasSubstr(R"("left_out": 1)"));
   EXPECT_THAT(judged("fault 2 0 850000000"), Not(HasSubstr("left_out")));
 }
