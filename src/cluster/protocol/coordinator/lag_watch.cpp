@@ -259,6 +259,8 @@ void LagWatch::clear_names(Time now) {
     const Member& member = *root_.ledger.find(incarnation);
     if (!claim().cover.contains(member.slot) || report_.lag.lagging.contains(member.slot)) continue;
     if (logged.behind) {
+      // Until it hears of its name, a late member does not count itself as lagging.
+      if (report_.lag.late.contains(member.slot)) continue;
       const auto is_level = [&](const Child& child) {
         const Claim& claim = child.report.healthy_claim();
         return child.has_claim() && claim.cover.contains(member.slot) &&
