@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "cluster/protocol/flow/load_turns.hpp"
 #include "harness/sim/machine.hpp"
 
 namespace gracetree::sim {
@@ -65,6 +66,8 @@ void Loads::poll_own(Host& host, const FileLedger& ledger, Incarnation incarnati
     own_->session = session;
     own_->loads_before = ledger.loads_ended();
     host.request(*own_);
+  } else if (ledger.staged()->load != own_->load) {
+    host.request(protocol::LoadTurns::place_for(own_->load, incarnation, session));
   }
 }
 

@@ -1,7 +1,9 @@
-# A distant host's load never gets its turn (open)
+# A distant host's load never got its turn
 
 - **Found by:** a tester of loads.
-- **Symptom:** While other tables are reloaded back to back through a near host, a load through a host 60 ms away waits for as long as that goes on. Its timeout does not end the wait.
-- **Cause:** Hosts have no queue. Each sends its `Stage` when it sees the last load end, so the nearest wins, and waiting behind a staged load counts as progress.
-- **Not fixed:** Two ways were weighed, and neither was built. The root cannot keep a late `Stage` for the next turn, since its origin takes it for dead once another load has ended, and may then refuse it. The root could hold the turn for the longest waiter. But a waiter that has gone would then delay others, whose timeouts count that time, and the hold needs a bound that suits any distance. Send the loads through one host, where they take turns in order.
-- **Test:** tests/cases/members/distant-hosts-load-never-gets-its-turn, which is expected to fail.
+- **Symptom:** While other tables were reloaded back to back through a near host, a load through a host 60 ms away waited for as long as that went on. Its timeout did not end the wait.
+- **Cause:** Hosts had no queue. Each sent its `Stage` when it saw the last load end, so the nearest won, and waiting behind a staged load counts as progress.
+- **Fix:** The root keeps a line of hosts, and logs only the first one's `Stage`. A waiting host keeps its place by sending, five times a second, a `Stage` that no root can log. That needs no new message, so it passes through relays of 0.7.0.
+  The root does not keep a late `Stage` for the next turn, because the origin's checks hold only until another load ends.
+- **Cost:** The log has no staged load for one round trip to the distant host. A host that dies while it is first in the line delays the next load by up to 1.1 s, and one that is far behind the log by 2 s.
+- **Test:** tests/cases/members/distant-hosts-load-never-gets-its-turn, and `ProtocolLoadTurns`.

@@ -2,6 +2,7 @@
 
 #include "cluster/files/detour.hpp"
 #include "cluster/files/wire.hpp"
+#include "cluster/protocol/flow/load_turns.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -123,6 +124,7 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
   const std::string stopped = must_learn ? standstill(host) : std::string();
   if (files.staged() || !is_next || (must_learn && stopped.empty())) {
     load->advanced_at = now();
+    if (is_next && now() - load->acted_at >= kRepeatAfter) keep_place(*load, host);
   } else if (must_learn) {
     load->obstacle = "this host " + stopped;
   } else if (is_rollback && last < load->rolls_back) {
@@ -145,6 +147,11 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
 bool LoadOrigin::has_room_for_load(const protocol::Ledger& ledger) const {
   return ledger.files().has_room_for_load(ledger.reclaimed_through(), ledger.load().log,
                                           context_.logged.log_limit_bytes);
+}
+
+void LoadOrigin::keep_place(Load& load, protocol::Host& host) {
+  load.acted_at = now();
+  host.request(protocol::LoadTurns::place_for(load.request->load, {resume_.incarnation}, {resume_.session}));
 }
 
 void LoadOrigin::stage(Load& load, protocol::Host& host) {

@@ -43,6 +43,7 @@ class LoadOrigin {
   using LoadPointer = std::shared_ptr<Load>;
 
   void advance(const LoadPointer& load, protocol::Host& host, bool is_next);
+  void keep_place(Load& load, protocol::Host& host);
   void conclude(const LoadPointer& load, const protocol::Host& host, const protocol::LoadEnd& end);
   void await_verdict(Load& load, const protocol::Host& host);
   /// Why the replica cannot go on, in words that follow "this host". Empty if it can.

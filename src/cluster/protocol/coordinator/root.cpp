@@ -81,6 +81,7 @@ void Root::take_requests(Requests requests, Time now) {
 
 void Root::take_control(Control control, Time now) {
   if (auto* remove = std::get_if<Remove>(&control)) return take_removal(std::move(*remove), now);
+  if (const auto* stage = std::get_if<Stage>(&control); stage != nullptr && !turns_.ask(*stage, now)) return;
   if (std::holds_alternative<Join>(control) || std::holds_alternative<Handled>(control) ||
       std::holds_alternative<Stage>(control) || std::holds_alternative<Abort>(control) ||
       std::holds_alternative<Resize>(control) || std::holds_alternative<Withdraw>(control) ||

@@ -12,6 +12,7 @@
 #include "cluster/protocol/coordinator/straggler_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
 #include "cluster/protocol/flow/intake.hpp"
+#include "cluster/protocol/flow/load_turns.hpp"
 #include "cluster/protocol/flow/pacer.hpp"
 #include "cluster/protocol/flow/slowdown.hpp"
 #include "cluster/protocol/flow/waves.hpp"
@@ -86,6 +87,7 @@ class Root : private RootState {
   Backfill backfill_;
   Trimmer trimmer_;
   LoadWatch load_;
+  LoadTurns turns_{config, ledger};
   Intake intake_;
   Slowdown slowdown_;
   Pacer pacer_;
