@@ -370,6 +370,7 @@ void Machine::finish_applying() {
   }
   replica_ = {batch.point(), fold(replica_.digest, batch)};
   host_->applied(replica_.point.position);
+  writer_.applied(replica_.point.position);
   extend_cache();
   if (!is_coordinator()) start_grace_period();
   if (!applying_.empty()) start_applying();

@@ -15,18 +15,23 @@ void Writer::reset() {
   queue_.clear();
   queue_deadline_ = {};
   unanswered_.clear();
-  waiting_.clear();
   in_log_.clear();
+  agent_died();
 }
 
-void Writer::agent_died() { waiting_.clear(); }
+void Writer::agent_died() {
+  waiting_.clear();
+  window_ = {};
+  applied_ = {};
+  unapplied_.clear();
+}
 
 void Writer::incarnation_ended() {
   for (auto& [number, request] : unanswered_) request.crossed = true;
 }
 
 void Writer::resend(Host& host, Time clock) {
-  waiting_.clear();
+  agent_died();  // A client that resends has a new connection.
   for (auto [number, request] : std::map(unanswered_)) {
     request.resent = true;
     submit(host, request, clock);
@@ -66,6 +71,7 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
     freed(freed_);
   } else {
     unanswered_[request.number] = request;
+    window_.note_taken(request.number, update.size() + protocol::kWorkPerRecord, request.began, world_.now());
     waiting_.emplace(admission.sequence, request);
   }
 }
@@ -77,12 +83,16 @@ void Writer::note_refusal(Refusal refusal, Time began) {
 }
 
 void Writer::feed(Host& host, Time clock) {
+  window_.note_others(world_.setup.writers > 1 ? world_.now() : protocol::kLongAgo, world_.now());
   for (; !queue_.empty(); queue_.pop_front()) {
     const Time now = world_.now();
     const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;
-    if (now - queue_.front() > queue_deadline_.longest_wait(queue_.size() * bytes, queue_.front(), now)) {
+    if (now - queue_.front() > queue_deadline_.longest_wait(queue_.size() * bytes, queue_.front(), now,
+                                                            window_.has_short_queues(now))) {
       queue_deadline_.note_refusal(now);
       note_refusal(Refusal::kBusy, queue_.front());
+    } else if (window_.room(now) == 0) {
+      return window_.note_held(now);
     } else if (host.has_room(clock)) {
       queue_deadline_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);
       const bool has_handler = world_.events.chance(world_.setup.handler_share);
@@ -129,9 +139,20 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
        waiting_.erase(waiting_.begin())) {
     const auto& [sequence, request] = *waiting_.begin();
     expect(sequence >= first, "a record's acceptance was skipped");
-    confirm(request, {position.value + sequence.value - first.value});
+    const Position own{position.value + sequence.value - first.value};
+    confirm(request, own);
+    if (request.kind != Kind::kRecord) continue;
+    window_.note_logged(request.number, world_.now());
+    unapplied_.emplace(own, request.number);
   }
+  applied(applied_);
   if (position <= freed_) freed(freed_);
+}
+
+void Writer::applied(Position through) {
+  applied_ = through;
+  for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin()))
+    window_.note_answered(unapplied_.begin()->second, world_.now());
 }
 
 void Writer::freed(Position through) {

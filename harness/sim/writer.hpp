@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/protocol/flow/client_window.hpp"
 #include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "harness/sim/world.hpp"
@@ -23,6 +24,7 @@ class Writer {
   /// Submits what waits, as far as the host has room.
   void feed(Host& host, Time clock);
   void accepted(Sequence first, std::uint32_t count, Position position);
+  void applied(Position through);
   void freed(Position through);
 
   [[nodiscard]] bool idle() const {
@@ -59,6 +61,9 @@ class Writer {
   double owed_ = 0;
   Position freed_;
   protocol::QueueDeadline queue_deadline_;
+  protocol::ClientWindow window_;
+  Position applied_;
+  std::map<Position, std::uint64_t> unapplied_;  ///< The numbers of records that are in the log.
   std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.
   std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
   std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.

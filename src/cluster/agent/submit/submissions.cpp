@@ -54,6 +54,13 @@ std::size_t record_bytes(const Request& request, std::size_t encoded) {
   return request.kind == Request::Kind::kSubmit ? std::min(encoded, kMostBytesOfOneRecord) : 0;
 }
 
+/// About what the request will add to a Run's work.
+std::uint64_t work_of(const Request& request) {
+  const Submission& record = request.submission;
+  if (request.kind != Request::Kind::kSubmit) return 0;
+  return record.update.size() + record.payload.size() + (record.steps + 1U) * protocol::kWorkPerRecord;
+}
+
 std::size_t count_record_bytes(std::string_view requests) {
   std::size_t bytes = 0;
   while (!requests.empty()) {
@@ -75,6 +82,9 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
+  if (std::exchange(last_client_, source->client_) != source->client_)
+    shared_at_ = std::max(shared_at_, last_client_at_);
+  last_client_at_ = now();
   if (source->waiting_.empty()) {
     round_robin_.push_back(source);
     const protocol::Time time = now();
@@ -104,7 +114,7 @@ void Submissions::poll() {
     if (outruns_answers(*source, time) || must_yield(*source, *host, time)) {
       held.push_back(std::move(source));
     } else if (admit_some(source, *host, time)) {
-      (source->held_by_ ? held : round_robin_).push_back(std::move(source));
+      (source->is_held() ? held : round_robin_).push_back(std::move(source));
     }
   }
   round_robin_.insert(round_robin_.end(), held.begin(), held.end());
@@ -116,7 +126,7 @@ void Submissions::poll() {
 }
 
 bool Submissions::Source::has_late_answers(protocol::Time now) const {
-  return !unanswered_.empty() && now - unanswered_.front().since > kLateAnswer;
+  return now - window_.oldest().value_or(now) > kLateAnswer;
 }
 
 // A stuck replica sets no pace, so the host may take a flood's whole backlog though the flood goes on.
@@ -125,7 +135,7 @@ bool Submissions::outruns_answers(const Source& source, protocol::Time now) cons
   const bool replica_is_late =
       !unapplied_.empty() && now - unapplied_.begin()->second.accepted_at > kLateAnswer;
   return source.queue_deadline_.flooding() ||
-         (replica_is_late && source.queue_deadline_.flooded_around(source.unanswered_.front().since));
+         (replica_is_late && source.queue_deadline_.flooded_around(source.window_.oldest().value_or(now)));
 }
 
 bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {
@@ -147,14 +157,16 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   const protocol::Time since = source->waiting_.front().since;
   queue_time_.note(now - since, now);
   source->held_by_.reset();
+  source->window_is_full_ = false;
+  source->window_.note_others(source->client_ == last_client_ ? shared_at_ : last_client_at_, now);
   // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {
     taken += admit_from_first(source, kQuantumBytes - taken, host, now);
-  } while (!source->waiting_.empty() && !source->held_by_ && taken < kQuantumBytes &&
+  } while (!source->waiting_.empty() && !source->is_held() && taken < kQuantumBytes &&
            !source->next_is_large() && host.has_room(now));
   source->record_bytes_ -= taken;
-  if (taken > 0 || !source->held_by_)
+  if (taken > 0 || !source->is_held())
     source->queue_deadline_.note_taken(taken, since, source->waiting_.empty(), now);
   return !source->waiting_.empty();
 }
@@ -169,6 +181,12 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
   do {
     auto after = rest;
     const Request request = Request::take_from(after);
+    // A resent request may be in the log already.
+    if (work_of(request) > 0 && !bundle.header.resent && source->window_.room(now) == 0) {
+      source->window_.note_held(now);
+      source->window_is_full_ = true;
+      break;
+    }
     const auto [outcome, passing] = admit(source, bundle, request, host, now);
     // Only the host can tell that a resent request is not in the log, so it is here that its wait ends.
     if ((passing && now - bundle.since < source->wait_for_room_) ||
@@ -237,7 +255,8 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
     return {outcome_of(admission.refusal), may_pass(admission.refusal, request, header)};
   const bool has_update = !submission.update.empty();
   if (admission.position == protocol::Position{}) {
-    await_log(source, bundle, has_update, admission.sequence);
+    source->window_.note_taken(header.first, work_of(request), bundle.since, now);
+    await_log(source, bundle, has_update, admission.sequence, now);
   } else {
     unapplied_.emplace(admission.position, RequestRange{source, header.first, 1, has_update, now, now});
   }
@@ -252,12 +271,9 @@ bool Submissions::someone_runs(HandlerKind kind, const protocol::Host& host) con
 }
 
 void Submissions::await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
-                            bool has_update, protocol::Sequence sequence) {
+                            bool has_update, protocol::Sequence sequence, protocol::Time now) {
   const std::uint64_t request = bundle.header.first;
   const protocol::Time since = bundle.since;
-  if (source->unanswered_.empty() || source->unanswered_.back().since != since)
-    source->unanswered_.push_back({.since = since});
-  source->unanswered_.back().last = request;
   if (!unaccepted_.empty()) {
     auto& [first, range] = *unaccepted_.rbegin();
     const bool same_source = !range.source.owner_before(source) && !source.owner_before(range.source);
@@ -268,12 +284,13 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
     }
   }
   unaccepted_.emplace_hint(unaccepted_.end(), sequence,
-                           RequestRange{source, request, 1, has_update, since, now()});
+                           RequestRange{source, request, 1, has_update, since, now});
 }
 
 protocol::Duration Submissions::Source::longest_wait(protocol::Time now) const {
   if (wait_for_room_ != 0us) return wait_for_room_;
-  return queue_deadline_.longest_wait(record_bytes_, waiting_.front().since, now);
+  return queue_deadline_.longest_wait(record_bytes_, waiting_.front().since, now,
+                                      window_.has_short_queues(now));
 }
 
 bool Submissions::is_overdue(const Source& source, protocol::Time now) const {
@@ -336,6 +353,8 @@ void Submissions::accepted(protocol::Sequence first, std::uint32_t count, protoc
     range.count = static_cast<std::uint32_t>(std::min<std::uint64_t>(range.count, end - node.key().value));
     const protocol::Position last{position.value + (node.key().value - first.value) + range.count - 1};
     unapplied_.emplace_hint(unapplied_.end(), last, range);
+    if (const auto source = range.source.lock())
+      source->window_.note_logged(range.request + range.count - 1, range.accepted_at);
     if (range.count == node.mapped().count) continue;
     node.key().value += range.count;
     node.mapped().request += range.count;
@@ -378,8 +397,8 @@ void Submissions::answer(RequestRange range, protocol::Position first) const {
   const protocol::Time time = now();
   source->queue_deadline_.note_applied(time - range.accepted_at, time);
   source->queue_deadline_.note_answered(time - range.taken_at, time);
-  while (!source->unanswered_.empty() && source->unanswered_.front().last < range.request + range.count)
-    source->unanswered_.pop_front();
+  source->window_.note_answered(range.request + range.count - 1, time);
+  if (source->window_is_full_) context_.poll_soon();
   while (range.count > 0) {
     Receipts receipts{range.request, range.count, {Outcome::kOk, to_public(first)}};
     if (range.has_updates) {
@@ -401,7 +420,7 @@ std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
   std::set<std::shared_ptr<Connection>> connections;
   for (const auto& [first, range] : std::exchange(unaccepted_, {})) {
     if (const auto source = range.source.lock()) {
-      source->unanswered_.clear();
+      source->window_ = {};
       connections.insert(source->connection_);
     }
   }

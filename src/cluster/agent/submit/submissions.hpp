@@ -1,5 +1,6 @@
 // Clients' requests inside the agent: waiting for room at the host, then for the log, then for the replica.
 //
+// - Each client has a window, so that its backlog waits in its own queue and not in front of other writers.
 // - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
 //   A share is counted in records' bytes. Calls of synchronize are merged, and use none of it.
 // - A large record holds the log for long, so only one is on its way at a time, and the small records that
@@ -17,6 +18,7 @@
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
+#include "cluster/protocol/flow/client_window.hpp"
 #include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/recent_max.hpp"
@@ -43,14 +45,9 @@ class Submissions {
       protocol::Time since;
     };
 
-    /// Requests that arrived together.
-    struct Taken {
-      std::uint64_t last = 0;
-      protocol::Time since;
-    };
-
     [[nodiscard]] bool has_late_answers(protocol::Time now) const;
     [[nodiscard]] protocol::Duration longest_wait(protocol::Time now) const;
+    [[nodiscard]] bool is_held() const { return held_by_ || window_is_full_; }
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
       return waiting_.front().bytes.size() - waiting_.front().taken > protocol::kLargeRunBytes;
@@ -66,7 +63,8 @@ class Submissions {
     std::size_t waiting_bytes_ = 0;
     std::size_t record_bytes_ = 0;  // The part of those that is records.
     protocol::QueueDeadline queue_deadline_;
-    std::deque<Taken> unanswered_;  // What the host has taken, oldest first.
+    protocol::ClientWindow window_;
+    bool window_is_full_ = false;  // That keeps back the first that waits.
   };
 
   explicit Submissions(Context& context) : context_(context) {}
@@ -78,6 +76,8 @@ class Submissions {
   /// Gives the host as much as it has room for, and refuses what has waited too long.
   void poll();
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
+  /// A batch has come with records of another host.
+  void note_other_writer() { shared_at_ = now(); }
   /// Answers the requests through this position.
   void applied(protocol::Position through);
   void freed(protocol::Position through);
@@ -128,7 +128,7 @@ class Submissions {
   bool awaits_trim(const Source& source, const protocol::Ledger& ledger, protocol::Time now);
   [[nodiscard]] bool is_overdue(const Source& source, protocol::Time now) const;
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
-                 protocol::Sequence sequence);
+                 protocol::Sequence sequence, protocol::Time now);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
   void refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
                      protocol::Time now);
@@ -144,6 +144,9 @@ class Submissions {
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
+  std::uint64_t last_client_ = 0;                       // The last to send requests,
+  protocol::Time last_client_at_ = protocol::kLongAgo;  // and when.
+  protocol::Time shared_at_ = protocol::kLongAgo;       // When any other client or host last wrote.
   protocol::QueueDeadline::Holdups holdups_;
   std::optional<FullLog> full_log_;
   protocol::RecentMax queue_time_;

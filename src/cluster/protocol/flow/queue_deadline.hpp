@@ -5,6 +5,8 @@
 // - A verdict also waits for the root, the store and the host's replica. While those are slow, they leave
 //   less of the second for waiting here.
 // - A client whose backlog is far more than that is surging, and has only the time that a burst needs.
+//   That limit leaves time for long queues at the root and the replicas, so it is waived while those are
+//   short.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted. A pause ends a flood too, unless the client's answers are late.
 // - A change of root is no overload, and nor is a small backlog behind a large record.
@@ -76,13 +78,15 @@ class QueueDeadline {
   [[nodiscard]] bool flooded_around(Time time) const { return time - refused_at_ < kFloodMemory; }
 
   /// For a backlog of `bytes`, whose first has waited since `since`.
-  [[nodiscard]] Duration longest_wait(std::uint64_t bytes, Time since, Time now) const {
+  [[nodiscard]] Duration longest_wait(std::uint64_t bytes, Time since, Time now,
+                                      bool short_queues = false) const {
     if (flooding_) return kFloodWait;
     const bool surging = static_cast<double>(bytes) > kSmallBacklog + 2 * usual_ * seconds(now - since);
     // The root holds records for a slow replica about as long again.
     const Duration steady = std::clamp(kSteadyWait + kFloodWait - 2 * applying_, kFloodWait, kSteadyWait);
     const Duration left = std::max(2 * kFloodWait, kVerdictDue - 3 * answering_ / 2);
-    return surging ? kSurgeWait : std::min(steady + std::min(stalled(now), kLongestStall), left);
+    if (surging) return short_queues ? std::max(kSurgeWait, std::min(steady, left)) : kSurgeWait;
+    return std::min(steady + std::min(stalled(now), kLongestStall), left);
   }
 
   /// Whether that backlog waits on, though longest_wait() has passed.
