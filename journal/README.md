@@ -87,6 +87,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [How a verdict gets back to its writer](verdicts.md)
 - [Bulk work yields to changes](bulk-work-yields.md)
 - [The path of a change](path-of-a-change.md)
+- [Keeping one writer's backlog out of the others' way](fair-queues.md)
 - [Waiting for a core](waiting-for-a-core.md)
 - [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)
@@ -143,7 +144,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Readers that write fall into a bunch](bunched-writers.md)
 - [Making `make bench` short enough to run](benchmark-suite.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
-- [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0-7.md)
+- [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0-7.md), and [what slowed the main job](what-slowed-0-7.md)
 - [Making the benchmark take the customer's path](customers-path.md)
 - [Measuring the fleet at 1,000 and 110 machines](fleet-measurements.md)
 - [Where the time goes on 110 one-core machines](fleet-profile.md)
