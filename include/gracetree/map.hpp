@@ -173,9 +173,25 @@ class RawMap {
     return {base_ + leaf.offset + before * layout.entry_bytes,
             position + taken == kPositions ? static_cast<unsigned>(leaf.count) - before : taken};
   }
+  // Unlike memcmp(), this is no call for any size, and ThreadSanitizer does not intercept it.
+  [[gnu::always_inline]] static bool is_same(const std::byte* a, const std::byte* b,
+                                             std::size_t bytes) noexcept {
+    const auto differences = [&](auto word, std::size_t at) {
+      auto other = word;
+      std::memcpy(&word, a + at, sizeof word);
+      std::memcpy(&other, b + at, sizeof word);
+      return word ^ other;
+    };
+    if (bytes < 4) return a[0] == b[0] && a[bytes / 2] == b[bytes / 2] && a[bytes - 1] == b[bytes - 1];
+    if (bytes < 8) return (differences(std::uint32_t{}, 0) | differences(std::uint32_t{}, bytes - 4)) == 0;
+    std::uint64_t all = differences(std::uint64_t{}, bytes - 8);
+    for (std::size_t at = 0; at + 8 < bytes; at += 8) all |= differences(std::uint64_t{}, at);
+    return all == 0;
+  }
   [[gnu::always_inline]] static const void* search(Run run, const void* key, const Layout& layout) noexcept {
     for (; run.count != 0; --run.count, run.first += layout.entry_bytes) {
-      if (std::memcmp(run.first + layout.value_bytes, key, layout.key_bytes) == 0) [[likely]]
+      if (is_same(run.first + layout.value_bytes, static_cast<const std::byte*>(key), layout.key_bytes))
+          [[likely]]
         return run.first;
     }
     return nullptr;

@@ -2,6 +2,7 @@
 #include "api/c_handles.hpp"
 #include "gracetree/map.h"
 #include "gracetree/map.hpp"
+#include "host/os/race_detector.hpp"
 
 using namespace gracetree;
 using c_api::processor_of;
@@ -31,6 +32,7 @@ template <std::size_t... kSizes>
 
 void with_layout(const gracetree_map* map, auto look_up) {
   with_size_among<4, 8, 12, 13, 16, 37, 40>(map->raw.layout(), look_up);
+  host::note_all_done();  // ThreadSanitizer has not seen the slots' loads.
 }
 
 }  // namespace

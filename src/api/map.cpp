@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #include "host/os/cancellation.hpp"
+#include "host/os/race_detector.hpp"
 #include "host/segment/attachment.hpp"
 
 namespace gracetree {
@@ -75,6 +76,7 @@ class RawMap::Change {
         slot_(map.parts_[part]),
         old_(slot_.load()),
         leaves_(old_ ? std::span(map.domain_.get<const Leaf>(old_), old_.tag()) : std::span(&kEmptyLeaf, 1)) {
+    host::note_acquire(&slot_);
   }
 
   std::span<const Leaf> leaves() const { return leaves_; }

@@ -175,6 +175,8 @@ void share_map(gracetree_domain* domain, gracetree_processor* self, const Domain
 
 TEST_F(CBlocks, AMapIsSharedWithCpp) {
   share_map<1>(domain_, self_, cpp_);
+  share_map<3>(domain_, self_, cpp_);
+  share_map<6>(domain_, self_, cpp_);
   share_map<13>(domain_, self_, cpp_);
   share_map<16>(domain_, self_, cpp_);
   share_map<41>(domain_, self_, cpp_);
