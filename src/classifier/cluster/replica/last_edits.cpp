@@ -20,7 +20,6 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr auto kRelease = std::memory_order_release;
 constexpr std::string_view kProcessorName = "tables";
-constexpr std::size_t kEditsTogether = 64;  // whose cache misses overlap
 
 static_assert(kMaxEditsInRecord <= EditedRules::kNumbersInPage, "a change fits in an empty page");
 
@@ -28,6 +27,11 @@ static_assert(kMaxEditsInRecord <= EditedRules::kNumbersInPage, "a change fits i
 std::size_t pages_for(std::uint64_t rules) {
   return std::min<std::uint64_t>(2 + rules / EditedRules::kNumbersInPage, EditedRules::kMostPages);
 }
+
+std::uint64_t cell_for(std::uint32_t number, std::uint64_t offset) {
+  return std::uint64_t{number} << 32 | offset;
+}
+std::uint32_t number_in(std::uint64_t cell) { return static_cast<std::uint32_t>(cell >> 32); }
 
 bool is_in_use(const StoredLastEdits::Page& page) { return page.last.load(kRelaxed) != 0; }
 
@@ -46,7 +50,7 @@ void require(Status status) {
 LastEdits::Cell& LastEdits::Cells::cell_of(std::uint32_t number) const {
   for (std::size_t place = home_of(number);; place = (place + 1) & (all.size() - 1)) {
     const std::uint64_t held = all[place].load(kRelaxed);
-    if (held == 0 || held >> 32 == number) return all[place];
+    if (held == 0 || number_in(held) == number) return all[place];
   }
 }
 
@@ -55,7 +59,8 @@ LastEdits::Cells LastEdits::cells_of(const Page& page) const {
   return {{domain_.get<Cell>(block), domain_.block_bytes(block) / sizeof(Cell)}, page.seed};
 }
 
-LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) const {
+LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) {
+  settle();
   std::uint64_t horizon = revision;
   for (const Page& page : stored_.pages) {
     if (!is_in_use(page)) continue;
@@ -67,18 +72,16 @@ LastEdits::Answer LastEdits::ask(std::uint32_t number, std::uint64_t since, std:
   return since >= horizon ? Answer::kUnchanged : Answer::kForgotten;
 }
 
-void LastEdits::prefetch(std::span<const RuleEdit> edits) const {
-  if (newest_ == nullptr) return;
-  for (const RuleEdit& edit : edits) __builtin_prefetch(&cells_.all[cells_.home_of(edit.number)], 1);
-}
-
 // A page that has the revision already was found to have room before the change was interrupted.
 bool LastEdits::needs_page(std::span<const RuleEdit> edits, std::uint64_t revision) {
   if (newest_ == nullptr) [[unlikely]]
     find_newest();
   if (newest_ == nullptr || revision - newest_->base.load(kRelaxed) > UINT32_MAX) return true;
+  if (numbers_ + stored_.waiting.size() + edits.size() <= EditedRules::kNumbersInPage ||
+      newest_->last == revision)
+    return false;
+  settle();
   const std::uint32_t left = EditedRules::kNumbersInPage - numbers_;
-  if (edits.size() <= left || newest_->last == revision) return false;
   const auto is_new = [this](const RuleEdit& edit) {
     return cells_.cell_of(edit.number).load(kRelaxed) == 0;
   };
@@ -86,6 +89,7 @@ bool LastEdits::needs_page(std::span<const RuleEdit> edits, std::uint64_t revisi
 }
 
 void LastEdits::add_page(std::uint64_t revision, std::uint64_t rules) {
+  settle();
   if (newest_ == nullptr) stored_.horizon = revision - 1;
   const auto age = [](const Page& page) { return is_in_use(page) ? page.last.load() : UINT64_MAX; };
   while (std::cmp_greater_equal(std::ranges::count_if(stored_.pages, is_in_use), pages_for(rules))) {
@@ -99,19 +103,39 @@ void LastEdits::add_page(std::uint64_t revision, std::uint64_t rules) {
 void LastEdits::note(std::span<const RuleEdit> edits, std::uint64_t revision) {
   newest_->last.store(revision, kRelease);
   const std::uint64_t offset = revision - newest_->base.load(kRelaxed);
-  for (std::size_t first = 0; first < edits.size(); first += kEditsTogether) {
-    const auto some = edits.subspan(first, std::min(kEditsTogether, edits.size() - first));
-    if (edits.size() > 1) prefetch(some);
-    for (const RuleEdit& edit : some) put(edit.number, offset);
+  for (const RuleEdit& edit : edits) {
+    if (is_newest_small()) {
+      put(cell_for(edit.number, offset));
+      continue;
+    }
+    if (stored_.waiting_count.load(kRelaxed) == stored_.waiting.size()) [[unlikely]]
+      settle();
+    const std::uint32_t count = stored_.waiting_count.load(kRelaxed);
+    stored_.waiting[count].store(cell_for(edit.number, offset), kRelaxed);
+    stored_.waiting_count.store(count + 1, kRelease);
   }
 }
 
-void LastEdits::put(std::uint32_t number, std::uint64_t offset) {
+// Only a page of the full size has cells waiting, so this needs no memory.
+void LastEdits::settle() {
+  const auto waiting = std::span(stored_.waiting).first(stored_.waiting_count.load(kRelaxed));
+  if (waiting.empty()) return;
+  if (newest_ == nullptr) find_newest();
+  for (const Cell& cell : waiting) {
+    const std::size_t home = cells_.home_of(number_in(cell.load(kRelaxed)));
+    __builtin_prefetch(&cells_.all[home], 1);
+    __builtin_prefetch(&cells_.all[(home + 64 / sizeof(Cell)) & (cells_.all.size() - 1)], 1);
+  }
+  for (const Cell& cell : waiting) put(cell.load(kRelaxed));
+  stored_.waiting_count.store(0, kRelease);
+}
+
+void LastEdits::put(std::uint64_t cell) {
   if (numbers_ == kNumbersInSmallPage && is_newest_small()) [[unlikely]]
     enlarge_newest();
-  Cell& cell = cells_.cell_of(number);
-  numbers_ += cell.load(kRelaxed) == 0 ? 1 : 0;
-  cell.store(std::uint64_t{number} << 32 | offset, kRelease);
+  Cell& place = cells_.cell_of(number_in(cell));
+  numbers_ += place.load(kRelaxed) == 0 ? 1 : 0;
+  place.store(cell, kRelease);
 }
 
 [[gnu::noinline]] void LastEdits::enlarge_newest() {
@@ -121,8 +145,7 @@ void LastEdits::put(std::uint32_t number, std::uint64_t offset) {
   std::memset(draft.data(), 0, kPageBytes);
   const Cells larger{{draft.as<Cell>(), kPageBytes / sizeof(Cell)}, cells_.seed};
   for (const Cell& cell : cells_.all) {
-    if (const std::uint64_t held = cell.load(kRelaxed); held != 0)
-      larger.cell_of(static_cast<std::uint32_t>(held >> 32)) = held;
+    if (const std::uint64_t held = cell.load(kRelaxed); held != 0) larger.cell_of(number_in(held)) = held;
   }
   require(processor.replace(newest_->cells, std::move(draft), retirement(domain_)));
   cells_ = larger;
@@ -153,11 +176,13 @@ void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
 }
 
 void LastEdits::forget() {
+  stored_.waiting_count = 0;
   newest_ = nullptr;
   for (Page& page : stored_.pages) page.last = 0;
 }
 
-EditedRules LastEdits::copy() const {
+EditedRules LastEdits::copy() {
+  settle();
   EditedRules edited;
   for (const Page& page : stored_.pages) {
     if (!is_in_use(page)) continue;
@@ -165,7 +190,7 @@ EditedRules LastEdits::copy() const {
     EditedRules::Page& copied = edited.pages.emplace_back(EditedRules::Page{page.base, page.last});
     for (const Cell& cell : cells_of(page).all) {
       if (const std::uint64_t held = cell.load(kRelaxed); held != 0)
-        copied.entries.push_back({static_cast<std::uint32_t>(held >> 32), static_cast<std::uint32_t>(held)});
+        copied.entries.push_back({number_in(held), static_cast<std::uint32_t>(held)});
     }
   }
   std::ranges::sort(edited.pages, {}, &EditedRules::Page::last);
@@ -178,7 +203,7 @@ void LastEdits::restore(const EditedRules& edited) {
   stored_.horizon = edited.horizon;
   for (const EditedRules::Page& page : edited.pages) {
     begin_page(page.base, page.last);
-    for (const auto [number, offset] : page.entries) put(number, offset);
+    for (const auto [number, offset] : page.entries) put(cell_for(number, offset));
   }
 }
 

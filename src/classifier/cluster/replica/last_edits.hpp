@@ -34,6 +34,10 @@ struct StoredLastEdits {
 
   std::atomic<std::uint64_t> horizon;
   std::array<Page, EditedRules::kMostPages> pages;
+  // Cells that belong in the newest page, in order. They are put there together, so that their misses
+  // overlap.
+  std::atomic<std::uint32_t> waiting_count;
+  std::array<std::atomic<std::uint64_t>, 64> waiting;
 };
 
 // For the applier's thread.
@@ -48,9 +52,8 @@ class LastEdits {
   LastEdits(Domain domain, StoredLastEdits& stored) : domain_(std::move(domain)), stored_(stored) {}
 
   // Whether a change after `since` has edited the number. `revision` is the table's.
-  Answer ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision) const;
+  Answer ask(std::uint32_t number, std::uint64_t since, std::uint64_t revision);
 
-  void prefetch(std::span<const RuleEdit> edits) const;
   // The steps that note the change which gives `revision`. A table with more `rules` keeps more pages. The
   // last two throw Error if memory is short.
   bool needs_page(std::span<const RuleEdit> edits, std::uint64_t revision);
@@ -59,7 +62,7 @@ class LastEdits {
   void forget();
   bool is_newest_small() const { return cells_.all.size_bytes() == kSmallPageBytes; }
 
-  EditedRules copy() const;
+  EditedRules copy();
   void restore(const EditedRules& edited);
 
   // The heap that the pages take. The room does not count it; see overdraft.hpp.
@@ -87,7 +90,9 @@ class LastEdits {
   void find_newest();
   void begin_page(std::uint64_t base, std::uint64_t last);
   void enlarge_newest();
-  void put(std::uint32_t number, std::uint64_t offset);
+  void put(std::uint64_t cell);
+  // Empties StoredLastEdits::waiting.
+  void settle();
 
   const Domain domain_;
   StoredLastEdits& stored_;

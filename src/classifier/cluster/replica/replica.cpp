@@ -240,7 +240,7 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
 
 // Each edit is judged by the table from before the change, so one change may edit a rule twice.
 std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
-                                                  std::span<const RuleEdit> edits) const {
+                                                  std::span<const RuleEdit> edits) {
   if (std::ranges::none_of(edits, is_conditional)) return std::nullopt;
   const std::uint64_t revision = store_->totals_in_batch().revision;
   if (conditions.revision.value_or(revision) != revision)

@@ -53,10 +53,7 @@ class TableReplica {
   bool in_batch() const { return in_batch_; }
   // As RuleStore::begin_batch().
   void begin_batch(const std::function<void()>& before_waiting);
-  void prefetch(std::span<const RuleEdit> edits) {
-    last_edits_.prefetch(edits);
-    store_->prefetch(edits);
-  }
+  void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);
   // The short way for a record that has one edit that keeps_block(), and has no condition on revisions. As
@@ -89,7 +86,7 @@ class TableReplica {
 
   cluster::Verdict decide_switch(const cluster::Record& record);
   ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
-  TableExtras extras() const {
+  TableExtras extras() {
     return {last_edits_.copy(), shared_.limits.quota.get(), shared_.limits.within_room.get()};
   }
   void snapshot(std::ostream& out);
@@ -152,8 +149,7 @@ class TableReplica {
   // The same for a change's steps. A count that one step ends and a later one begins starts from 0.
   void add_counters(std::span<const Step> steps, std::uint64_t revision);
   // The refusal for the first edit that fails its RuleEdit::if_unchanged_since, if any.
-  std::optional<cluster::Verdict> find_changed(const Conditions& conditions,
-                                               std::span<const RuleEdit> edits) const;
+  std::optional<cluster::Verdict> find_changed(const Conditions& conditions, std::span<const RuleEdit> edits);
   // Follows the change that has given `revision`, but precedes an expiry, whose edits could not be found
   // again if it were interrupted after taking effect. It may be repeated.
   void note_edits(const cluster::Record& record, std::span<const RuleEdit> edits, std::uint64_t revision);
