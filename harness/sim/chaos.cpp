@@ -13,6 +13,7 @@ class Chaos {
     const Duration span = events_.chance(0.3) ? events_.between(1ms, 300ms) : events_.between(300ms, 4s);
     if (events_.chance(0.3)) start_load(span);
     if (world_.setup.config.private_blocks) vary_reclaiming(span);
+    if (world_.setup.config.coordinators > 1 && events_.chance(0.15)) move_root(span);
     const std::uint64_t kind = events_.below(20);
     if (kind < 14) {
       strike_machine(pick(), kind, span);
@@ -54,6 +55,21 @@ class Chaos {
       undo(3 * span, [&host] { host.stall_reader(false); });
     } else if (events_.chance(0.1) && occupy(host, 3 * span, [&host] { host.resume(); })) {
       host.pause();
+    }
+  }
+
+  void move_root(Duration span) {
+    const auto any = [this] { return static_cast<Address>(events_.below(world_.setup.config.coordinators)); };
+    Machine* root = world_.root();
+    Machine& chosen = root != nullptr && events_.chance(0.7) ? *root : world_.machine(any());
+    const std::uint64_t kind = events_.below(3);
+    if (kind == 0) {
+      chosen.hand_over(events_.chance(0.5) ? std::optional(any()) : std::nullopt);
+    } else if (kind == 1) {
+      world_.store().slow_disk(chosen.address(), events_.between(50ms, 400ms));
+      undo(span, [this, &chosen] { world_.store().slow_disk(chosen.address(), 0ms); });
+    } else if (occupy(chosen, span + 2 * world_.setup.config.link_timeout + 10ms, [] {})) {
+      chosen.restart_cleanly(span);
     }
   }
 
@@ -217,6 +233,7 @@ void run_chaos(World& world, Duration span) {
     world.setup.weather.hold = events.chance(0.3) ? 3s : 30ms;
   }
   if (events.chance(0.5)) world.store().flakiness = 0.03;
+  world.store().lost_elections = 0.2;
 
   Chaos chaos(world);
   const Duration gap = events.between(300ms, 4s);

@@ -105,6 +105,29 @@ void Machine::stop_agent() {
   });
 }
 
+void Machine::restart_cleanly(Duration away) {
+  later(0us, [this, away] {
+    world_.trace(name_, "is told to stop");
+    coordinator_->retire(clock());
+    stop_once_retired(away, world_.now() + 2 * world_.setup.config.link_timeout);
+  });
+}
+
+void Machine::stop_once_retired(Duration away, Time deadline) {
+  later(1ms, [this, away, deadline] {
+    if (!coordinator_->has_retired()) {
+      expect(world_.now() < deadline, "stuck: a coordinator never retired");
+      return stop_once_retired(away, deadline);
+    }
+    kill_agent();
+    world_.events.after(away, [this] { start_agent(); });
+  });
+}
+
+void Machine::hand_over(std::optional<Address> successor) {
+  later(0us, [this, successor] { coordinator_->hand_over(cluster_status().epoch, successor, clock()); });
+}
+
 void Machine::start_agent() {
   world_.trace(name_, "starts its agent");
   const Setup& setup = world_.setup;
@@ -457,6 +480,15 @@ void Machine::warn(std::string_view text) {
 }
 
 Duration Machine::store_allowance() { return world_.store().allowance; }
+
+StoreState Machine::store_state() { return world_.store().state_of(address_); }
+
+void Machine::summon_store_leader(Summons how) {
+  world_.trace(name_, "summons the store's leader, mode " + std::to_string(static_cast<int>(how)));
+  world_.store().summon(address_, how, [this, life = life_] {
+    perform(life, [this] { coordinator_->summons_ended(clock()); });
+  });
+}
 
 void Machine::store(StoreRequest request) {
   world_.store().request(address_, std::move(request), [this, life = life_](StoreReply reply) {

@@ -33,6 +33,10 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void kill_agent();
   /// As SIGTERM does: a host hands over, and its connections stay open while the process ends.
   void stop_agent();
+  /// Retires the coordinator, ends the agent, and starts it again after `away`.
+  void restart_cleanly(Duration away);
+  /// As `gracetree coordinators hand-over` asks it.
+  void hand_over(std::optional<Address> successor);
   void start_agent();
   /// While the agent is down or has left: makes the replica one of another history, with more records.
   void fork_replica(std::uint64_t more_records = 0) {
@@ -153,6 +157,8 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void warn(std::string_view text) override;
   void store(StoreRequest request) override;
   Duration store_allowance() override;
+  StoreState store_state() override;
+  void summon_store_leader(Summons how) override;
   [[nodiscard]] LogPoint checkpoint() const override { return disk_.checkpoint.point; }
   [[nodiscard]] const Ledger* checkpointer_ledger() const override { return host_->ledger(); }
   [[nodiscard]] std::string name_of(Address coordinator) const override {
@@ -188,6 +194,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void note_clear(Position through);
   void publish_notices();
   void write_periodically();
+  void stop_once_retired(Duration away, Time deadline);
   void tick();
   void tick_checkpointer();
   void extend_cache();

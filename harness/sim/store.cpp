@@ -11,6 +11,7 @@ namespace {
 
 /// As the agent sets it for etcd, which draws each wait from once to twice this.
 constexpr Duration kElectionTimeout = 400ms;
+constexpr Duration kMeasuringTime = 800ms;
 
 }  // namespace
 
@@ -38,6 +39,44 @@ void Store::reconsider() {
   elected_at_ = world_.now() + world_.events.between(kElectionTimeout, 2 * kElectionTimeout);
 }
 
+void Store::summon(Address member, Summons how, std::function<void()> ended) {
+  ++summonses_;
+  Events& events = world_.events;
+  const Duration step = world_.setup.commit_time + disk_of(member).flush;
+  events.after(events.between(step, 2 * step), [this, member, how, step, ended = std::move(ended)] {
+    const bool can_begin = how == Summons::kByTransfer
+                               ? has_leader() && linked(member, leader_)
+                               : how == Summons::kByElection || (election_was_lost_ && !has_leader());
+    if (!heeds_summons || !can_begin || !has_majority(member) || (has_leader() && leader_ == member))
+      return ended();
+    election_was_lost_ = how == Summons::kByElection && world_.events.chance(lost_elections);
+    leaderless_ = election_was_lost_;
+    if (election_was_lost_) return reconsider();
+    elected_at_ = world_.now() + step + (how == Summons::kByTransfer ? disk_of(leader_).flush : 0us);
+    leader_ = member;
+    world_.events.at(elected_at_, ended);
+  });
+}
+
+Store::SlowDisk Store::disk_of(Address member) const {
+  const auto found = slow_disks_.find(member);
+  return found == slow_disks_.end() ? SlowDisk{} : found->second;
+}
+
+// The agents measure every disk while any makes requests late, and need most of a second for it.
+StoreState Store::state_of(Address member) const {
+  const SlowDisk own = disk_of(member);
+  StoreState state{.serving = !mute.contains(member)};
+  state.is_apart = has_leader() && leader_ != member && linked(member, leader_) && own.flush == 0us;
+  const bool is_measured = std::ranges::any_of(slow_disks_, [this](const auto& each) {
+    return each.second.flush > 0us && world_.now() - each.second.since >= kMeasuringTime;
+  });
+  const Duration usual = world_.setup.commit_time / 4;
+  const bool was_slow_throughout = world_.now() - own.since >= kMeasuringTime;
+  if (is_measured) state.flushes = {usual + (was_slow_throughout ? own.flush : 0us), usual + own.flush};
+  return state;
+}
+
 Duration Store::charge(const StoreRequest& request) {
   const Setup& setup = world_.setup;
   std::int64_t bytes = 0;
@@ -55,7 +94,8 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
   const bool is_logged = request.if_head || request.ordered;
   const Duration usual = is_logged ? world_.setup.commit_time : world_.setup.commit_time / 4;
   const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
-  const Duration wait = charge(request);
+  const Duration flush = is_logged ? std::max(disk_of(from).flush, disk_of(leader_).flush) : 0us;
+  const Duration wait = charge(request) + flush;
   events.after(wait + delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
     if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
     Events& chance = world_.events;

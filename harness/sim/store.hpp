@@ -14,7 +14,17 @@ class Store {
   void request(Address from, StoreRequest request, std::function<void(StoreReply)> answer);
   /// Holds an election if the store's own leader has lost its majority.
   void reconsider();
-  void move_leader() { leader_ = (leader_ + 1) % world_.setup.config.coordinators; }
+  /// The leader then heeds no summons, so a scenario can keep it apart from the root.
+  void move_leader() {
+    leader_ = (leader_ + 1) % world_.setup.config.coordinators;
+    heeds_summons = false;
+  }
+  /// As the agent's Summoner. An election fails now and then, as when another member's log is longer.
+  void summon(Address member, Summons how, std::function<void()> ended);
+  [[nodiscard]] StoreState state_of(Address member) const;
+  /// Each of that member's flushes takes this much longer. So do the writes that it sends or leads.
+  void slow_disk(Address member, Duration flush) { slow_disks_[member] = {flush, world_.now()}; }
+  [[nodiscard]] std::uint64_t summonses() const { return summonses_; }
   [[nodiscard]] Address leader() const { return leader_; }
   [[nodiscard]] bool holds_fence(Incarnation incarnation) const { return removed_.contains(incarnation); }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
@@ -32,6 +42,8 @@ class Store {
 
   bool doomed = false;  ///< Writes will be lost, so the oracle is not told of them.
   bool full = false;
+  bool heeds_summons = true;
+  double lost_elections = 0;    ///< The share of those that a summons calls.
   bool takes_deposits = false;  ///< Otherwise a large batch is written in pieces.
   std::set<Address> mute;       ///< Members that vote, but refuse their own coordinator at once.
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late. Ten times
@@ -41,6 +53,13 @@ class Store {
   std::function<void(const Batch&)> on_commit;
 
  private:
+  struct SlowDisk {
+    Duration flush{};
+    Time since;
+  };
+
+  [[nodiscard]] SlowDisk disk_of(Address member) const;
+  [[nodiscard]] bool has_leader() const { return !leaderless_ && world_.now() >= elected_at_; }
   [[nodiscard]] bool linked(Address a, Address b) const;
   [[nodiscard]] bool has_majority(Address member) const;
   /// Returns how long the request waits for the disk and the cores.
@@ -64,6 +83,9 @@ class Store {
   bool leaderless_ = false;
   Time elected_at_;
   Time busy_until_;
+  bool election_was_lost_ = false;
+  std::map<Address, SlowDisk> slow_disks_;
+  std::uint64_t summonses_ = 0;
   std::set<Incarnation> removed_;
   std::uint64_t bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;

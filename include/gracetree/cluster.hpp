@@ -258,7 +258,7 @@ class Agent {
   /// Serves until stop(). Throws if the member cannot go on. Stopping is not leaving: the host falls silent.
   /// An ordinary thread is given a short time slice, so that it gets a busy core sooner.
   void run();
-  /// Thread-safe, as is status().
+  /// Thread-safe, as is status(). A root first hands over, so run() may take most of a second to return.
   void stop();
   [[nodiscard]] NodeStatus status() const;
 

@@ -129,6 +129,9 @@ class Client {
   /// joined host must answer, with this release. If the result is not `finished`, it says why. The call may
   /// be repeated.
   [[nodiscard]] UpgradeStatus finish_upgrade();
+  /// Moves the root to that coordinator, or to any other if none is named. Returns the new root's name once
+  /// it leads. Throws Error if no such coordinator is ready.
+  std::string hand_over(std::string_view successor = {});
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of every host in this member's log, along a tree. It needs no root.

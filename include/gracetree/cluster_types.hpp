@@ -124,10 +124,10 @@ struct Progress {
 };
 
 struct Report {
-  /// The root's own: "silent-host", "slow-host", "breach" (a fenced incarnation came back), "log-lost",
-  /// "duplicate-host". Or a host's: "stall", "nesting", "crash", "handler-failed", "replica-failed",
-  /// "replica-stuck", "segment-removed". Or a coordinator's, which goes only to its own Events:
-  /// "rollback-lost".
+  /// The root's own: "silent-host", "slow-host", "slow-disk", "breach" (a fenced incarnation came back),
+  /// "log-lost", "duplicate-host". Or a host's: "stall", "nesting", "crash", "handler-failed",
+  /// "replica-failed", "replica-stuck", "segment-removed". Or a coordinator's, which goes only to its own
+  /// Events: "rollback-lost".
   std::string kind;
   std::string host;
   /// The processor at fault, as registered; for "silent-host" and "breach", the host.

@@ -253,6 +253,10 @@ class Client:
         which here leaves open whether the level was raised."""
         return upgrade_of(self._ask("FinishUpgrade"))
 
+    def hand_over(self, successor: str = "") -> str:
+        """Moves the root to that coordinator, or to any other, and returns the new root's name. For administrators."""
+        return str(self._ask("HandOver", "HandOverRequest", successor=successor).root)
+
     def _lines_in(self, pieces: list[Any]) -> tuple[int, list[str]]:
         """The revision, and the lines that are not comments."""
         self._link.bind(pieces[-1])

@@ -1,10 +1,13 @@
-// gracetree coordinators vouch: lets a coordinator vote from a disk that it cannot prove to be whole.
+// gracetree coordinators: `vouch` lets a coordinator vote from a disk that it cannot prove to be whole, and
+// `hand-over` moves the root.
 #include <fmt/format.h>
 
 #include <thread>
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/rules_session.hpp"
+#include "cluster/client/hand_over.hpp"
 #include "cluster/client/session.hpp"
 #include "cluster/io/requests.hpp"
 #include "cluster/store/etcd/restart.hpp"
@@ -19,6 +22,7 @@ struct Arguments {
   ClusterOptions cluster;
   std::string name;
   unsigned timeout_s = 30;
+  remote::Servers servers;
 };
 
 void refuse_if_useless(Vouching vouching, const std::string& name) {
@@ -53,9 +57,22 @@ void vouch(const Arguments& arguments) {
                      : name + " does not answer, or has no quorum; see `gracetree status`");
 }
 
+std::string hand_over(const Arguments& arguments) {
+  const std::chrono::seconds timeout(arguments.timeout_s);
+  if (!arguments.servers.addresses.empty()) {
+    const auto client = remote_api().connect(arguments.servers, timeout, {});
+    return or_broken([&] { return client->hand_over(arguments.name); });
+  }
+  const auto config = arguments.cluster.config();
+  cluster::find_successor(config, arguments.name);
+  const auto member = arguments.cluster.member(config);
+  return or_broken(
+      [&] { return cluster::Client(config, member, {.timeout = timeout}).hand_over(arguments.name); });
+}
+
 const CommandRegistration kRegistration([](CLI::App& app) {
-  auto* parent =
-      app.add_subcommand("coordinators", "Help the coordinators to a quorum")->require_subcommand(1);
+  auto* parent = app.add_subcommand("coordinators", "Move the root, or help the coordinators to a quorum")
+                     ->require_subcommand(1);
   auto* command = parent->add_subcommand(
       "vouch",
       "Let a killed coordinator vote while a third is away. Only do this if its disk was not rolled back");
@@ -64,6 +81,13 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
   arguments->cluster.add_to(*command);
   command->callback([arguments] { vouch(*arguments); });
+
+  command = parent->add_subcommand("hand-over", "Move the root to another coordinator");
+  command->add_option("name", arguments->name, "The successor; by default any standby that is ready");
+  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
+  arguments->cluster.add_to(*command);
+  add_servers(*command, arguments->servers);
+  command->callback([arguments] { fmt::print("{} is the root\n", hand_over(*arguments)); });
 });
 
 }  // namespace

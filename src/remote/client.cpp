@@ -220,6 +220,12 @@ class GrpcClient final : public Client {
     if (is_replaced) throw cluster::Error(cluster::kSettingIsUnknown);
   }
 
+  std::string hand_over(std::string_view successor) override {
+    auto request = scoped<v1::HandOverRequest>();
+    request.set_successor(std::string(successor));
+    return ask(&Stub::HandOver, request).root();
+  }
+
   Texts add_hosts(std::span<const cluster::Member> hosts) override {
     auto request = scoped<v1::AddHostsRequest>();
     for (const cluster::Member& host : hosts) {

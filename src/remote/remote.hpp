@@ -20,6 +20,7 @@ class Client : public service::Service {
   virtual std::vector<cluster::ListedHost> list_hosts() = 0;
   virtual cluster::UpgradeStatus upgrade_status() = 0;
   virtual cluster::UpgradeStatus finish_upgrade() = 0;
+  virtual std::string hand_over(std::string_view successor) = 0;
   // Gives the new hosts' files, by name.
   virtual Texts add_hosts(std::span<const cluster::Member> hosts) = 0;
 };

@@ -29,6 +29,8 @@ class ServedHost {
   ServedHost(const cluster::Config& config, cluster::MemberIndex host, Callers& callers)
       : config_(config), host_(host), callers_(callers) {}
 
+  [[nodiscard]] const cluster::Config& config() const { return config_; }
+
   // The heap may have been raised since the server read its cluster file.
   std::uint64_t heap_bytes() const;
 

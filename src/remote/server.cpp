@@ -5,6 +5,7 @@
 #include <gracetree.grpc.pb.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "cluster/client/hand_over.hpp"
 #include "cluster/client/members.hpp"
 #include "cluster/client/settings.hpp"
 #include "cluster/config/settings.hpp"
@@ -278,6 +279,19 @@ class Server final : public v1::Rules::Service {
       cluster::Session agent = host_.open_agent(call, *scope, Need::kAdminister);
       call.begin_change();
       fill(*out, cluster::finish_upgrade(agent));
+    });
+  }
+
+  grpc::Status HandOver(ServerContext* context, const v1::HandOverRequest* in, v1::HandedOver* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, in->scope(), Need::kAdminister);
+      try {
+        cluster::find_successor(host_.config(), in->successor());
+      } catch (const cluster::Error& error) {
+        throw InputError(error.what());
+      }
+      call.begin_change();
+      out->set_root(cluster::hand_over(agent, in->successor(), deadline_of(in->scope())));
     });
   }
 

@@ -15,6 +15,7 @@
 #include "cluster/agent/proposer.hpp"
 #include "cluster/agent/survey.hpp"
 #include "cluster/agent/upgrader.hpp"
+#include "cluster/client/hand_over.hpp"
 #include "cluster/config/credentials.hpp"
 #include "cluster/config/domains.hpp"
 #include "cluster/config/settings.hpp"
@@ -140,7 +141,13 @@ class Agent::Impl {
     host_.hand_over();
     transport_.flush();
   }
-  void stop() { loop_.stop(); }
+  void stop() {
+    asio::post(io_, [this] {
+      stopping_ = true;
+      if (coordinator_) coordinator_->machine().retire(now());
+      poll();
+    });
+  }
 
   NodeStatus status() const {
     const std::lock_guard lock(status_mutex_);
@@ -192,6 +199,7 @@ class Agent::Impl {
     if (upgrader_) upgrader_->poll();
     auto next = host_.poll();
     if (coordinator_) next = std::min(next, coordinator_->machine().poll(now()));
+    if (stopping_ && (!coordinator_ || coordinator_->machine().has_retired())) return loop_.stop();
     next = std::min(next, next_tick());
     if (next >= poll_due_) return;  // The timer that is due sooner will ask again.
     poll_due_ = next;
@@ -264,6 +272,12 @@ class Agent::Impl {
     verbs["fence"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kFence, pack(request.at("incarnation").get<Incarnation>()), answer);
     };
+    verbs["hand-over"] = [this](const json& request, const GiveResult& answer) {
+      std::string call = pack(request.at("epoch").get<std::uint64_t>());
+      if (const auto successor = find_successor(config_, request.at("successor").get<std::string>()))
+        call += pack(protocol::Address{*successor});
+      ask_root(Service::kHandOver, call, answer);
+    };
     verbs["has-logged"] = [this](const json& request, const GiveResult& answer) {
       ask_root(Service::kHasLogged, request.at("points").dump(), answer);
     };
@@ -306,6 +320,7 @@ class Agent::Impl {
   asio::steady_timer poll_timer_{io_};
   protocol::Time poll_due_ = protocol::Time::max();
   bool poll_posted_ = false;
+  bool stopping_ = false;
   Transport transport_;
   Requests requests_{io_, transport_};
   DomainClaim claim_;

@@ -62,6 +62,13 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
     context_.poll_soon();
     respond(is_root ? Requests::Reply("null") : std::nullopt);
   });
+  context.requests.serve(Service::kHandOver, [this](std::string_view in, const Requests::Respond& respond) {
+    const protocol::Epoch epoch{take<std::uint64_t>(in)};
+    const auto successor = in.empty() ? std::nullopt : std::optional(take<protocol::Address>(in));
+    const bool has_begun = coordinator_->hand_over(epoch, successor, now());
+    context_.poll_soon();
+    respond(has_begun ? Requests::Reply("true") : std::nullopt);
+  });
 }
 
 CoordinatorRole::~CoordinatorRole() = default;
@@ -188,6 +195,15 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
   committing_ = request.id;
   commit_thread_.post([this, request = std::move(request)] {
     context_.loop.finish_job([this, reply = execute(request)]() mutable { take_reply(std::move(reply)); });
+  });
+}
+
+void CoordinatorRole::summon_store_leader(protocol::Summons how) {
+  store_->summon_leader(how, [this, &io = context_.io] {
+    asio::post(io, [this] {
+      coordinator_->summons_ended(now());
+      context_.poll_soon();
+    });
   });
 }
 

@@ -31,6 +31,8 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
  private:
   void store(protocol::StoreRequest request) override;
   protocol::Duration store_allowance() override { return store_->allowance(); }
+  protocol::StoreState store_state() override { return store_->state(); }
+  void summon_store_leader(protocol::Summons how) override;
   /// Until etcd serves, the disk may be of a history that was given up.
   [[nodiscard]] protocol::LogPoint checkpoint() const override {
     const bool is_known = context_.stored_head || context_.config.coordinator_count() == 1;

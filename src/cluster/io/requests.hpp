@@ -24,6 +24,7 @@ enum class Service : std::uint8_t {
   kDetour,
   kFinishUpgrade,
   kNodeStatus,
+  kHandOver,
 };
 
 class Requests {

@@ -8,6 +8,7 @@
 #include "cluster/store/etcd/call_watch.hpp"
 #include "cluster/store/etcd/padding.hpp"
 #include "cluster/store/etcd/peer_asker.hpp"
+#include "cluster/store/etcd/summoner.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -67,6 +68,7 @@ class EtcdStore : public Store {
             config_, self_, context.log, std::bind_front(ask, std::ref(asker_)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
             is_log_lost, [&context] { return context.is_quiet.load(); }),
+        summoner_(config_, self_, supervisor_.gauge(), context.log),
         calls_(context.requests, self_, supervisor_),
         archiver_(context, supervisor_) {
     context.requests.serve(
@@ -98,6 +100,15 @@ class EtcdStore : public Store {
   }
 
   std::chrono::milliseconds allowance() override { return calls_.poll(); }
+
+  protocol::StoreState state() override {
+    const bool is_quick = supervisor_.gauge().of(self_) == 0ms;
+    return {health().serving, supervisor_.is_apart() && is_quick, supervisor_.gauge().recent_flushes()};
+  }
+
+  void summon_leader(protocol::Summons how, const std::function<void()>& ended) override {
+    summoner_.summon(how, ended);
+  }
 
   [[nodiscard]] StoreHealth health() const override {
     auto health = supervisor_.health();
@@ -154,6 +165,7 @@ class EtcdStore : public Store {
   etcd::Padding padding_{config_, self_};
   etcd::PeerAsker asker_;
   etcd::Supervisor supervisor_;
+  etcd::Summoner summoner_;
   etcd::CallWatch calls_;
   Archiver archiver_;
 };

@@ -32,6 +32,10 @@ class Store {
   /// As protocol::CoordinatorDriver::store_allowance(). For the event loop, which calls it at least once a
   /// heartbeat while a request is open.
   virtual std::chrono::milliseconds allowance() { return {}; }
+  /// As protocol::CoordinatorDriver::store_state() and summon_store_leader(). Neither blocks. `ended` may
+  /// be called on any thread.
+  [[nodiscard]] virtual protocol::StoreState state() { return {}; }
+  virtual void summon_leader(protocol::Summons /*how*/, const std::function<void()>& ended) { ended(); }
   [[nodiscard]] virtual StoreHealth health() const = 0;
   /// Looks at the disk, and says which batch's file has gone from it. Empty if none has.
   [[nodiscard]] virtual std::string find_vanished_file() const { return {}; }

@@ -150,3 +150,27 @@ remove_guard(resends_what_it_inherited flow/outbox.cpp "inherited || !remembered
   ProtocolResend.ANamesakeCastsDoubtOnlyOnWhatWasSentBeforeThisIncarnationJoined)
 remove_guard(takes_a_predecessors_records flow/intake.cpp "|| is_superseded(incarnation)" ""
   ProtocolNamesakes.TheEarlierOnesLateRecordNeverFollowsTheLaterOnes)
+
+# Where the root runs bears only on time, so each of those rules has a scenario.
+remove_guard(takes_a_reset_for_death coordinator/vacancy_watch.cpp "++failures_ == 1" "false"
+  ProtocolHandOver.OneBrokenConnectionToEachStandbyDoesNotUnseatTheRoot)
+remove_guard(believes_one_standby coordinator/vacancy_watch.cpp "2 * witnesses > config_.coordinators" "true"
+  ProtocolHandOver.AStandbyThatAloneIsRefusedDoesNotUnseatTheRoot)
+remove_guard(heeds_a_resigned_root coordinator/vacancy_watch.cpp "resigned_ = true;" ""
+  ProtocolHandOver.TheLateWordsOfARootThatHasResignedDoNotPutOffItsSuccessor)
+remove_guard(heeds_a_resigned_roots_write coordinator/coordinator.cpp "vacancy_.vacant() && head.epoch <= leader_epoch_" "false"
+  ProtocolHandOver.TheLateWriteOfARootThatHasResignedDoesNotPutOffItsSuccessor)
+remove_guard(stands_only_once coordinator/vacancy_watch.cpp ": Summons::kIfLeaderless" ": Summons::kByTransfer"
+  ProtocolHandOver.TheSecondStandbyStandsIfTheFirstLosesTheStoresElection)
+remove_guard(hands_over_to_anyone coordinator/placement.cpp "answers_[standby].can_succeed &&" ""
+  ProtocolHandOver.AStandbyWhoseStoreDoesNotServeIsPassedOver)
+remove_guard(hands_over_to_a_slow_disk coordinator/placement.cpp "answers_[each].flush < kSlowFlush" "true"
+  ProtocolHandOver.ASlowStandbyIsTheLastChoice)
+remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "2 * quick.size() > config_.coordinators" "!quick.empty()"
+  ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
+remove_guard(moves_for_a_small_gain coordinator/placement.cpp "*flush * kFarQuicker" "*flush"
+  ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
+remove_guard(summons_without_rest coordinator/placement.cpp "2 * wait_" "wait_"
+  ProtocolHandOver.TheRootSummonsTheStoresLeaderLessAndLessOften)
+remove_guard(stops_before_handing_over coordinator/coordinator.cpp "retiring_ && !handing_over_ && !awaited_" "retiring_ && !handing_over_"
+  ProtocolHandOver.CleanRestartsNeedNoTimeout)

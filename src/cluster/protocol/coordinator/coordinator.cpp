@@ -1,10 +1,13 @@
-// Standing by, taking over, and stepping down. Timeouts only choose who tries: the store decides who is root.
+// Standing by, taking over, handing over and stepping down. Timeouts only choose who tries: the store decides
+// who is root.
 #include "cluster/protocol/coordinator/coordinator.hpp"
 
 #include <random>
 
+#include "cluster/protocol/coordinator/placement.hpp"
 #include "cluster/protocol/coordinator/replay.hpp"
 #include "cluster/protocol/coordinator/root.hpp"
+#include "cluster/protocol/coordinator/vacancy_watch.hpp"
 #include "cluster/protocol/coordinator/waiting_room.hpp"
 
 namespace gracetree::protocol {
@@ -29,6 +32,8 @@ class CoordinatorMachine final : public Coordinator {
         seekers_(config_),
         sightings_(nonce),
         recalled_at_(config.coordinators, kLongAgo),
+        vacancy_(config_, self, driver),
+        successors_(config_, self),
         quiet_since_(now) {}
 
   bool receive(const Address& from, const Frame& frame, Time now) override {
@@ -40,23 +45,13 @@ class CoordinatorMachine final : public Coordinator {
       driver_.note("ignored a frame from member " + std::to_string(from) + ": " + error.what());
       return false;
     }
-    if (const auto* lead = std::get_if<Lead>(&message);
-        lead != nullptr && lead->kind != Lead::Kind::kAnswer) {
-      if (from >= config_.coordinators || lead->epoch < std::max(leader_epoch_, store_.head().epoch))
-        return true;
-      if (leading()) step_down("another coordinator has taken over", now);
-      led_at_ = now;
-      if (lead->kind == Lead::Kind::kSure) {
-        follow(from, lead->epoch, now);
-        waiting_.clear();
-      }
-      answer_lead(from, lead->epoch, now);
+    if (auto* lead = std::get_if<Lead>(&message)) {
+      if (from < config_.coordinators && from != self_) receive_lead(from, std::move(*lead), now);
     } else if (const auto* recall = std::get_if<Recall>(&message)) {
       if (from < config_.coordinators) share_sightings(from, *recall, now);
     } else if (const auto* tunnel = std::get_if<Tunnel>(&message)) {
       return !root_ || open(*tunnel, now);
     } else if (root_) {
-      if (lead != nullptr && from < config_.coordinators) ask_for_sightings(from, now);
       root_->receive(from, std::move(message), now);
     } else if (const auto* attach = std::get_if<Attach>(&message)) {
       if (attach->asker != 0) return true;
@@ -90,8 +85,12 @@ class CoordinatorMachine final : public Coordinator {
 
   void unreachable(const Address& peer, Time now) override {
     if (root_) root_->unreachable(peer);
-    // The root's process has probably died, so most of the wait can be skipped.
-    if (!leading() && peer == leader_) quiet_since_ = std::min(quiet_since_, now - config_.link_timeout / 2);
+    successors_.note_unreachable(peer);
+    if (awaited_ && peer == awaited_->successor) awaited_.reset();
+    if (leading() || peer != leader_) return;
+    // The root's process has probably died, so half of the wait can be skipped if no majority says so.
+    quiet_since_ = std::min(quiet_since_, now - config_.link_timeout / 2);
+    vacancy_.note_unreachable(now);
   }
 
   Time poll(Time now) override {
@@ -112,6 +111,9 @@ class CoordinatorMachine final : public Coordinator {
         step_down("a standby reaches more hosts", now);
       }
     }
+    if (summoned_at_ && clock.due(*summoned_at_ + config_.heartbeat)) summoned_at_.reset();
+    if (handing_over_) finish_hand_over(clock);
+    if (awaited_ && clock.due(awaited_->until)) awaited_.reset();
     if (loading_) load(clock);
     if (leading()) {
       lead(clock);
@@ -139,6 +141,28 @@ class CoordinatorMachine final : public Coordinator {
       reject_store(error, now);
     }
   }
+
+  void summons_ended(Time /*now*/) override {
+    summoned_at_.reset();
+    store_.retry_now();
+  }
+
+  bool hand_over(Epoch epoch, std::optional<Address> successor, Time now) override {
+    if (!root_ || epoch != store_.head().epoch) return false;
+    if (!successor) successor = successors_.choose(now);
+    if (!successor || !successors_.is_ready(*successor, now)) return false;
+    if (!handing_over_) handing_over_ = {*successor, now + config_.heartbeat};
+    return true;
+  }
+
+  void retire(Time now) override {
+    retiring_ = true;
+    if (!leading() || handing_over_) return;
+    if (const std::optional<Address> successor = successors_.choose(now))
+      handing_over_ = {*successor, now + config_.heartbeat};
+  }
+
+  [[nodiscard]] bool has_retired() const override { return retiring_ && !handing_over_ && !awaited_; }
 
   bool fence(Incarnation incarnation, FencedBy by) override {
     if (root_) root_->fence(incarnation, by);
@@ -177,7 +201,39 @@ class CoordinatorMachine final : public Coordinator {
   }
 
  private:
+  struct HandOver {
+    Address successor = 0;
+    Time until;             ///< When it stops waiting.
+    Duration slow_flush{};  ///< Zero unless this coordinator's disk is the reason.
+  };
+
   [[nodiscard]] bool leading() const { return root_ || loading_; }
+
+  void receive_lead(Address from, Lead lead, Time now) {
+    const bool is_current = lead.epoch >= std::max(leader_epoch_, store_.head().epoch);
+    if (lead.vacancy) {
+      if (leading() || !is_current) return;
+      if (lead.vacancy->successor && !vacancy_.has_resigned(lead.epoch)) {
+        follow(from, lead.epoch, now);
+        slow_disk_ = {lead.epoch, from, lead.vacancy->flush_us};
+      }
+      vacancy_.receive(from, lead.epoch, *lead.vacancy, now);
+    } else if (lead.kind == Lead::Kind::kAnswer) {
+      successors_.note_answer(from, lead, now);
+      if (!root_) return;
+      ask_for_sightings(from, now);
+      root_->receive(from, std::move(lead), now);
+    } else if (is_current && !vacancy_.has_resigned(lead.epoch)) {
+      if (leading()) step_down("another coordinator has taken over", now);
+      led_at_ = now;
+      awaited_.reset();
+      if (lead.kind == Lead::Kind::kSure) {
+        follow(from, lead.epoch, now);
+        waiting_.clear();
+      }
+      answer_lead(from, lead.epoch, now);
+    }
+  }
 
   /// How long it stays the root while a standby reaches more hosts. That doubles each time, so the seat
   /// cannot flap.
@@ -205,7 +261,11 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void answer_lead(Address root, Epoch epoch, Time now) {
-    driver_.send(root, to_frame(Lead{epoch, Lead::Kind::kAnswer, seekers_.current(now)}));
+    const StoreState state = driver_.store_state();
+    Lead answer{epoch, Lead::Kind::kAnswer, seekers_.current(now)};
+    answer.can_succeed = state.serving && !retiring_ && unusable_.empty();
+    if (state.flushes) answer.flush_us = state.flushes->most.count();
+    driver_.send(root, to_frame(std::move(answer)));
   }
 
   void ask_for_sightings(Address standby, Time now) {
@@ -233,6 +293,7 @@ class CoordinatorMachine final : public Coordinator {
     leader_epoch_ = epoch;
     quiet_since_ = now;
     awaits_claimant_ = false;
+    vacancy_.note_root(leader, epoch);
   }
 
   /// The head has changed. That is a sign of life, unless it may date from before the silence, or comes from
@@ -241,6 +302,7 @@ class CoordinatorMachine final : public Coordinator {
     const Head& head = store_.head();
     if (head.epoch == Epoch{}) return;
     const bool first_sight = seen_before == kLongAgo;
+    if (vacancy_.vacant() && head.epoch <= leader_epoch_) return;  // That root's last write has landed.
     if (head.owner == self_) {
       // An earlier life or epoch of this coordinator, which is known to be over.
       leader_ = self_;
@@ -257,17 +319,41 @@ class CoordinatorMachine final : public Coordinator {
     }
   }
 
+  /// Between one standby's try and the next one's.
+  [[nodiscard]] Duration turn() const { return 3 * config_.heartbeat / 2; }
+
   /// Standbys try one after another, starting with the one after the last root.
   [[nodiscard]] Duration patience() const {
     const std::uint32_t count = config_.coordinators;
     if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
     const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
     // A slow store may tell the others of a claim long before it tells the claimant.
-    return config_.link_timeout + 3 * config_.heartbeat / 2 * rank +
-           driver_.allowance(leader_.value_or(self_)) + (awaits_claimant_ ? store_.allowance() : Duration(0));
+    return config_.link_timeout + turn() * rank + driver_.allowance(leader_.value_or(self_)) +
+           (awaits_claimant_ ? store_.allowance() : Duration(0));
+  }
+
+  void summon(Summons how, PollClock& clock) {
+    summoned_at_ = clock.now();
+    clock.wake_by(clock.now() + config_.heartbeat);
+    driver_.summon_store_leader(how);
+  }
+
+  /// The store's leader comes first, since a claim that is sent during its change may be lost.
+  void fill_vacancy(const VacancyWatch::Vacant& vacant, PollClock& clock) {
+    const Duration wait = (turn() + store_.allowance() + driver_.allowance(self_)) * vacant.rank;
+    const bool has_turn = clock.due(vacant.since + std::min(wait, patience()));
+    if (has_turn && std::exchange(summoned_for_, vacant.since) != vacant.since &&
+        driver_.store_state().serving)
+      summon(vacant.summons, clock);
+    if (summoned_at_) return;
+    if (has_turn && !store_.writing() && store_.seen_at() >= vacant.since)
+      store_.claim(self_, nonce_, clock.now());
+    store_.poll(clock, config_.heartbeat, false);
   }
 
   void stand_by(PollClock& clock) {
+    if (retiring_) return;
+    if (const auto& vacant = vacancy_.vacant()) return fill_vacancy(*vacant, clock);
     const Duration doubt_after = 2 * config_.heartbeat + driver_.allowance(leader_.value_or(self_)) / 2;
     if (config_.coordinators > 1 && !clock.due(quiet_since_ + doubt_after)) return;
     const bool head_is_fresh = store_.seen_at() >= quiet_since_;
@@ -280,6 +366,7 @@ class CoordinatorMachine final : public Coordinator {
   void start_loading(Time now) {
     claimed_at_ = now;
     loading_ = true;
+    vacancy_.note_root(self_, store_.head().epoch);
     replay_.start(driver_.checkpointer_ledger());
   }
 
@@ -311,6 +398,15 @@ class CoordinatorMachine final : public Coordinator {
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
                  std::to_string(head.point.position.value));
+    if (slow_disk_.flush_us != 0 && slow_disk_.epoch.next() == head.epoch) {
+      const std::string name = driver_.name_of(slow_disk_.coordinator);
+      driver_.alert({"slow-disk",
+                     name,
+                     {},
+                     name,
+                     "its disk takes " + std::to_string(slow_disk_.flush_us / 1000) +
+                         " ms to flush, so the root has moved; repair or replace the disk"});
+    }
     waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
     probing_.call(now, [&](Address from, const Probe& probe) {
       root_->receive(from, Requests{.probes = {probe}, .direct = true}, now);
@@ -319,9 +415,15 @@ class CoordinatorMachine final : public Coordinator {
 
   void lead(PollClock& clock) {
     const Time now = clock.now();
-    if (root_) root_->poll(clock);
+    if (root_) {
+      if (!store_.writing() && !handing_over_ && leader_watch_.take_turn(now))
+        summon(Summons::kByTransfer, clock);
+      root_->hold_writes(handing_over_ || summoned_at_);
+      root_->poll(clock);
+    }
     store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat, true);
     if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
+    if (root_) review_placement(clock);
     const bool confirmed =
         now - std::max(store_.answered_at(), claimed_at_) < config_.link_timeout + store_.allowance();
     if (!confirmed) return;
@@ -332,11 +434,43 @@ class CoordinatorMachine final : public Coordinator {
     }
   }
 
+  void review_placement(PollClock& clock) {
+    const Time now = clock.now();
+    const StoreState state = driver_.store_state();
+    const bool is_calm = store_.allowance() == Duration(0) && store_.error().empty();
+    leader_watch_.note(state.is_apart && is_calm, now);
+    // A machine that is starved of cores times its flushes wrongly.
+    if (handing_over_ || !state.flushes || driver_.allowance(self_) > Duration(0)) return;
+    if (const std::optional<Address> successor = successors_.choose_quicker(state.flushes, now)) {
+      handing_over_ = {*successor, now, state.flushes->least};
+      clock.wake_by(now + Duration(1));
+    }
+  }
+
+  /// The last batch goes down the tree before the children are dismissed, unless its commit takes too long.
+  void finish_hand_over(PollClock& clock) {
+    if (store_.writing() && !clock.due(handing_over_->until)) return;
+    const HandOver begun = *handing_over_;
+    const Vacancy vacancy{begun.successor, static_cast<std::uint64_t>(begun.slow_flush.count())};
+    const Frame frame =
+        to_frame(Lead{.epoch = store_.head().epoch, .kind = Lead::Kind::kAnswer, .vacancy = vacancy});
+    for (Address other = 0; other < config_.coordinators; ++other) {
+      if (other != self_) driver_.send(other, frame);
+    }
+    step_down("it has handed over to " + driver_.name_of(begun.successor) +
+                  (vacancy.flush_us != 0 ? ", since its own disk is slow" : ""),
+              clock.now());
+    // The successor needs this machine's member of the store until it has the store's leader.
+    awaited_ = {begun.successor, clock.now() + config_.link_timeout};
+  }
+
   void step_down(const std::string& why, Time now) {
     driver_.note("no longer the root: " + why + (store_.error().empty() ? "" : " (" + store_.error() + ")"));
     if (root_) root_->resign();
     root_.reset();
     loading_ = false;
+    handing_over_.reset();
+    leader_watch_.note(false, now);
     store_.abandon();
     follow(self_, leader_epoch_, now);
   }
@@ -357,6 +491,20 @@ class CoordinatorMachine final : public Coordinator {
   Sightings sightings_;
   std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;
+
+  VacancyWatch vacancy_;
+  Successors successors_;
+  LeaderWatch leader_watch_;
+  std::optional<HandOver> handing_over_;  ///< It is finishing its commit.
+  std::optional<HandOver> awaited_;       ///< It has resigned, and has yet to hear a new root.
+  bool retiring_ = false;
+  std::optional<Time> summoned_at_;  ///< While the store's leader is on its way here.
+  Time summoned_for_ = kLongAgo;     ///< The last vacancy for which it was summoned.
+  struct {
+    Epoch epoch;
+    Address coordinator = 0;
+    std::uint64_t flush_us = 0;
+  } slow_disk_;  ///< From the last resignation.
 
   std::optional<Address> leader_;
   Epoch leader_epoch_;

@@ -32,8 +32,9 @@ enum class FencedBy : std::uint8_t { kOperator, kProgram };
 
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
-  /// A Notice's kind; "silent-host"; "slow-host"; "breach" (a fenced incarnation came back);
-  /// "duplicate-host"; or "log-lost" (a host has applied batches that the store does not hold).
+  /// A Notice's kind; "silent-host"; "slow-host"; "slow-disk" (a root gave way for it); "breach" (a fenced
+  /// incarnation came back); "duplicate-host"; or "log-lost" (a host has applied batches that the store does
+  /// not hold).
   std::string kind;
   std::string host;
   Incarnation incarnation;
@@ -104,6 +105,10 @@ class CoordinatorDriver : public Network {
   /// How much longer than usual a request may take just now though the store works, as when its disks are
   /// known to be slow. It is asked at each poll.
   virtual Duration store_allowance() { return {}; }
+  /// It is asked about once a heartbeat.
+  virtual StoreState store_state() { return {}; }
+  /// Call Coordinator::summons_ended() once this machine's member of the store leads, or will not.
+  virtual void summon_store_leader(Summons /*how*/) {}
   /// A checkpoint that this machine can send, if it has one.
   [[nodiscard]] virtual LogPoint checkpoint() const = 0;
   /// The ledger of this machine's checkpointer, if it has one. A takeover that starts from it has little to
@@ -133,6 +138,15 @@ class Coordinator {
   virtual Time poll(Time now) = 0;
 
   virtual void store_replied(StoreReply reply, Time now) = 0;
+  virtual void summons_ended(Time now) = 0;
+
+  /// Has the root of `epoch` finish its commit and resign in favour of `successor`, or of any standby.
+  /// Returns false if this is not that root, or no such standby is ready.
+  virtual bool hand_over(Epoch epoch, std::optional<Address> successor, Time now) = 0;
+  /// Prepares for a planned stop: it hands over if it is the root, and never claims again.
+  virtual void retire(Time now) = 0;
+  /// Whether the process may now stop. That is so within about a link timeout of retire().
+  [[nodiscard]] virtual bool has_retired() const = 0;
 
   /// Bars an incarnation for good; call only on proof that its machine is off. Returns false if this is not
   /// the root. The fence is committed once the root's status no longer lists that member: repeat the call

@@ -322,7 +322,7 @@ std::optional<BatchBody> Root::next_batch(Time now) {
 }
 
 void Root::poll_commit(PollClock& clock) {
-  if (store.writing()) return;
+  if (store.writing() || holds_writes_) return;
   const Time now = clock.now();
   const auto write = [&] {
     write_at_ = now;

@@ -46,6 +46,8 @@ class Root : private RootState {
   [[nodiscard]] const Ledger& committed() const { return ledger; }
   void save_sightings() { watch_.save_sightings(); }
   void resign();
+  /// While this is set, it starts no write to the store.
+  void hold_writes(bool holds) { holds_writes_ = holds; }
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
   [[nodiscard]] bool connected(Time now) const {
@@ -95,6 +97,7 @@ class Root : private RootState {
   Waves waves_;
 
   const History history_;
+  bool holds_writes_ = false;
   Position complete_;
   std::shared_ptr<const Batch> committing_;
   Time batch_at_ = kLongAgo;

@@ -175,6 +175,12 @@ void LogStore::abandon() {
   unfinished_.reset();
 }
 
+void LogStore::retry_now() {
+  probe_at_ = kLongAgo;
+  if (write_) write_->retry_at = kLongAgo;
+  if (read_) read_->retry_at = kLongAgo;
+}
+
 void LogStore::allow(Duration allowance, Time now) {
   if (allowance < allowance_ && now - allowed_at_ < config_.link_timeout) return;
   allowance_ = allowance;

@@ -89,6 +89,8 @@ class LogStore {
   /// Reads about a window of them, or half of one for a reader that `can_wait`.
   void read_batches(std::uint64_t after, Time now, bool can_wait = false);
   void abandon();
+  /// What was asked before may have been lost, so the next poll asks again.
+  void retry_now();
   /// See CoordinatorDriver::store_allowance(). A request that a slow disk has held up is answered only a
   /// moment after the disk recovers, so a smaller allowance takes effect after a link timeout.
   void allow(Duration allowance, Time now);

@@ -45,4 +45,25 @@ struct StoreReply {
   Frame reference;
 };
 
+/// How a coordinator's member of the store is to become the store's leader.
+enum class Summons : std::uint8_t {
+  kByTransfer,    ///< It asks the leader to give way.
+  kByElection,    ///< It stands at once, since the leader is gone or slow.
+  kIfLeaderless,  ///< It stands only if another member has stood, and lost.
+};
+
+/// How long a disk's flushes have taken, over most of the last second.
+struct FlushTimes {
+  Duration least{};
+  Duration most{};  ///< But for one outlier among many.
+};
+
+/// What a coordinator knows of its own member of the store. It may be a second old, and only places the root.
+struct StoreState {
+  bool serving = false;
+  bool is_apart = false;  ///< Another member leads, and nothing speaks against this one's leading.
+  std::optional<FlushTimes>
+      flushes;  ///< The disk is measured only while some coordinator's requests are late.
+};
+
 }  // namespace gracetree::protocol

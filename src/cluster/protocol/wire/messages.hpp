@@ -190,6 +190,15 @@ struct HeadNews {
   static void fields(auto& self, auto& visit) { visit(self.head); }
 };
 
+/// The root's office is vacant: see vacancy_watch.hpp.
+struct Vacancy {
+  /// Set by the root itself, as it resigns. Otherwise a standby has found that the root's process has gone.
+  std::optional<Address> successor;
+  std::uint64_t flush_us = 0;  ///< Of the root's disk, if it resigns because that is slow.
+
+  static void fields(auto& self, auto& visit) { visit(self.successor, self.flush_us); }
+};
+
 /// From the root to each standby, and back.
 struct Lead {
   enum class Kind : std::uint8_t {
@@ -202,9 +211,14 @@ struct Lead {
   Epoch epoch;
   Kind kind = Kind::kSure;
   std::vector<Incarnation>
-      seekers;  ///< In an answer: hosts that reach the standby, and keep asking it for a root.
+      seekers;               ///< In an answer: hosts that reach the standby, and keep asking it for a root.
+  bool can_succeed = false;  ///< In an answer: the standby would take over if the root asked it to.
+  std::optional<std::uint64_t> flush_us;  ///< In an answer: the standby's FlushTimes::most, if it has any.
+  std::optional<Vacancy> vacancy;  ///< This goes to standbys as a kAnswer, which those of 0.7.0 ignore.
 
-  static void fields(auto& self, auto& visit) { visit(self.epoch, self.kind, self.seekers); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.epoch, self.kind, self.seekers, self.can_succeed, self.flush_us, self.vacancy);
+  }
 };
 
 struct RecallQuestion {

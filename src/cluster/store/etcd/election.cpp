@@ -49,6 +49,16 @@ bool hasten_election(const Config& config, MemberIndex self) {
   }
 }
 
+// A candidate ignores the call, so it is first told that it has lost. A refused vote is always safe.
+void stand_for_election(PeerPort& port) {
+  for (const auto type : {MessageType::kMsgPreVoteResp, MessageType::kMsgVoteResp}) {
+    for (const MemberId voter : port.electorate().voters) {
+      if (voter != port.voter()) port.deliver(type, voter, port.voter(), field(raftpb::Message::kReject, 1U));
+    }
+  }
+  port.deliver(MessageType::kMsgTimeoutNow, port.voter(), port.voter());
+}
+
 Elector::Elector(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log)
     : config_(config), self_(self), gauge_(gauge), log_(log) {
   for (Coordinator each = 0; each < kCoordinators; ++each)
@@ -209,17 +219,11 @@ std::optional<int> Elector::rank_among(const Findings& found) {
   return rank;
 }
 
-// A candidate ignores the call, so it is first told that it has lost. A refused vote is always safe.
 void Elector::stand(const Electorate& expected) {
   PeerPort port(config_, self_, self_, Clock::now() + kLongestLook, [this] { return alarm_.stopped(); });
   if (port.electorate() != expected) return;
   log_.info("etcd has no leader that keeps up, so this member stands for election");
-  for (const auto type : {MessageType::kMsgPreVoteResp, MessageType::kMsgVoteResp}) {
-    for (const MemberId voter : expected.voters) {
-      if (voter != port.voter()) port.deliver(type, voter, port.voter(), field(raftpb::Message::kReject, 1U));
-    }
-  }
-  port.deliver(MessageType::kMsgTimeoutNow, port.voter(), port.voter());
+  stand_for_election(port);
 }
 
 }  // namespace gracetree::cluster::etcd

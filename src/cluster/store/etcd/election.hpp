@@ -18,6 +18,9 @@ namespace gracetree::cluster::etcd {
 /// harmless. Does not throw.
 bool hasten_election(const Config& config, MemberIndex self);
 
+/// Has the member campaign now, whether or not it has a leader. `port` is its own.
+void stand_for_election(PeerPort& port);
+
 /// Has this coordinator's member stand for election when it has no leader, and could win. That is when:
 ///  - no member says that it leads, or the leader's disk is far slower than a quorum's, or its port for peers
 ///    cannot be reached;

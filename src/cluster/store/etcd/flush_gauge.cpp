@@ -23,6 +23,9 @@ constexpr auto kWork = 10ms;
 /// beyond the first few, for which the fixed timeouts have room.
 constexpr int kUsualWaits = 8;
 constexpr auto kShortestSpan = 200ms;
+/// recent_flushes() has those that ended within the first time, if one began before the second.
+constexpr auto kRecent = 900ms;
+constexpr auto kLongEnough = 700ms;
 
 }  // namespace
 
@@ -52,7 +55,8 @@ void FlushGauge::run() {
     lock.lock();
     flushing_since_.reset();
     if (recent_.size() == kSamples) recent_.pop_front();
-    recent_.push_back({now, std::max(starvation, std::chrono::floor<Milliseconds>(now - began))});
+    recent_.push_back(
+        {now, std::max(starvation, std::chrono::floor<Milliseconds>(now - began)), now - began});
     lock.unlock();
     alarm_.sleep(kPause);
   }
@@ -84,15 +88,15 @@ FlushGauge::Milliseconds FlushGauge::own(Clock::time_point now) const {
   Milliseconds latest{};
   Milliseconds longest{};
   Milliseconds second{};
-  for (const auto& [at, took] : recent_) {
+  for (const auto& [at, took, flush] : recent_) {
     if (now - at > kOwnMemory) continue;
     latest = took;
     second = std::max(second, std::min(longest, took));
     longest = std::max(longest, took);
   }
-  const auto flush = std::max(
+  const auto time = std::max(
       {latest, second, distance(), std::chrono::floor<Milliseconds>(now - flushing_since_.value_or(now))});
-  return flush < kHealthy ? 0ms : std::min(flush, kLongest);
+  return time < kHealthy ? 0ms : std::min(time, kLongest);
 }
 
 std::optional<FlushGauge::Milliseconds> FlushGauge::of(Coordinator coordinator) const {
@@ -118,5 +122,24 @@ FlushGauge::Milliseconds FlushGauge::of_quorum() const {
 }
 
 FlushGauge::Milliseconds FlushGauge::of_slowest() const { return sorted().back(); }
+
+std::optional<protocol::FlushTimes> FlushGauge::recent_flushes() const {
+  const std::lock_guard lock(mutex_);
+  const auto now = Clock::now();
+  const auto under_way = now - flushing_since_.value_or(now);
+  auto measured_for = under_way;
+  std::vector<Clock::duration> flushes;
+  for (const Sample& sample : recent_) {
+    if (now - sample.at > kRecent) continue;
+    flushes.push_back(sample.flush);
+    measured_for = std::max(measured_for, now - sample.at + sample.flush);
+  }
+  if (measured_for < kLongEnough) return std::nullopt;
+  if (flushes.empty()) flushes.push_back(under_way);
+  std::ranges::sort(flushes);
+  if (flushes.size() > 3) flushes.pop_back();
+  return protocol::FlushTimes{std::chrono::floor<protocol::Duration>(flushes.front()),
+                              std::chrono::floor<protocol::Duration>(std::max(flushes.back(), under_way))};
+}
 
 }  // namespace gracetree::cluster::etcd

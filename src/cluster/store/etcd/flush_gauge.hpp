@@ -1,6 +1,6 @@
 // How long a flush takes on each coordinator's disk just now. That tells a slow store from a dead one, which
-// no timeout can: every wait for etcd grows with it. It decides nothing else. An etcd that is starved of
-// cores, or far from a peer, counts as having a disk that would slow it as much.
+// no timeout can: every wait for etcd grows with it. A root whose disk alone is slow also gives way by it. An
+// etcd that is starved of cores, or far from a peer, counts as having a disk that would slow it as much.
 //
 // The disk is measured only while etcd is late, so a healthy cluster pays nothing.
 #pragma once
@@ -12,6 +12,7 @@
 
 #include "cluster/io/core_times.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/protocol/log/store.hpp"
 #include "cluster/store/etcd/alarm.hpp"
 #include "cluster/store/etcd/types.hpp"
 
@@ -49,11 +50,14 @@ class FlushGauge {
   /// Of the slower of the two quickest disks, since a commit needs two. Zero unless two are known.
   [[nodiscard]] Milliseconds of_quorum() const;
   [[nodiscard]] Milliseconds of_slowest() const;
+  /// Of this disk alone, without starvation or distance. Empty unless it has been measured for long enough.
+  [[nodiscard]] std::optional<protocol::FlushTimes> recent_flushes() const;
 
  private:
   struct Sample {
     Clock::time_point at;
     Milliseconds took;
+    Clock::duration flush{};  ///< The disk's part of that.
   };
 
   void run();

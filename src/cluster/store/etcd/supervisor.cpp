@@ -44,6 +44,9 @@ RestartMachine::Names names_of(const Config& config) {
 }
 
 bool is_mostly_unused(const OwnStatus& status) { return status.bytes_in_use < status.database_bytes / 4; }
+bool is_bloated(const OwnStatus& status) {
+  return status.database_bytes > kBloatedBytes && is_mostly_unused(status);
+}
 
 /// etcd keeps a database under a temporary name until all of it has come.
 std::uint64_t received_bytes(const fs::path& data_directory) try {
@@ -175,6 +178,7 @@ Observation Supervisor::observe(const Query& query) {
   if (query.etcd == self_ && seen.probe.result == Probe::Result::kQuorum && machine_.serving())
     watch_for_damage();
   if (query.etcd && seen.probe.result != Probe::Result::kQuorum) note_trouble();
+  if (seen.probe.result != Probe::Result::kQuorum) is_apart_ = false;
   const auto timeout = machine_.ask_timeout(seen.probe, machine_time());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
@@ -241,6 +245,9 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     if (!serving) return found;
     update_address(*found.members, status.id);
     found.bloated = wants_to_shrink(status);
+    // A joiner copies the leader's file, and would have to start again with another leader.
+    is_apart_ =
+        !leads_ && !is_bloated(status) && std::ranges::none_of(*found.members, &ListedMember::learner);
     // A restart copies what has not been compacted. The periodic compactor of etcd 3.4 crashes a slow start.
     // The leader's agent may be paused while a root writes.
     if ((is_root_ ? is_root_() : leads_) && compacted_ != status.revision &&
@@ -317,7 +324,7 @@ void Supervisor::recount_once_idle(const OwnStatus& status) {
 // joiners copy the leader's file.
 bool Supervisor::wants_to_shrink(const OwnStatus& status) {
   const auto now = Clock::now();
-  if (status.database_bytes <= kBloatedBytes || !is_mostly_unused(status)) bloated_since_ = now;
+  if (!is_bloated(status)) bloated_since_ = now;
   if (now - bloated_since_ < kBloatPatience) return false;
   if (!is_root_ || !is_root_()) return true;
   bloated_since_ = now;

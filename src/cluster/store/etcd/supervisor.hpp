@@ -44,6 +44,8 @@ class Supervisor {
   void note_trouble();
   /// Of its database, as of the last probe that had a quorum.
   [[nodiscard]] std::uint64_t bytes_in_use() const { return bytes_in_use_; }
+  /// As protocol::StoreState::is_apart, as of the last probe.
+  [[nodiscard]] bool is_apart() const { return is_apart_; }
   [[nodiscard]] FlushGauge& gauge() { return gauge_; }
 
  private:
@@ -111,6 +113,7 @@ class Supervisor {
   std::array<std::optional<std::chrono::milliseconds>, kCoordinators> round_trips_;
   bool redial_failed_ = false;
   bool leads_ = false;
+  std::atomic<bool> is_apart_ = false;
   std::uint64_t compacted_ = 0;
   Time compacted_at_;
   std::chrono::seconds lone_patience_;

@@ -1,0 +1,55 @@
+#include "cluster/protocol/coordinator/vacancy_watch.hpp"
+
+namespace gracetree::protocol {
+
+void VacancyWatch::note_root(Address root, Epoch epoch) {
+  // Another standby's word may overtake the last messages of the root that it is about.
+  if (std::exchange(epoch_, epoch) != epoch) std::ranges::fill(found_gone_at_, kLongAgo);
+  found_gone_at_[self_] = kLongAgo;
+  root_ = root;
+  resigned_ = false;
+  failures_ = 0;
+  vacant_.reset();
+}
+
+void VacancyWatch::note_unreachable(Time now) {
+  if (!root_ || vacant_) return;
+  if (++failures_ == 1) return network_.send(*root_, to_frame(Lead{epoch_, Lead::Kind::kAnswer}));
+  if (now - found_gone_at_[self_] < config_.heartbeat / 4) return;
+  found_gone_at_[self_] = now;
+  const Frame word = to_frame(Lead{.epoch = epoch_, .kind = Lead::Kind::kAnswer, .vacancy = Vacancy{}});
+  for (Address other = 0; other < config_.coordinators; ++other) {
+    if (other != self_ && other != root_) network_.send(other, word);
+  }
+  count_witnesses(now);
+}
+
+void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Time now) {
+  if (epoch != epoch_ || resigned_) return;
+  if (vacancy.successor) {
+    if (*vacancy.successor >= config_.coordinators) return;
+    resigned_ = true;
+    // A leader whose disk is slow would be slow to give way too.
+    declare(from, *vacancy.successor, vacancy.flush_us != 0 ? Summons::kByElection : Summons::kByTransfer,
+            now);
+  } else {
+    found_gone_at_[from] = now;
+    count_witnesses(now);
+  }
+}
+
+void VacancyWatch::count_witnesses(Time now) {
+  const auto is_fresh = [&](Time found_at) { return now - found_at < config_.link_timeout; };
+  const auto witnesses = static_cast<std::uint32_t>(std::ranges::count_if(found_gone_at_, is_fresh));
+  if (root_ && !vacant_ && is_fresh(found_gone_at_[self_]) && 2 * witnesses > config_.coordinators)
+    declare(*root_, (*root_ + 1) % config_.coordinators, Summons::kByElection, now);
+}
+
+void VacancyWatch::declare(Address root, Address first, Summons summons, Time now) {
+  std::uint32_t rank = 0;
+  for (Address each = first; each != self_; each = (each + 1) % config_.coordinators)
+    rank += each != root ? 1 : 0;
+  vacant_ = Vacant{now, rank, rank == 0 ? summons : Summons::kIfLeaderless};
+}
+
+}  // namespace gracetree::protocol
