@@ -8,7 +8,9 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <fstream>
+#include <future>
 
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/store/etcd/supervisor.hpp"
@@ -29,6 +31,7 @@ struct Options {
   double seconds = 5;
   unsigned rounds = 8;
   bool follower = false;
+  unsigned in_flight = 1;
 };
 
 double milliseconds_since(Clock::time_point start) {
@@ -98,9 +101,7 @@ class Trio {
 
   /// The time of each commit, one at a time and at most `rate` a second.
   std::vector<double> commit_through(Coordinator via) {
-    std::vector<std::jthread> archivers;
-    for (Coordinator each = 0; each < kCoordinators; ++each)
-      archivers.emplace_back([this, each](const std::stop_token& stop) { archive(each, stop); });
+    const auto archivers = start_archivers();
     etcd::Client client(config, via, via);
     auto head = client.transact({}).head;
     const auto batch = protocol::share(std::string(options_.bytes, 'x'));
@@ -120,7 +121,54 @@ class Trio {
     return times;
   }
 
+  struct Commit {
+    Clock::time_point sent;
+    Clock::time_point done;
+    unsigned repeats = 0;
+  };
+
+  /// Keeps up to `in_flight` commits under way, each conditional on the head that its predecessor proposes.
+  /// etcd does not order them, so one that overtakes its predecessor fails and is sent again.
+  std::deque<Commit> commit_in_a_pipeline(Coordinator via) {
+    const auto archivers = start_archivers();
+    const auto batch = protocol::share(std::string(options_.bytes, 'x'));
+    const auto head_after = [](std::size_t count) { return count == 0 ? "" : fmt::format("{:80}", count); };
+    const auto start = Clock::now();
+    std::mutex turn;  // Guards `commits`, but for the entry that a sender has just added.
+    std::deque<Commit> commits;
+    const auto send = [&] {
+      etcd::Client client(config, via, via);
+      while (milliseconds_since(start) < 1e3 * options_.seconds) {
+        std::unique_lock lock(turn);
+        if (!commits.empty())
+          std::this_thread::sleep_until(commits.back().sent + std::chrono::nanoseconds(1s) / options_.rate);
+        Commit& commit = commits.emplace_back(Commit{Clock::now()});
+        const std::size_t number = commits.size();
+        lock.unlock();
+        const protocol::StoreRequest request{
+            .if_head = head_after(number - 1),
+            .puts = {{protocol::batch_key(number), batch},
+                     {protocol::kHeadKey, protocol::share(head_after(number))}}};
+        while (client.transact(request).head != head_after(number)) ++commit.repeats;
+        commit.done = Clock::now();
+        ++batches_;
+      }
+    };
+    std::vector<std::future<void>> senders(options_.in_flight);
+    for (auto& sender : senders) sender = std::async(std::launch::async, send);
+    for (auto& sender : senders) sender.get();
+    return commits;
+  }
+
  private:
+  std::vector<std::jthread> start_archivers() {
+    std::vector<std::jthread> archivers;
+    archivers.reserve(kCoordinators);
+    for (Coordinator each = 0; each < kCoordinators; ++each)
+      archivers.emplace_back([this, each](const std::stop_token& stop) { archive(each, stop); });
+    return archivers;
+  }
+
   std::optional<etcd::PeerState> ask(Coordinator peer, const etcd::Question& question,
                                      std::chrono::milliseconds timeout) {
     if (split) return std::this_thread::sleep_for(timeout), std::nullopt;
@@ -182,6 +230,26 @@ void time_commits(const Options& options) {
              quantile(times, 0.5), quantile(times, 0.99), quantile(times, 1),
              (trio.cpu(leader) - before[0]) / count, (trio.cpu(other) - before[1]) / count,
              flush_milliseconds(trio, options.bytes), count / options.seconds);
+}
+
+/// Records arrive evenly, and each goes in the next commit that is sent.
+void time_records(const Options& options) {
+  Trio trio(options);
+  const auto leader = trio.leader();
+  const double cpu_before = trio.cpu(leader);
+  const auto commits = trio.commit_in_a_pipeline((leader + (options.follower ? 1 : 0)) % kCoordinators);
+  std::vector<double> waits;
+  unsigned repeats = 0;
+  auto arrival = commits.front().sent;
+  for (const auto& commit : commits) {
+    repeats += commit.repeats;
+    for (; arrival <= commit.sent; arrival += 20us)
+      waits.push_back(std::chrono::duration<double, std::milli>(commit.done - arrival).count());
+  }
+  fmt::print("a record's ms: p50 {:.2f} p99 {:.2f}; {:.0f} commits/s, {} repeats; leader's cores {:.2f}\n",
+             quantile(waits, 0.5), quantile(waits, 0.99),
+             static_cast<double>(commits.size()) / options.seconds, repeats,
+             (trio.cpu(leader) - cpu_before) / (1e3 * options.seconds));
 }
 
 void time_cold_restarts(const Options& options) {
@@ -252,6 +320,11 @@ int main(int count, char** words) try {
   app.add_subcommand("commit", "Latency, and the CPU time of the leader and a follower, for each commit")
       ->callback([&] { time_commits(options); })
       ->add_flag("--follower", options.follower, "Commit through a follower");
+  auto* pipeline = app.add_subcommand("pipeline", "A record's wait for its commit, with several in flight");
+  pipeline->callback([&] { time_records(options); });
+  pipeline->add_option("--in-flight", options.in_flight, "The most commits at a time")
+      ->check(CLI::Range(1, 16));
+  pipeline->add_flag("--follower", options.follower, "Commit through a follower");
   app.add_subcommand("cold", "Restart all three")->callback([&] { time_cold_restarts(options); });
   app.add_subcommand("heal", "Split all three for 1.5 to 3.5 s; needs root")->callback([&] {
     time_heals(options);
