@@ -123,7 +123,7 @@ groups:
           summary: "A reader or a handler on some host stalled in the last 5 minutes"
 
       - alert: GracetreeHostFault
-        expr: increase(gracetree_cluster_reports_total{kind=~"duplicate-host|replica-.*|handler-failed|nesting"}[10m]) > 0
+        expr: increase(gracetree_cluster_reports_total{kind=~"duplicate-host|slow-disk|replica-.*|handler-failed|nesting"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The root reported {{ $labels.kind }} in the last 10 minutes"

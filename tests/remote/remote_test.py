@@ -282,6 +282,15 @@ class Failover(Fleet):
         self.assertRegex(self.remote("delete", "1", "--timeout", "0.2"), "^exit 1: .*cannot delete rule 1: no server")
         self.assertEqual(run("rules", "revision", "--table", "ddos"), "3\n")
 
+    def test_only_an_administrator_moves_the_root(self):
+        boss = self.connect("boss")
+        first = boss.hand_over()
+        self.assertNotEqual(boss.hand_over(), first)
+        self.assertEqual(run("coordinators", "hand-over", first, *self.as_client("boss")), f"{first} is the root\n")
+        self.assertRegex(run("coordinators", "hand-over", "host0", *self.as_client("boss")), "^exit 2: .*not a coordinator")
+        self.assertRegex(run("coordinators", "hand-over", *self.as_client("detector")), "^exit ")
+        self.assertEqual(json.loads(run("status", "--json"))["cluster"]["root"]["name"], first)
+
     def test_a_delayed_setting_cannot_follow_a_later_one(self):
         link = self.link("boss")
         for later in ("9", "9"):  # The second changes no value.

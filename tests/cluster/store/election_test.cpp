@@ -7,6 +7,7 @@
 #include "cluster/store/etcd/backlog.hpp"
 #include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
+#include "cluster/store/etcd/summoner.hpp"
 #include "cluster/store/etcd_fixture.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -98,6 +99,32 @@ TEST_F(Elections, AMemberThatCannotWinDoesNotStand) {
   std::this_thread::sleep_for(2s);
   for (const pid_t each : {others[1], others[0]}) ::kill(each, SIGCONT);
   EXPECT_EQ(settled_term(), term);
+}
+
+class Summonses : public Elections {
+ protected:
+  /// Returns whether the member leads once its summons has ended.
+  bool summon(MemberIndex member, protocol::Summons how) {
+    std::promise<void> ended;
+    Summoner summoner(config_, member, supervisors_[member]->gauge(), logs_[member]);
+    summoner.summon(how, [&] { ended.set_value(); });
+    ended.get_future().wait();
+    return Client(config_, member, member).leads(30s);
+  }
+};
+
+TEST_F(Summonses, AMemberTakesTheLeadInOneTermUnlessItIsOnlyToFillAGap) {
+  for (const auto how : {protocol::Summons::kByTransfer, protocol::Summons::kByElection}) {
+    const std::uint64_t term = settled_term();
+    const MemberIndex next = (leader() + 1) % 3;
+    EXPECT_FALSE(summon(next, protocol::Summons::kIfLeaderless));
+    summon(next, how);
+    EXPECT_TRUE(eventually([&] { return leader() == next; }));
+    EXPECT_TRUE(summon(next, how));
+    EXPECT_EQ(settled_term(), term + 1);
+    EXPECT_TRUE(eventually(
+        [&] { return supervisors_[(next + 1) % 3]->is_apart() && !supervisors_[next]->is_apart(); }));
+  }
 }
 
 // etcd repeats a late read's question under the same name. If that repeat and a late answer to the first one

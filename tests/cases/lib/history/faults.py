@@ -19,7 +19,7 @@ from rig.slow_disks import slow_flushes
 COMMON = """kill kill stop kill-often pause cut deaf mute cut-some kill-client pause-client leave copy reboot
     reboot-under-clients old-disk empty-disk swap-disk blackout root-and-host storm late-relay
     servers cut-clients revoke away retune slow-flushes stalled-reader silent-host stragglers calm""".split()
-OF_THREE = """cut-etcd kill-etcd pause-etcd two-coordinators long-link long-cut long-root-from-hosts
+OF_THREE = """hand-over cut-etcd kill-etcd pause-etcd two-coordinators long-link long-cut long-root-from-hosts
     long-root-from-standbys long-etcd long-agent long-away""".split()
 OF_VOLUMES = "full-disk", "power-loss", "power-loss-everywhere"
 
@@ -82,6 +82,26 @@ class Faults:
         self.restart(self.host)
         self.wait(0.01, 2)
         self.wake_all()
+
+    def hand_over(self):
+        """The root moves on command, on a clean stop and on a kill, and its successor may pause as it is asked."""
+        c = self.c
+        for end in self.dice.sample([None, None, c.stop, c.kill], 4):
+            root = until(c.root, 30) or self.root
+            successor = self.dice.choice([each for each in c.coordinators if each != root])
+            if end:
+                end(root)
+                self.wait(0.01, 0.5)
+                c.start(root)
+                c.ready(30, c.coordinators)
+                continue
+            words = ["gracetree", "coordinators", "hand-over", successor, "--host", self.host, "--timeout", "5"]
+            with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+                if self.dice.random() < 0.5:
+                    self.wait(0.01, 0.3)
+                    c.signal(successor, SIGSTOP)
+                    self.wait(0.01, 1)
+                    self.wake_all()
 
     def kill_etcd(self, number=SIGKILL):
         send(filter(None, [self.c.etcd(self.name if self.name in self.c.coordinators else self.coordinator)]), number)
