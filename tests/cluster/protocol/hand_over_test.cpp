@@ -1,6 +1,7 @@
 // How the root moves without a timeout, and where the store's leader goes, in the simulator.
 #include <gmock/gmock.h>
 
+#include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/scenarios.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 
@@ -131,15 +132,20 @@ TEST_F(ProtocolHandOver, TheLateWordsOfARootThatHasResignedDoNotPutOffItsSuccess
 }
 
 TEST_F(ProtocolHandOver, TheLateWriteOfARootThatHasResignedDoesNotPutOffItsSuccessor) {
-  // With slow disks the root resigns while its commit is under way, and that lands after the successor's
-  // read.
-  for (Address each = 0; each < 3; ++each) world.store().slow_disk(each, 400ms);
-  world.store().heeds_summons = false;
-  for (int round = 0; round < 12; ++round) {
-    world.run_for(world.events.between(2s, 3s));
-    Machine& successor = after_root(1);
-    root().hand_over(successor.address());
-    EXPECT_TRUE(world.run_until([&] { return world.root() == &successor; }, 1300ms)) << round;
+  // One of these lands between the successor's read of the head and its claim.
+  for (Duration delay = 4ms; delay < 16ms; delay += 500us) {
+    const Address resigned = root().address();
+    root().hand_over(std::nullopt);
+    world.run_for(delay);
+    const std::string stored = *world.store().content().at(kHeadKey);
+    auto head = decode_stored<Head>(stored);
+    ++head.writes;
+    if (head.owner == resigned && world.root() == nullptr) {
+      world.store().request(resigned,
+                            {.if_head = stored, .puts = {{kHeadKey, share(with_checksum(encode(head)))}}},
+                            [](const StoreReply&) {});
+    }
+    ASSERT_LT(longest_gap(1s), 100ms) << delay.count();
   }
 }
 
