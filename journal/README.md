@@ -103,6 +103,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [What `status` learns of a cluster, and who pays for it](cluster-status.md)
 - [Replacing the root within 2 s without naming the wrong host](cluster-takeover.md)
 - [The wait when the root dies](quicker-takeover.md)
+- [Moving the root without a timeout](hand-over.md)
 - [Two new clusters on the same ports](loopback-ports.md)
 - [Proofs of restart, and refusals that last](positive-proofs.md)
 - [Freeing again within 2 s of a power loss everywhere](power-loss.md)
@@ -119,6 +120,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Copying an archive, and a read that fetched everything](archive-copy.md)
 - [One answer to "does this disk hold the data?"](disk-inventory.md)
 - [How a coordinator talks to etcd](etcd-client.md)
+- [A replicated log without etcd](own-log.md)
 - [Restarting etcd in place, and simulating it](etcd-in-place.md)
 - [Restarting etcd without trusting its disk](etcd-restart.md)
 - [Hosts cache a checkpoint and the log after it](host-caches.md)
