@@ -152,6 +152,17 @@ TEST_F(Elections, AnOrderedReadIsNotAnsweredWithoutAQuorum) {
   EXPECT_FALSE(is_answered(true));
 }
 
+TEST(FlushGauge, OnlyAnUnbrokenStretchOfMeasurementsDescribesTheDisk) {
+  const ScratchFolder folder;
+  FlushGauge gauge(folder.path(), 0);
+  EXPECT_FALSE(gauge.recent_flushes());
+  EXPECT_TRUE(eventually([&] {
+    gauge.measure(0);
+    return gauge.recent_flushes().has_value();
+  }));
+  EXPECT_TRUE(eventually([&] { return !gauge.recent_flushes(); }));
+}
+
 TEST(EtcdBacklog, SlowsWritesMoreAndMoreAndThenRefusesThem) {
   constexpr std::uint64_t kWrite = 1 << 20;
   EXPECT_EQ(pause_before_write(kBacklogToPace, kWrite), 0us);

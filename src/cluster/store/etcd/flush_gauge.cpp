@@ -23,9 +23,9 @@ constexpr auto kWork = 10ms;
 /// beyond the first few, for which the fixed timeouts have room.
 constexpr int kUsualWaits = 8;
 constexpr auto kShortestSpan = 200ms;
-/// recent_flushes() has those that ended within the first time, if one began before the second.
-constexpr auto kRecent = 900ms;
+/// recent_flushes() covers this long, with no longer gap between two measurements than the second.
 constexpr auto kLongEnough = 700ms;
+constexpr auto kLongestGap = 300ms;
 
 }  // namespace
 
@@ -129,10 +129,10 @@ std::optional<protocol::FlushTimes> FlushGauge::recent_flushes() const {
   const auto under_way = now - flushing_since_.value_or(now);
   auto measured_for = under_way;
   std::vector<Clock::duration> flushes;
-  for (const Sample& sample : recent_) {
-    if (now - sample.at > kRecent) continue;
-    flushes.push_back(sample.flush);
-    measured_for = std::max(measured_for, now - sample.at + sample.flush);
+  for (auto sample = recent_.rbegin(); sample != recent_.rend() && measured_for < kLongEnough; ++sample) {
+    if (now - sample->at > measured_for + kLongestGap) break;
+    flushes.push_back(sample->flush);
+    measured_for = now - sample->at + sample->flush;
   }
   if (measured_for < kLongEnough) return std::nullopt;
   if (flushes.empty()) flushes.push_back(under_way);
