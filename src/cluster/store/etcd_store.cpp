@@ -103,7 +103,8 @@ class EtcdStore : public Store {
 
   protocol::StoreState state() override {
     const bool is_quick = supervisor_.gauge().of(self_) == 0ms;
-    return {health().serving, supervisor_.is_apart() && is_quick, supervisor_.gauge().recent_flushes()};
+    const bool serving = health().serving;
+    return {serving, serving && is_quick && supervisor_.is_apart(), supervisor_.gauge().recent_flushes()};
   }
 
   void summon_leader(protocol::Summons how, const std::function<void()>& ended) override {

@@ -178,16 +178,30 @@ TEST_F(ProtocolHandOver, AStandbyThatAloneIsRefusedDoesNotUnseatTheRoot) {
 }
 
 TEST_F(ProtocolHandOver, ARootWhoseDiskAloneIsSlowMovesAndIsReported) {
-  for (const Duration flush : {100ms, 400ms}) {
+  for (const Duration flush : {100ms, 400ms, 900ms}) {
     Machine& slow = root();
     world.alerts.clear();
     world.store().slow_disk(slow.address(), flush);
-    world.run_for(1500ms);
+    world.run_for(1200ms);
     EXPECT_LT(longest_gap(5s), 100ms);
     EXPECT_NE(world.root(), &slow);
     EXPECT_THAT(alerts_of(world), ElementsAre("slow-disk " + slow.name()));
     world.store().slow_disk(slow.address(), 0ms);
   }
+}
+
+TEST_F(ProtocolHandOver, ALeaderOfTheStoreWhoseDiskIsSlowIsReplacedAndReported) {
+  const Epoch before = epoch();
+  world.run_for(30s);
+  world.store().move_leader();
+  world.store().heeds_summons = true;
+  Machine& slow = world.machine(world.store().leader());
+  world.store().slow_disk(slow.address(), 150ms);
+  world.store().allowance = 600ms;
+  world.run_for(1500ms);
+  EXPECT_LT(longest_gap(5s), 100ms);
+  EXPECT_EQ(epoch(), before);
+  EXPECT_THAT(alerts_of(world), ElementsAre("slow-disk " + slow.name()));
 }
 
 TEST_F(ProtocolHandOver, TheRootStaysUnlessAMajorityOfDisksIsFarQuicker) {

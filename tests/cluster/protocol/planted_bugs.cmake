@@ -164,12 +164,16 @@ remove_guard(stands_only_once coordinator/vacancy_watch.cpp ": Summons::kIfLeade
   ProtocolHandOver.TheSecondStandbyStandsIfTheFirstLosesTheStoresElection)
 remove_guard(hands_over_to_anyone coordinator/placement.cpp "answers_[standby].can_succeed &&" ""
   ProtocolHandOver.AStandbyWhoseStoreDoesNotServeIsPassedOver)
-remove_guard(hands_over_to_a_slow_disk coordinator/placement.cpp "answers_[each].flush < kSlowFlush" "true"
+remove_guard(hands_over_to_a_slow_disk coordinator/placement.cpp "!is_slow(answers_[each].flushes)" "true"
   ProtocolHandOver.ASlowStandbyIsTheLastChoice)
-remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "2 * quick.size() > config_.coordinators" "!quick.empty()"
+remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "2 * (quick.size() + (is_far_quicker(own) ? 1 : 0)) > config_.coordinators" "!quick.empty()"
   ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
-remove_guard(moves_for_a_small_gain coordinator/placement.cpp "*flush * kFarQuicker" "*flush"
+remove_guard(moves_for_a_small_gain coordinator/placement.cpp "other->most * kFarQuicker" "other->most"
   ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
+remove_guard(falls_silent_on_a_slow_disk coordinator/coordinator.cpp "!confirmed && !is_slow(state.flushes)" "!confirmed"
+  ProtocolHandOver.ARootWhoseDiskAloneIsSlowMovesAndIsReported)
+remove_guard(bears_a_slow_leader coordinator/coordinator.cpp "wanted = Summons::kByElection;" ""
+  ProtocolHandOver.ALeaderOfTheStoreWhoseDiskIsSlowIsReplacedAndReported)
 remove_guard(summons_without_rest coordinator/placement.cpp "2 * wait_" "wait_"
   ProtocolHandOver.TheRootSummonsTheStoresLeaderLessAndLessOften)
 remove_guard(stops_before_handing_over coordinator/coordinator.cpp "retiring_ && !handing_over_ && !awaited_" "retiring_ && !handing_over_"

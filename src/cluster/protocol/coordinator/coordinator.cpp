@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kLongestTolerance = std::chrono::seconds(32);
 /// Nobody can take over from a lone coordinator, so it waits for a store that has not failed.
 constexpr Duration kLoneAllowance = std::chrono::seconds(30);
+/// A disk is reported again if it has not been found slow for this long.
+constexpr Duration kSlowDiskMemory = std::chrono::minutes(1);
 
 class CoordinatorMachine final : public Coordinator {
  public:
@@ -264,7 +266,10 @@ class CoordinatorMachine final : public Coordinator {
     const StoreState state = driver_.store_state();
     Lead answer{epoch, Lead::Kind::kAnswer, seekers_.current(now)};
     answer.can_succeed = state.serving && !retiring_ && unusable_.empty();
-    if (state.flushes) answer.flush_us = state.flushes->most.count();
+    if (const std::optional<FlushTimes>& flushes = state.flushes) {
+      answer.flushes = {static_cast<std::uint64_t>(flushes->least.count()),
+                        static_cast<std::uint64_t>(flushes->most.count())};
+    }
     driver_.send(root, to_frame(std::move(answer)));
   }
 
@@ -398,15 +403,9 @@ class CoordinatorMachine final : public Coordinator {
     unusable_.clear();
     driver_.note("became the root in epoch " + std::to_string(head.epoch.value) + " at position " +
                  std::to_string(head.point.position.value));
-    if (slow_disk_.flush_us != 0 && slow_disk_.epoch.next() == head.epoch) {
-      const std::string name = driver_.name_of(slow_disk_.coordinator);
-      driver_.alert({"slow-disk",
-                     name,
-                     {},
-                     name,
-                     "its disk takes " + std::to_string(slow_disk_.flush_us / 1000) +
-                         " ms to flush, so the root has moved; repair or replace the disk"});
-    }
+    slow_disks_reported_.clear();
+    if (slow_disk_.flush_us != 0 && slow_disk_.epoch.next() == head.epoch)
+      report_slow_disk(slow_disk_.coordinator, Duration(slow_disk_.flush_us & UINT32_MAX), now);
     waiting_.call(now, [&](Address from, const Attach& attach) { root_->receive(from, attach, now); });
     probing_.call(now, [&](Address from, const Probe& probe) {
       root_->receive(from, Requests{.probes = {probe}, .direct = true}, now);
@@ -416,35 +415,56 @@ class CoordinatorMachine final : public Coordinator {
   void lead(PollClock& clock) {
     const Time now = clock.now();
     if (root_) {
-      if (!store_.writing() && !handing_over_ && leader_watch_.take_turn(now))
-        summon(Summons::kByTransfer, clock);
+      if (!store_.writing() && !handing_over_) {
+        if (const std::optional<Summons> how = leader_watch_.take_turn(now)) summon(*how, clock);
+      }
       root_->hold_writes(handing_over_ || summoned_at_);
       root_->poll(clock);
     }
     store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat, true);
     if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
-    if (root_) review_placement(clock);
+    const StoreState state = driver_.store_state();
+    if (root_ && !handing_over_) review_placement(state, clock);
     const bool confirmed =
         now - std::max(store_.answered_at(), claimed_at_) < config_.link_timeout + store_.allowance();
-    if (!confirmed) return;
-    const bool sure = !root_ || root_->connected(now);
+    // A root whose disk keeps the store from confirming it needs the standbys' answers in order to hand over.
+    if (!confirmed && !is_slow(state.flushes)) return;
+    const bool sure = confirmed && (!root_ || root_->connected(now));
     const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
     for (Address other = 0; other < config_.coordinators; ++other) {
       if (other != self_) driver_.send(other, frame);
     }
   }
 
-  void review_placement(PollClock& clock) {
+  void review_placement(const StoreState& state, PollClock& clock) {
     const Time now = clock.now();
-    const StoreState state = driver_.store_state();
-    const bool is_calm = store_.allowance() == Duration(0) && store_.error().empty();
-    leader_watch_.note(state.is_apart && is_calm, now);
-    // A machine that is starved of cores times its flushes wrongly.
-    if (handing_over_ || !state.flushes || driver_.allowance(self_) > Duration(0)) return;
-    if (const std::optional<Address> successor = successors_.choose_quicker(state.flushes, now)) {
-      handing_over_ = {*successor, now, state.flushes->least};
-      clock.wake_by(now + Duration(1));
+    std::optional<Summons> wanted;
+    if (store_.allowance() == Duration(0) && store_.error().empty()) wanted = Summons::kByTransfer;
+    const auto slow_disks =
+        state.flushes ? successors_.slow_disks(*state.flushes, now) : std::vector<Successors::SlowDisk>();
+    for (const auto& [coordinator, flush, quick_standby] : slow_disks) {
+      // A machine that is starved of cores times its flushes wrongly.
+      if (driver_.allowance(coordinator) > Duration(0)) continue;
+      if (coordinator == self_) {
+        handing_over_ = {quick_standby, now, flush};
+        return clock.wake_by(now + Duration(1));
+      }
+      report_slow_disk(coordinator, flush, now);
+      wanted = Summons::kByElection;  // The leader may be the one with that disk.
     }
+    leader_watch_.note(state.is_apart ? wanted : std::nullopt, now);
+  }
+
+  void report_slow_disk(Address coordinator, Duration flush, Time now) {
+    Time& seen_at = slow_disks_reported_.try_emplace(coordinator, kLongAgo).first->second;
+    if (now - std::exchange(seen_at, now) < kSlowDiskMemory) return;
+    const std::string name = driver_.name_of(coordinator);
+    driver_.alert({"slow-disk",
+                   name,
+                   {},
+                   name,
+                   "its disk takes " + std::to_string(flush.count() / 1000) +
+                       " ms to flush, far longer than the others'; repair or replace it"});
   }
 
   /// The last batch goes down the tree before the children are dismissed, unless its commit takes too long.
@@ -470,7 +490,7 @@ class CoordinatorMachine final : public Coordinator {
     root_.reset();
     loading_ = false;
     handing_over_.reset();
-    leader_watch_.note(false, now);
+    leader_watch_.note(std::nullopt, now);
     store_.abandon();
     follow(self_, leader_epoch_, now);
   }
@@ -498,8 +518,9 @@ class CoordinatorMachine final : public Coordinator {
   std::optional<HandOver> handing_over_;  ///< It is finishing its commit.
   std::optional<HandOver> awaited_;       ///< It has resigned, and has yet to hear a new root.
   bool retiring_ = false;
-  std::optional<Time> summoned_at_;  ///< While the store's leader is on its way here.
-  Time summoned_for_ = kLongAgo;     ///< The last vacancy for which it was summoned.
+  std::map<Address, Time> slow_disks_reported_;  ///< When this root last found each one slow.
+  std::optional<Time> summoned_at_;              ///< While the store's leader is on its way here.
+  Time summoned_for_ = kLongAgo;                 ///< The last vacancy for which it was summoned.
   struct {
     Epoch epoch;
     Address coordinator = 0;

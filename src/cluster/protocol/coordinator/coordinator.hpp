@@ -32,7 +32,7 @@ enum class FencedBy : std::uint8_t { kOperator, kProgram };
 
 /// Something the root tells the operator, once when it starts to hold.
 struct Alert {
-  /// A Notice's kind; "silent-host"; "slow-host"; "slow-disk" (a root gave way for it); "breach" (a fenced
+  /// A Notice's kind; "silent-host"; "slow-host"; "slow-disk"; "breach" (a fenced
   /// incarnation came back); "duplicate-host"; or "log-lost" (a host has applied batches that the store does
   /// not hold).
   std::string kind;

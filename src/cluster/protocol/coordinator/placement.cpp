@@ -7,11 +7,16 @@ namespace {
 constexpr Duration kSlowFlush = std::chrono::milliseconds(60);
 constexpr int kFarQuicker = 4;
 
+Duration microseconds(std::uint64_t count) { return Duration(std::min<std::uint64_t>(count, UINT32_MAX)); }
+
 }  // namespace
+
+bool is_slow(const std::optional<FlushTimes>& flushes) { return flushes && flushes->least >= kSlowFlush; }
 
 void Successors::note_answer(Address from, const Lead& answer, Time now) {
   answers_[from] = {now, answer.can_succeed};
-  if (answer.flush_us) answers_[from].flush = Duration(std::min<std::uint64_t>(*answer.flush_us, UINT32_MAX));
+  if (const std::optional<Flushes>& said = answer.flushes)
+    answers_[from].flushes = {microseconds(said->least_us), microseconds(said->most_us)};
 }
 
 void Successors::note_unreachable(Address peer) {
@@ -20,7 +25,7 @@ void Successors::note_unreachable(Address peer) {
 
 bool Successors::is_ready(Address standby, Time now) const {
   return standby < answers_.size() && standby != self_ && answers_[standby].can_succeed &&
-         now - answers_[standby].at < 3 * config_.heartbeat;
+         is_fresh(answers_[standby], now);
 }
 
 // Coordinators are mostly restarted in order, so the one before this one has already had its turn.
@@ -30,7 +35,7 @@ std::vector<Address> Successors::ready(Time now) const {
     const Address standby = (self_ + config_.coordinators - step) % config_.coordinators;
     if (is_ready(standby, now)) found.push_back(standby);
   }
-  std::ranges::stable_partition(found, [this](Address each) { return answers_[each].flush < kSlowFlush; });
+  std::ranges::stable_partition(found, [this](Address each) { return !is_slow(answers_[each].flushes); });
   return found;
 }
 
@@ -39,28 +44,35 @@ std::optional<Address> Successors::choose(Time now) const {
   return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
-// Unless a majority is quick without this coordinator, every root's commits would wait for a slow disk.
-std::optional<Address> Successors::choose_quicker(const std::optional<FlushTimes>& own, Time now) const {
-  if (!own || own->least < kSlowFlush) return std::nullopt;
-  std::vector<Address> quick = ready(now);
-  std::erase_if(quick, [&](Address each) {
-    const std::optional<Duration>& flush = answers_[each].flush;
-    return !flush || *flush * kFarQuicker > own->least;
-  });
-  return 2 * quick.size() > config_.coordinators ? std::optional(quick.front()) : std::nullopt;
+// Unless a majority is quick, every commit waits for a slow disk, wherever the root and the leader are.
+std::vector<Successors::SlowDisk> Successors::slow_disks(const FlushTimes& own, Time now) const {
+  std::vector<SlowDisk> found;
+  for (Address step = 0; step < config_.coordinators; ++step) {
+    const Address suspect = (self_ + step) % config_.coordinators;
+    const std::optional<FlushTimes> flushes = step == 0 ? own : answers_[suspect].flushes;
+    if (!flushes || !is_slow(flushes) || (step != 0 && !is_fresh(answers_[suspect], now))) continue;
+    const auto is_far_quicker = [&](const std::optional<FlushTimes>& other) {
+      return other && other->most * kFarQuicker <= flushes->least;
+    };
+    std::vector<Address> quick = ready(now);
+    std::erase_if(quick, [&](Address each) { return !is_far_quicker(answers_[each].flushes); });
+    if (2 * (quick.size() + (is_far_quicker(own) ? 1 : 0)) > config_.coordinators)
+      found.push_back({suspect, flushes->least, quick.front()});
+  }
+  return found;
 }
 
-void LeaderWatch::note(bool is_apart, Time now) {
-  apart_since_ = is_apart ? std::optional(apart_since_.value_or(now)) : std::nullopt;
-  if (!is_apart && now - summoned_at_ > 16 * wait_) wait_ = kShortestWait;
+void LeaderWatch::note(std::optional<Summons> wanted, Time now) {
+  if (!std::exchange(wanted_, wanted)) wanted_since_ = now;
+  if (!wanted && now - summoned_at_ > 16 * wait_) wait_ = kShortestWait;
 }
 
-bool LeaderWatch::take_turn(Time now) {
-  if (!apart_since_ || now - *apart_since_ < wait_) return false;
-  apart_since_.reset();
+std::optional<Summons> LeaderWatch::take_turn(Time now) {
+  if (!wanted_ || now - (wanted_ == Summons::kByElection ? summoned_at_ : wanted_since_) < wait_)
+    return std::nullopt;
   summoned_at_ = now;
   wait_ = std::min(2 * wait_, kLongestWait);
-  return true;
+  return std::exchange(wanted_, std::nullopt);
 }
 
 }  // namespace gracetree::protocol

@@ -8,9 +8,18 @@
 
 namespace gracetree::protocol {
 
+/// Whether flushes that take this long make writers wait.
+bool is_slow(const std::optional<FlushTimes>& flushes);
+
 /// What the standbys have said of themselves in their answers to the root.
 class Successors {
  public:
+  struct SlowDisk {
+    Address coordinator = 0;
+    Duration flush{};
+    Address quick_standby = 0;  ///< The first choice among those that are far quicker.
+  };
+
   Successors(const Config& config, Address self)
       : config_(config), self_(self), answers_(config.coordinators) {}
 
@@ -20,16 +29,19 @@ class Successors {
   [[nodiscard]] bool is_ready(Address standby, Time now) const;
   /// Empty if no standby is ready.
   [[nodiscard]] std::optional<Address> choose(Time now) const;
-  /// The standby to give way to, if this root's disk is slow while a majority's are far quicker.
-  [[nodiscard]] std::optional<Address> choose_quicker(const std::optional<FlushTimes>& own, Time now) const;
+  /// The disks that are slow while a majority's are far quicker, with the root's own first.
+  [[nodiscard]] std::vector<SlowDisk> slow_disks(const FlushTimes& own, Time now) const;
 
  private:
   struct Answer {
     Time at = kLongAgo;
     bool can_succeed = false;
-    std::optional<Duration> flush;
+    std::optional<FlushTimes> flushes;
   };
 
+  [[nodiscard]] bool is_fresh(const Answer& answer, Time now) const {
+    return now - answer.at < 3 * config_.heartbeat;
+  }
   /// Those that are ready, in the order of preference.
   [[nodiscard]] std::vector<Address> ready(Time now) const;
 
@@ -43,17 +55,18 @@ class Successors {
 /// again, and each summons therefore doubles the wait before the next.
 class LeaderWatch {
  public:
-  /// `is_apart` says that another member leads, and that the store is otherwise well.
-  void note(bool is_apart, Time now);
-  /// If it returns true, the caller summons the leader.
-  bool take_turn(Time now);
+  /// `wanted` says how the leader should be summoned, if it should. An election is urgent.
+  void note(std::optional<Summons> wanted, Time now);
+  /// The caller makes the summons that this returns.
+  std::optional<Summons> take_turn(Time now);
 
  private:
   /// Longer than the driver's news of the leader may be old.
   static constexpr Duration kShortestWait = std::chrono::milliseconds(1500);
   static constexpr Duration kLongestWait = std::chrono::minutes(5);
 
-  std::optional<Time> apart_since_;
+  std::optional<Summons> wanted_;
+  Time wanted_since_;
   Time summoned_at_ = kLongAgo;
   Duration wait_ = kShortestWait;
 };

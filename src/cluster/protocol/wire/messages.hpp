@@ -199,6 +199,14 @@ struct Vacancy {
   static void fields(auto& self, auto& visit) { visit(self.successor, self.flush_us); }
 };
 
+/// FlushTimes on the wire.
+struct Flushes {
+  std::uint64_t least_us = 0;
+  std::uint64_t most_us = 0;
+
+  static void fields(auto& self, auto& visit) { visit(self.least_us, self.most_us); }
+};
+
 /// From the root to each standby, and back.
 struct Lead {
   enum class Kind : std::uint8_t {
@@ -213,11 +221,11 @@ struct Lead {
   std::vector<Incarnation>
       seekers;               ///< In an answer: hosts that reach the standby, and keep asking it for a root.
   bool can_succeed = false;  ///< In an answer: the standby would take over if the root asked it to.
-  std::optional<std::uint64_t> flush_us;  ///< In an answer: the standby's FlushTimes::most, if it has any.
+  std::optional<Flushes> flushes;  ///< In an answer: of the standby's disk, if that is being measured.
   std::optional<Vacancy> vacancy;  ///< This goes to standbys as a kAnswer, which those of 0.7.0 ignore.
 
   static void fields(auto& self, auto& visit) {
-    visit(self.epoch, self.kind, self.seekers, self.can_succeed, self.flush_us, self.vacancy);
+    visit(self.epoch, self.kind, self.seekers, self.can_succeed, self.flushes, self.vacancy);
   }
 };
 

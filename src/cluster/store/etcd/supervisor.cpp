@@ -178,7 +178,6 @@ Observation Supervisor::observe(const Query& query) {
   if (query.etcd == self_ && seen.probe.result == Probe::Result::kQuorum && machine_.serving())
     watch_for_damage();
   if (query.etcd && seen.probe.result != Probe::Result::kQuorum) note_trouble();
-  if (seen.probe.result != Probe::Result::kQuorum) is_apart_ = false;
   const auto timeout = machine_.ask_timeout(seen.probe, machine_time());
   seen.asked = timeout > 0ms && (query.etcd != self_ || process_.running());
   if (seen.asked) seen.peers = ask_peers(timeout);
@@ -228,6 +227,9 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
   try {
     const auto status = client.status(timeout);
     found.result = Probe::Result::kNoQuorum;
+    // A joiner copies the leader's file, and would have to start again with another leader.
+    is_apart_ = target == self_ && status.leader != MemberId{} && status.leader != status.id &&
+                !is_bloated(status) && !has_learner_;
     // With no leader the read would only time out.
     if (status.leader == MemberId{}) return found;
     if (target == self_) remove_logs(timeout);
@@ -245,9 +247,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     if (!serving) return found;
     update_address(*found.members, status.id);
     found.bloated = wants_to_shrink(status);
-    // A joiner copies the leader's file, and would have to start again with another leader.
-    is_apart_ =
-        !leads_ && !is_bloated(status) && std::ranges::none_of(*found.members, &ListedMember::learner);
+    has_learner_ = std::ranges::any_of(*found.members, &ListedMember::learner);
     // A restart copies what has not been compacted. The periodic compactor of etcd 3.4 crashes a slow start.
     // The leader's agent may be paused while a root writes.
     if ((is_root_ ? is_root_() : leads_) && compacted_ != status.revision &&

@@ -113,6 +113,7 @@ class Supervisor {
   std::array<std::optional<std::chrono::milliseconds>, kCoordinators> round_trips_;
   bool redial_failed_ = false;
   bool leads_ = false;
+  bool has_learner_ = false;
   std::atomic<bool> is_apart_ = false;
   std::uint64_t compacted_ = 0;
   Time compacted_at_;
