@@ -44,6 +44,12 @@ and the store is read only to fill what a restarted coordinator has missed.
 
 Several loads are not atomic. So an empty table marks the cluster while they go on, and its name tells the next run which state was being restored.
 
+**Old values.** Storing each rule's old value with its change would make the history several times larger, and put work on the applier. A query replays instead, and reads the
+rules of the wanted numbers before and after each record that names them. Every other record takes the replica's short path.
+
+**A revert's condition.** A table remembers only its latest edits, so a condition on an old revision would often be refused as too old. The revert therefore replays to the log's end to look
+for a conflict, and its edits ask only that their rules are unchanged since that end.
+
 **Gaps.** A history with gaps would have to prove that its earlier part belongs to the live log, and not to one that was given up. An unbroken chain of hashes needs no
 such proof. So a history that meets a gap starts again, and readers ask the coordinator whose history is longest. Filling a gap from another coordinator would be the next step.
 

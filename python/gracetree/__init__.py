@@ -6,7 +6,8 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import Count, Counters, Difference, Error, Event, Host, Listing, Member, Receipt, Table, Unavailable, Upgrade, Waited
+from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Table,
+                     Unavailable, Upgrade, Waited)
 
-__all__ = ["Client", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member", "Receipt", "Table", "Unavailable",
-           "Upgrade", "Waited"]
+__all__ = ["Client", "ClusterEvent", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member",
+           "PastChange", "Receipt", "Table", "Unavailable", "Upgrade", "Waited"]

@@ -12,7 +12,8 @@ from typing import Any, TypeVar
 import grpc
 
 from .link import Link, ends_watch, message, value_of
-from .values import Count, Counters, Difference, Error, Event, Host, Listing, Member, Receipt, Table, Upgrade, Waited
+from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Table,
+                     Upgrade, Waited)
 
 T = TypeVar("T")
 
@@ -141,10 +142,10 @@ class Client:
         return self._apply([{"edits": [each] if isinstance(each, str) else each, "skip_blanks": True} for each in listed])
 
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
-             dry_run: bool = False, allow_empty: bool = False) -> Receipt:
+             dry_run: bool = False, allow_empty: bool = False, rule_bytes: int = 64) -> Receipt:
         """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
         text = rule_file(rules)
-        options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty}
+        options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty, "rule_bytes": rule_bytes}
         return self._switch(lambda scope: [{"piece": piece} for piece in in_pieces(text, {**options, "scope": scope})])
 
     def diff(self, rules: str | Iterable[str], *, step: int = 1) -> Difference:
@@ -170,6 +171,35 @@ class Client:
         """With `words`, the rules are as `rules list --words` prints them."""
         pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope, in_words=words))))
         return Listing(*self._lines_in(pieces))
+
+    def history(self, number: int | None = None, *, since_ms: int | None = None) -> list[PastChange]:
+        """The table's earlier changes, or those of the rules with one number, oldest first. Times count from 1970."""
+        request = message("HistoryRequest", scope=self._link.scope, number=number, since_ms=since_ms)
+        pieces = self._link.ask(lambda: list(self._link.call("History", request)))
+        self._link.bind(pieces[-1])
+        return [value_of(PastChange, change) for piece in pieces for change in piece.changes]
+
+    def list_rules_at(self, *, revision: int | None = None, time_ms: int | None = None, words: bool = False) -> Listing:
+        """The rules as they were at a revision or a time."""
+        if (revision is None) == (time_ms is None):
+            raise ValueError("give either a revision or a time")
+        request = message("ListAtRequest", scope={**self._link.scope, "in_words": words}, revision=revision, time_ms=time_ms)
+        return Listing(*self._lines_in(self._link.ask(lambda: list(self._link.call("ListAt", request)))))
+
+    def events(self, *, since_ms: int | None = None) -> list[ClusterEvent]:
+        """The earlier changes of the cluster's tables, settings and hosts, oldest first."""
+        return [value_of(ClusterEvent, event) for event in self._ask("ListEvents", "HistoryRequest", since_ms=since_ms).events]
+
+    def revert(self, revision: int) -> Receipt:
+        """Undoes one earlier change. It is refused as `changed` if a later one has touched the same rules."""
+        undo = self._ask("PlanUndo", "UndoRequest", revision=revision)
+        self._link.bind(undo)
+        if undo.conflict:
+            return Receipt("refused", "changed", reason=undo.conflict)
+        if not undo.HasField("revision_to_load"):
+            return self.change(*undo.edits)
+        rules = self.list_rules_at(revision=undo.revision_to_load).rules
+        return self.load(rules, if_revision=revision, allow_empty=True, rule_bytes=undo.rule_bytes)
 
     def look_up(self, *packets: str) -> list[int]:
         """The number of each packet's rule, or 0."""

@@ -59,6 +59,25 @@ class Event:
 
 
 @dataclass(frozen=True)
+class PastChange:
+    """`before` has the rules that it replaced or deleted, and `after` those that it put in."""
+    revision: int
+    kind: Literal["edits", "expiry", "load", "rollback"]
+    time_ms: int
+    author: str
+    before: list[str]
+    after: list[str]
+
+
+@dataclass(frozen=True)
+class ClusterEvent:
+    position: int
+    time_ms: int
+    author: str
+    text: str
+
+
+@dataclass(frozen=True)
 class Count:
     number: int
     packets: int

@@ -82,7 +82,7 @@ void verify(const Arguments& arguments) {
 
 void restore(const Arguments& arguments) {
   RestoreOptions options{.timeout = arguments.timeout()};
-  if (arguments.at_time) options.at_time = parse_deadline(*arguments.at_time);
+  if (arguments.at_time) options.at_time = parse_past_time(*arguments.at_time);
   const cluster::Config config = arguments.cluster.config();
   const cluster::MemberIndex host = choose_host(arguments, config);
   print(arguments, "restored",

@@ -19,6 +19,8 @@ using namespace classifier;
 struct Arguments : RulesOptions {
   bool verbose = false;
   bool local = false;
+  std::optional<std::uint64_t> at_revision;
+  std::optional<std::string> at_time;
   bool in_words = false;
   bool json = false;
   std::uint32_t number = 0;
@@ -90,6 +92,14 @@ std::uint64_t write_list(const Arguments& arguments, const service::Service::Wri
     service::write_listing(listing, write, form);
     return listing.revision;
   }
+  if (arguments.at_revision || arguments.at_time) {
+    Moment moment{.revision = arguments.at_revision};
+    if (arguments.at_time) moment.time = parse_past_time(*arguments.at_time);
+    RulesOptions on_main = arguments;  // The table itself may have been deleted since.
+    on_main.scope.table = kMainTableName;
+    RulesSession session(on_main);
+    return or_broken([&] { return session.service().list_at(arguments.scope.table, moment, write, form); });
+  }
   RulesSession session(arguments);
   return or_broken([&] { return session.service().list(write, form); });
 }
@@ -143,12 +153,17 @@ const CommandRegistration registration([](CLI::App& app) {
       .add_flag("--local", arguments->local,
                 "Read the host's table as it is, even if the host has not joined")
       ->excludes("--server");
+  listing
+      .add_option("--at-revision", arguments->at_revision, "Print the rules as they were at this revision")
+      ->excludes("--local");
+  listing.add_option("--at-time", arguments->at_time, kPastTimeHelp)->excludes("--local", "--at-revision");
   listing.add_flag("--words", arguments->in_words, "Print the revision, and the rules in words");
   listing.add_flag("--json", arguments->json, "Print the rules and their revision as JSON");
   arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
     revision(*arguments);
   });
   add_rules_observe_commands(rules);
+  add_rules_history_commands(rules);
   add_rules_generate_command(rules);
 });
 

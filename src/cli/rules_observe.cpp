@@ -22,11 +22,6 @@ struct Arguments : RulesOptions {
   bool json = false;
 };
 
-std::string_view word_for(ChangeKind kind) {
-  constexpr std::array<std::string_view, 4> kWords = {"edits", "expiry", "load", "rollback"};
-  return kWords.at(static_cast<std::size_t>(kind));
-}
-
 // Authors and edits have no control characters, so in_quotes() makes JSON's strings of them.
 void append_json(std::string& text, const PrintedChange& change) {
   fmt::format_to(std::back_inserter(text), R"({{"revision":{},"time":"{}","author":{},"kind":"{}","edits":[)",

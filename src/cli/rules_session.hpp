@@ -35,7 +35,18 @@ struct RulesOptions {
 void add_rules_load_commands(CLI::App& rules);
 void add_rules_apply_command(CLI::App& rules);
 void add_rules_observe_commands(CLI::App& rules);
+void add_rules_history_commands(CLI::App& rules);
 void add_rules_generate_command(CLI::App& rules);
+
+inline constexpr const char* kPastTimeHelp =
+    "A time such as 2027-01-10T06:00:00Z, or so long ago, such as 10m";
+// Throws InputError.
+classifier::LogTime parse_past_time(const std::string& text);
+
+inline std::string_view word_for(classifier::ChangeKind kind) {
+  constexpr std::array<std::string_view, 4> kWords = {"edits", "expiry", "load", "rollback"};
+  return kWords.at(static_cast<std::size_t>(kind));
+}
 
 // Writes to standard output at once, or throws.
 void write_output(std::string_view text);

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/text/input.hpp"
@@ -101,6 +103,83 @@ class GrpcClient final : public Client {
       stream->WritesDone();
       return stream;
     });
+  }
+
+  // Once a change has been given, another server's history could not follow it.
+  void history(const HistoryQuery& query, const std::function<bool(const PastChange&)>& visit) override {
+    std::uint64_t given_through = 0;
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      connection.follow_heartbeat();
+      auto request = scoped<v1::HistoryRequest>();
+      if (query.number) request.set_number(*query.number);
+      if (query.since) request.set_since_ms(query.since->time_since_epoch().count());
+      const auto reader = connection.stub().History(&context, request);
+      for (v1::PastChanges piece; reader->Read(&piece);) {
+        link_.bind_to_table_of(piece);
+        for (const auto& change : piece.changes()) {
+          if (visit(value_of(change))) {
+            given_through = change.revision();
+            continue;
+          }
+          context.TryCancel();
+          reader->Finish();
+          return grpc::Status::OK;
+        }
+      }
+      grpc::Status status = reader->Finish();
+      if (given_through != 0 && !status.ok())
+        fail({status.error_code(), "the history broke off: " + status.error_message()});
+      return status;
+    });
+  }
+
+  std::uint64_t list_at(std::string_view table, const Moment& moment, const Write& write,
+                        RuleForm form) override {
+    return read_text(write, [&](Stub& stub, ClientContext& context) {
+      auto request = scoped<v1::ListAtRequest>();
+      if (table != request.scope().table()) request.mutable_scope()->clear_table_id();
+      request.mutable_scope()->set_table(std::string(table));
+      request.mutable_scope()->set_in_words(form == RuleForm::kWords);
+      if (moment.revision) request.set_revision(*moment.revision);
+      if (moment.time) request.set_time_ms(moment.time->time_since_epoch().count());
+      return stub.ListAt(&context, request);
+    });
+  }
+
+  std::vector<ClusterEvent> events(std::optional<LogTime> since) override {
+    auto request = scoped<v1::HistoryRequest>();
+    if (since) request.set_since_ms(since->time_since_epoch().count());
+    const v1::ClusterEvents out = ask(&Stub::ListEvents, request);
+    std::vector<ClusterEvent> all;
+    for (const auto& event : out.events())
+      all.push_back(
+          {cluster::Position{event.position()}, time_of(event.time_ms()), event.author(), event.text()});
+    return all;
+  }
+
+  ChangeReceipt revert(std::uint64_t revision) override {
+    auto request = scoped<v1::UndoRequest>();
+    request.set_revision(revision);
+    v1::Undo plan;
+    link_.ask([&](Connection& connection, ClientContext& context) {
+      connection.follow_heartbeat();
+      return connection.stub().PlanUndo(&context, request, &plan);
+    });
+    link_.bind_to_table_of(plan);
+    const Undo undo = value_of(plan);
+    if (!undo.conflict.empty()) return undo.refusal();
+    if (!undo.revision_to_load) return change(undo.edits);
+    std::string text;
+    list_at(
+        link_.scope().table(), {.revision = undo.revision_to_load},
+        [&](std::string_view piece) { text += piece; }, RuleForm::kColumns);
+    std::vector<RuleLine> lines;
+    std::istringstream listed(std::move(text));
+    for (std::string line; std::getline(listed, line);) {
+      if (!line.starts_with('#')) lines.push_back(parse_rule_line(line));
+    }
+    std::ranges::sort(lines, {}, &RuleLine::key);
+    return load(lines, {.if_revision = revision, .rule_bytes = undo.rule_bytes}, nullptr);
   }
 
   std::vector<TableInfo> tables() override {

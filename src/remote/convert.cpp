@@ -114,6 +114,41 @@ service::PrintedChange value_of(const v1::Watched::Event& event) {
           {event.edits().begin(), event.edits().end()}};
 }
 
+void fill(v1::PastChanges::Change& out, const PastChange& change) {
+  out.set_revision(change.revision);
+  out.set_kind(static_cast<v1::Watched::Event::Kind>(change.kind));
+  out.set_time_ms(change.time.time_since_epoch().count());
+  out.set_author(change.author);
+  for (const RuleLine& line : change.before) out.add_before(format_rule_line(line));
+  for (const RuleLine& line : change.after) out.add_after(format_rule_line(line));
+}
+
+PastChange value_of(const v1::PastChanges::Change& change) {
+  PastChange past{change.revision(),
+                  static_cast<ChangeKind>(change.kind()),
+                  time_of(change.time_ms()),
+                  change.author(),
+                  {},
+                  {}};
+  for (const std::string& line : change.before()) past.before.push_back(parse_rule_line(line));
+  for (const std::string& line : change.after()) past.after.push_back(parse_rule_line(line));
+  return past;
+}
+
+void fill(v1::Undo& out, const Undo& undo) {
+  out.set_conflict(undo.conflict);
+  for (const RuleEdit& edit : undo.edits) out.add_edits(format_edit(edit));
+  if (undo.revision_to_load) out.set_revision_to_load(*undo.revision_to_load);
+  out.set_rule_bytes(undo.rule_bytes);
+}
+
+Undo value_of(const v1::Undo& undo) {
+  Undo plan{.conflict = undo.conflict(), .rule_bytes = undo.rule_bytes()};
+  for (const std::string& edit : undo.edits()) plan.edits.push_back(parse_edit(edit));
+  if (undo.has_revision_to_load()) plan.revision_to_load = undo.revision_to_load();
+  return plan;
+}
+
 void fill(v1::Hosts& out, std::span<const cluster::ListedHost> hosts) {
   for (const cluster::ListedHost& host : hosts) {
     v1::Hosts::Host& added = *out.add_hosts();

@@ -23,6 +23,16 @@ classifier::WidePacket value_of(const v1::Packet& packet);
 void fill(v1::Watched::Event& out, const service::PrintedChange& change);
 service::PrintedChange value_of(const v1::Watched::Event& event);
 
+void fill(v1::PastChanges::Change& out, const classifier::PastChange& change);
+classifier::PastChange value_of(const v1::PastChanges::Change& change);
+
+void fill(v1::Undo& out, const classifier::Undo& undo);
+classifier::Undo value_of(const v1::Undo& undo);
+
+inline classifier::LogTime time_of(std::int64_t ms) {
+  return classifier::LogTime(std::chrono::milliseconds(ms));
+}
+
 void fill(v1::Hosts& out, std::span<const cluster::ListedHost> hosts);
 std::vector<cluster::ListedHost> value_of(const v1::Hosts& hosts);
 

@@ -81,6 +81,15 @@ service::Service::Write text_writer(Call& call, auto& stream) {
   };
 }
 
+// A replay builds every table of the cluster, in less memory than the host's own take.
+ServedHost::Service with_room_for_replay(Call& call, const v1::Scope& scope, ServedHost::Service service) {
+  constexpr std::uint64_t kBytesOfEmptyReplay = 64 << 20;
+  std::uint64_t bytes = kBytesOfEmptyReplay;
+  for (const TableInfo& table : service->tables_here()) bytes += table.size_bytes;
+  call.hold_memory(bytes, timeout_of(scope));
+  return service;
+}
+
 class Server final : public v1::Rules::Service {
  public:
   Server(std::filesystem::path file, ServedHost& host, Calls& calls, Calls& heartbeats)
@@ -157,6 +166,76 @@ class Server final : public v1::Rules::Service {
       last.set_table_id(service->table().id());
       last.set_revision(service->diff(lines, text_writer(call, *stream)));
       stream->Write(last);
+    });
+  }
+
+  grpc::Status History(ServerContext* context, const v1::HistoryRequest* in,
+                       grpc::ServerWriter<v1::PastChanges>* writer) override {
+    return answer(context, [&](Call& call) {
+      const auto service =
+          with_room_for_replay(call, in->scope(), host_.open(call, in->scope(), Need::kRead));
+      HistoryQuery query;
+      if (in->has_number()) query.number = in->number();
+      if (in->has_since_ms()) query.since = time_of(in->since_ms());
+      v1::PastChanges piece;
+      std::size_t bytes = 0;
+      const auto send = [&] {
+        piece.set_table_id(service->table().id());
+        if (!call.await_client([&] { return writer->Write(piece); })) call.lose_client();
+        piece.Clear();
+        bytes = 0;
+      };
+      service->history(query, [&](const PastChange& change) {
+        fill(*piece.add_changes(), change);
+        bytes += piece.changes().rbegin()->ByteSizeLong();
+        if (bytes >= kPieceBytes) send();
+        return true;
+      });
+      send();
+    });
+  }
+
+  grpc::Status ListAt(ServerContext* context, const v1::ListAtRequest* in,
+                      grpc::ServerWriter<v1::ListPiece>* writer) override {
+    return answer(context, [&](Call& call) {
+      const v1::Scope& scope = in->scope();
+      Moment moment;
+      if (in->has_revision()) moment.revision = in->revision();
+      if (in->has_time_ms()) moment.time = time_of(in->time_ms());
+      const auto service = with_room_for_replay(
+          call, scope,
+          moment.time ? host_.open_main(call, scope, Need::kRead) : host_.open(call, scope, Need::kRead));
+      v1::ListPiece last;
+      if (!moment.time) last.set_table_id(service->table().id());
+      last.set_revision(service->list_at(admit(call, scope, Need::kRead).table, moment,
+                                         text_writer(call, *writer),
+                                         scope.in_words() ? RuleForm::kWords : RuleForm::kColumns));
+      writer->Write(last);
+    });
+  }
+
+  grpc::Status ListEvents(ServerContext* context, const v1::HistoryRequest* in,
+                          v1::ClusterEvents* out) override {
+    return answer(context, [&](Call& call) {
+      const auto service =
+          with_room_for_replay(call, in->scope(), host_.open_main(call, in->scope(), Need::kRead));
+      for (const ClusterEvent& event :
+           service->events(in->has_since_ms() ? std::optional(time_of(in->since_ms())) : std::nullopt)) {
+        v1::ClusterEvents::Event& added = *out->add_events();
+        added.set_position(static_cast<std::uint64_t>(event.position));
+        added.set_time_ms(event.time.time_since_epoch().count());
+        added.set_author(event.author);
+        added.set_text(event.text);
+      }
+    });
+  }
+
+  grpc::Status PlanUndo(ServerContext* context, const v1::UndoRequest* in, v1::Undo* out) override {
+    return answer(context, [&](Call& call) {
+      const auto service =
+          with_room_for_replay(call, in->scope(), host_.open(call, in->scope(), Need::kRead));
+      fill(*out, service->history_of(admit(call, in->scope(), Need::kRead).table).undo_of(in->revision()));
+      out->set_table_id(service->table().id());
     });
   }
 

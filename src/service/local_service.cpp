@@ -48,7 +48,10 @@ class LocalService final : public HostService {
                const RuleScope& scope, const std::stop_token& stop)
       : client_(config, host, {.timeout = timeout, .wait_for_room = true, .stop = &stop}, scope),
         timeout_(timeout),
-        name_(scope.table) {}
+        name_(scope.table),
+        config_(config),
+        host_(host),
+        stop_(stop) {}
 
   RuleClient& client() override { return client_; }
 
@@ -107,6 +110,25 @@ class LocalService final : public HostService {
   std::vector<TableInfo> tables() override {
     catch_up(" (--local lists its tables as they are)");
     return tables_here();
+  }
+
+  RuleHistory history_of(std::string_view table) const override {
+    return {config_, host_, table, timeout_, stop_};
+  }
+  void history(const HistoryQuery& query, const std::function<bool(const PastChange&)>& visit) override {
+    history_of(name_).changes(query, visit);
+  }
+  std::uint64_t list_at(std::string_view table, const Moment& moment, const Write& write,
+                        RuleForm form) override {
+    const RuleClient::Listing rules = history_of(table).list(moment);
+    write_listing(rules, write, form);
+    return rules.revision;
+  }
+  std::vector<ClusterEvent> events(std::optional<LogTime> since) override {
+    return history_of(name_).events(since);
+  }
+  ChangeReceipt revert(std::uint64_t revision) override {
+    return history_of(name_).revert(revision, client_);
   }
 
   std::vector<RuleLine> look_up(std::span<const WidePacket> packets) override {
@@ -171,6 +193,9 @@ class LocalService final : public HostService {
   RuleClient client_;
   const std::chrono::milliseconds timeout_;
   const std::string name_;
+  const cluster::Config config_;
+  const cluster::MemberIndex host_;
+  const std::stop_token stop_;
 };
 
 }  // namespace

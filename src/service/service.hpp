@@ -4,6 +4,7 @@
 #include <future>
 
 #include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/history.hpp"
 #include "gracetree/classifier/watch.hpp"
 
 namespace gracetree::service {
@@ -46,10 +47,14 @@ class Service {
   virtual void submit(std::span<const classifier::RuleEdit> edits, classifier::RuleClient::Done done,
                       const classifier::ChangeOptions& options) = 0;
   ChangeReceipt change(const classifier::RuleEdit& edit, const classifier::ChangeOptions& options = {}) {
+    return change(std::span(&edit, 1), options);
+  }
+  ChangeReceipt change(std::span<const classifier::RuleEdit> edits,
+                       const classifier::ChangeOptions& options = {}) {
     const auto promise = std::make_shared<std::promise<ChangeReceipt>>();
     auto future = promise->get_future();
     submit(
-        {&edit, 1}, [promise](const ChangeReceipt& receipt) { promise->set_value(receipt); }, options);
+        edits, [promise](const ChangeReceipt& receipt) { promise->set_value(receipt); }, options);
     return future.get();
   }
   // With a `preview`, it changes nothing.
@@ -67,6 +72,15 @@ class Service {
   // Writes the edits of RuleClient::diff(), one on a line, and gives the revision that they start from.
   virtual std::uint64_t diff(Lines lines, const Write& write) = 0;
   virtual std::vector<classifier::TableInfo> tables() = 0;
+
+  // These four are as in RuleHistory. `table` need not be the service's own, so that it may have been
+  // deleted.
+  virtual void history(const classifier::HistoryQuery& query,
+                       const std::function<bool(const classifier::PastChange&)>& visit) = 0;
+  virtual std::uint64_t list_at(std::string_view table, const classifier::Moment& moment, const Write& write,
+                                classifier::RuleForm form) = 0;
+  virtual std::vector<classifier::ClusterEvent> events(std::optional<classifier::LogTime> since) = 0;
+  virtual ChangeReceipt revert(std::uint64_t revision) = 0;
 
   // A packet that no rule matches gets number 0.
   virtual std::vector<classifier::RuleLine> look_up(std::span<const classifier::WidePacket> packets) = 0;
@@ -99,6 +113,7 @@ class HostService : public Service {
   std::vector<classifier::TableInfo> tables_here();
   // What list() writes.
   virtual classifier::RuleClient::Listing listing() = 0;
+  virtual classifier::RuleHistory history_of(std::string_view table) const = 0;
   // As classifier::families_of().
   virtual classifier::Family families() = 0;
   virtual OpenWatch open_watch(std::optional<std::uint64_t> after) = 0;

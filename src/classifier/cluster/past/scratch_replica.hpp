@@ -1,18 +1,19 @@
 // A replica in this process's own memory, on which a backup or a coordinator's history is replayed.
 #pragma once
 
-#include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/inspectable_replica.hpp"
 #include "cluster/config/keys.hpp"
+#include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::classifier {
 
 class ScratchReplica {
  public:
   // `heap_bytes` is the cluster's. Memory is taken only as it is used.
-  explicit ScratchReplica(std::uint64_t heap_bytes, ReplicaOptions options = {})
-      : domain_(make_domain(heap_bytes)), replica_(make_replica(domain_, compact(std::move(options)))) {}
+  explicit ScratchReplica(std::uint64_t heap_bytes)
+      : domain_(make_domain(heap_bytes)), replica_(make_replica(domain_, {.compact = true})) {}
 
-  cluster::Replica& replica() { return *replica_; }
+  InspectableReplica& replica() { return dynamic_cast<InspectableReplica&>(*replica_); }
   const Domain& domain() const { return domain_; }
 
  private:
@@ -20,10 +21,6 @@ class ScratchReplica {
     const std::uint64_t bytes =
         2 * std::clamp(heap_bytes, cluster::kHeapKey.least, cluster::kHeapKey.most / 2);
     return Domain::anonymous({.heap_bytes = bytes, .retired_limit = bytes, .log_reports = false});
-  }
-  static ReplicaOptions compact(ReplicaOptions options) {
-    options.compact = true;
-    return options;
   }
 
   Domain domain_;

@@ -1,5 +1,6 @@
 // The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
 #include "classifier/cluster/replica/expiry_lookout.hpp"
+#include "classifier/cluster/replica/inspectable_replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
 #include "classifier/counters/tallies.hpp"
@@ -14,7 +15,7 @@ using cluster::Verdict;
 
 static_assert(kMaxNamedTables < cluster::kMaxParts);
 
-class DomainReplica final : public cluster::Replica {
+class DomainReplica final : public InspectableReplica {
  public:
   DomainReplica(const Domain& domain, ReplicaOptions options) : tables_(domain, std::move(options)) {
     in_batch_.reserve(1 + kMaxNamedTables);  // Noting a begun batch must not throw.
@@ -142,6 +143,19 @@ class DomainReplica final : public cluster::Replica {
 
   std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {
     return local_tallies(tables_.domain(), subject);
+  }
+
+  std::vector<NewRule> rules_numbered(TableId id, std::uint32_t number) override {
+    TableReplica* const table = tables_.find(id);
+    return table != nullptr ? table->rules_numbered(number) : std::vector<NewRule>();
+  }
+  std::uint32_t smallest_block(TableId id) override {
+    TableReplica* const table = tables_.find(id);
+    const std::optional<BlockSizes> sizes = table != nullptr ? table->image_header().sizes : std::nullopt;
+    if (!sizes) return kMinRuleBytes;
+    const auto used =
+        std::ranges::find_if(sizes->sizes(), [](const BlockSizes::Size& size) { return size.rules != 0; });
+    return used != sizes->sizes().end() ? used->bytes : kMinRuleBytes;
   }
 
  private:

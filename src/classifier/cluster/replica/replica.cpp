@@ -387,6 +387,18 @@ Verdict TableReplica::decide_legacy(const cluster::Record& record) {
   return {0, totals().revision};
 }
 
+std::vector<NewRule> TableReplica::rules_numbered(std::uint32_t number) {
+  const bool was_in_batch = in_batch_;
+  if (!was_in_batch) begin_batch([] {});
+  std::vector<NewRule> rules;
+  store_->for_each_numbered(number, [&](NewRule rule) {
+    rules.push_back(std::move(rule));
+    return false;
+  });
+  if (!was_in_batch) end_batch();
+  return rules;
+}
+
 Deadline TableReplica::next_deadline() {
   if (deadlines_) return deadlines_->next();
   return notes().deadlines == 0 ? kNever : Deadline{};

@@ -73,6 +73,9 @@ class TableReplica {
   void drop_uncounted();
   void release(cluster::Position through);
 
+  // In no order, and a rule may come twice.
+  std::vector<NewRule> rules_numbered(std::uint32_t number);
+
   // No rule expires before this.
   Deadline next_deadline();
   // Some may be stale, and there are none if this replica keeps no index of them.

@@ -1,0 +1,86 @@
+#include "classifier/cluster/past/cluster_events.hpp"
+
+#include <fmt/format.h>
+
+#include "cluster/config/settings.hpp"
+#include "cluster/protocol/log/batch.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// Gives nothing for the log's own upkeep.
+class ControlText {
+ public:
+  std::string operator()(const protocol::Join& join) {
+    const protocol::Identity& host = join.identity;
+    if (!names_.try_emplace(host.incarnation, host.name).second) return {};
+    return name_of(host.incarnation) + " joined, or its agent restarted";
+  }
+  std::string operator()(const protocol::Remove& remove) const {
+    const std::string name = name_of(remove.incarnation);
+    if (remove.why == protocol::Departure::kLeft) return name + " left";
+    if (remove.why == protocol::Departure::kProvenGone) return name + " was proved gone by its successor";
+    return name + (remove.powered_off ? " was fenced by fence_program" : " was fenced by an operator");
+  }
+  std::string operator()(const protocol::Breach& breach) const {
+    return name_of(breach.incarnation) + " was heard after its fence";
+  }
+  std::string operator()(const protocol::Enlist& enlist) const {
+    return fmt::format("host {} was listed", enlist.host.name);
+  }
+  std::string operator()(const protocol::Unlist& unlist) const {
+    return fmt::format("host {} was removed", unlist.name);
+  }
+  std::string operator()(const protocol::Set& set) const {
+    std::vector<std::string> values;
+    for (const auto& [key, value] : set.settings)
+      values.push_back(key + " = " + cluster::spell_setting(key, value));
+    return fmt::format("set {}", fmt::join(values, ", "));
+  }
+  std::string operator()(const protocol::Raise& /*raise*/) const { return "the feature level was raised"; }
+  std::string operator()(const auto& /*upkeep*/) const { return {}; }
+
+ private:
+  // The host's join may be older than the history.
+  std::string name_of(protocol::Incarnation incarnation) const {
+    const auto name = names_.find(incarnation);
+    return fmt::format("incarnation {:016x}{}", incarnation.value,
+                       name != names_.end() ? " of " + name->second : "");
+  }
+
+  std::map<protocol::Incarnation, std::string> names_;
+};
+
+std::string text_of(const Conditions& change) {
+  std::string text = fmt::format("table {} was {}", change.table_name,
+                                 change.operation == TableOperation::kCreate   ? "created"
+                                 : change.operation == TableOperation::kDelete ? "deleted"
+                                                                               : "set");
+  if (!change.quota) return text;
+  return text + (*change.quota == kNoQuota ? ", with no quota"
+                                           : fmt::format(", with a quota of {} bytes", *change.quota));
+}
+
+}  // namespace
+
+std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::LogPoint& end,
+                                        const MemberNames& names) {
+  std::vector<ClusterEvent> events;
+  ControlText words;
+  const auto batch = [&](const protocol::Delivery& delivery) {
+    for (const protocol::Control& control : delivery.batch()->controls) {
+      if (std::string text = std::visit(words, control); !text.empty())
+        events.push_back(
+            {cluster::Position{delivery.point().position.value}, delivery.time(), {}, std::move(text)});
+    }
+  };
+  const auto changed_tables = [&](const TableReplay::Candidate& change) {
+    events.push_back({change.record.position, change.record.time, describe(change, 0, names).author,
+                      text_of(change.conditions)});
+  };
+  replay.run(end, {.batch = batch, .changed_tables = changed_tables});
+  std::ranges::stable_sort(events, {}, &ClusterEvent::position);
+  return events;
+}
+
+}  // namespace gracetree::classifier
