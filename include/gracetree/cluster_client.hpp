@@ -118,6 +118,9 @@ class Client {
   std::map<std::string, std::string> settings();
   /// Returns once the log has the value. Each member acts on it when it gets that far.
   void set_setting(std::string_view key, std::string_view value);
+  /// Logs where a host is to be found and fenced, whatever the members' cluster files say. Its own file must
+  /// agree.
+  void set_host_address(std::string_view host, std::string_view address);
   /// What each coordinator says of itself, as this member can reach it. It needs no root. One that does not
   /// answer within a second or half of the timeout, or runs release 0.7.0, has an empty `state`.
   std::vector<NodeStatus> coordinators();

@@ -275,6 +275,10 @@ class Client:
     def hosts(self) -> list[Host]:
         return [value_of(Host, host) for host in self._ask("ListHosts").hosts]
 
+    def set_host_address(self, name: str, address: str) -> None:
+        """As `gracetree host set-address`. After Unavailable the address may have been logged, so call it again."""
+        self._ask("SetHostAddress", "HostAddress", name=name, address=address)
+
     def upgrade_status(self) -> Upgrade:
         return upgrade_of(self._ask("GetUpgrade"))
 

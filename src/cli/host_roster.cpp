@@ -47,10 +47,9 @@ std::vector<Member> read_list(const std::string& path) {
 }
 
 /// The operator's file is the list by which certificates are renewed.
-void edit_own_file(const Arguments& arguments, std::span<const std::string> dropped,
-                   std::span<const Member> added) {
+void edit_own_file(const Arguments& arguments, const std::function<void(const std::string& file)>& edit) {
   try {
-    cluster::edit_hosts(arguments.cluster.file, dropped, added);
+    edit(arguments.cluster.file);
   } catch (const std::runtime_error& error) {
     throw Broken(fmt::format("that is done, but {} could not be changed to match: {}", arguments.cluster.file,
                              error.what()));
@@ -80,7 +79,8 @@ void add(const Arguments& arguments) {
       "  gracetree agent --cluster cluster.toml --name {3}\n",
       one ? hosts.front().name : fmt::format("{} hosts", hosts.size()), arguments.out, one ? "its" : "each",
       one ? hosts.front().name : "NAME");
-  if (!is_remote) edit_own_file(arguments, {}, hosts);
+  if (!is_remote)
+    edit_own_file(arguments, [&](const std::string& file) { cluster::edit_hosts(file, {}, hosts); });
 }
 
 /// Once it is out of the cluster file, `down` would not find it.
@@ -100,11 +100,13 @@ void forget_here(const Arguments& arguments, cluster::MemberId removed) {
   if (config.ids()[host] > removed) return;
   if (std::ranges::count(cluster::running_members(config), host) != 0) stop_removed_agent(config, host);
   // The file of a cluster with one coordinator always has its one host.
-  if (config.coordinator_count() > 1) edit_own_file(arguments, std::span(&name, 1), {});
+  if (config.coordinator_count() > 1)
+    edit_own_file(arguments,
+                  [&](const std::string& file) { cluster::edit_hosts(file, std::span(&name, 1), {}); });
 }
 
-void remove(const Arguments& arguments) {
-  const auto config = arguments.cluster.config();
+/// It dials the coordinators where ca.key is, and otherwise goes through a member other than the named host.
+cluster::RosterClient reach_root(const Arguments& arguments, const cluster::Config& config) {
   const std::string& name = arguments.host.name;
   if (!cluster::is_plain_name(name))
     throw cluster::Error(fmt::format("the cluster has no host named {:?}", name));
@@ -112,12 +114,31 @@ void remove(const Arguments& arguments) {
   std::erase_if(running, [&](auto each) { return config.members[each].name == name; });
   if (!arguments.cluster.host.empty()) running = {config.index_of(arguments.cluster.host)};
   const bool has_key = std::filesystem::exists(config.certificate_directory() / "ca.key");
-  const bool dials = has_key && arguments.cluster.host.empty();
-  if (!dials && running.empty())
-    throw cluster::Error("run this where ca.key is, or where another member's agent runs");
-  auto root = dials ? cluster::RosterClient(config, arguments.timeout())
-                    : cluster::RosterClient(config, running.back(), arguments.timeout());
-  const auto removed = root.remove(name);
+  if (has_key && arguments.cluster.host.empty()) return {config, arguments.timeout()};
+  if (running.empty()) throw cluster::Error("run this where ca.key is, or where another member's agent runs");
+  return {config, running.back(), arguments.timeout()};
+}
+
+void set_address(const Arguments& arguments) {
+  const Member& host = arguments.host;
+  cluster::validate_address(host);
+  if (arguments.servers.addresses.empty()) {
+    reach_root(arguments, arguments.cluster.config()).set_address(host.name, host.address);
+    edit_own_file(arguments,
+                  [&](const std::string& file) { cluster::edit_address(file, host.name, host.address); });
+  } else {
+    const auto client = remote_api().connect(arguments.servers, arguments.timeout(), {});
+    or_broken([&] { client->set_host_address(host.name, host.address); });
+  }
+  fmt::print(
+      "{} is now listed at {}\nGive that address in its own cluster file too, and restart its agent.\n",
+      host.name, host.address);
+}
+
+void remove(const Arguments& arguments) {
+  const auto config = arguments.cluster.config();
+  const std::string& name = arguments.host.name;
+  const auto removed = reach_root(arguments, config).remove(name);
   cluster::keep_with_certificates(config, name, removed.revoked_through);
   fmt::print("removed {}, and revoked its certificates\n", name);
   // A restored log may know the name by an earlier id than the file had when this command began.
@@ -164,6 +185,12 @@ void add_roster_commands(CLI::App& host) {
       define("remove", "Forget a host that has left or been fenced, and revoke its certificates", remove);
   command->get_option("name")->required();
   arguments->cluster.add_to(*command);
+
+  command = define("set-address", "Tell every member a host's new address", set_address);
+  command->get_option("name")->required();
+  command->add_option("address", arguments->host.address, "Its IP address or DNS name")->required();
+  arguments->cluster.add_to(*command);
+  add_servers(*command, arguments->servers);
 }
 
 }  // namespace gracetree::cli

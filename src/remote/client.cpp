@@ -261,6 +261,12 @@ class GrpcClient final : public Client {
   std::vector<cluster::ListedHost> list_hosts() override {
     return value_of(ask(&Stub::ListHosts, link_.scope()));
   }
+  void set_host_address(std::string_view host, std::string_view address) override {
+    auto request = scoped<v1::HostAddress>();
+    request.set_name(std::string(host));
+    request.set_address(std::string(address));
+    ask(&Stub::SetHostAddress, request);
+  }
   cluster::UpgradeStatus upgrade_status() override { return value_of(ask(&Stub::GetUpgrade, link_.scope())); }
   cluster::UpgradeStatus finish_upgrade() override {
     return value_of(ask(&Stub::FinishUpgrade, link_.scope()));

@@ -18,6 +18,7 @@ class Client : public service::Service {
   virtual Texts settings() = 0;
   virtual void set_setting(std::string_view key, std::string_view value) = 0;
   virtual std::vector<cluster::ListedHost> list_hosts() = 0;
+  virtual void set_host_address(std::string_view host, std::string_view address) = 0;
   virtual cluster::UpgradeStatus upgrade_status() = 0;
   virtual cluster::UpgradeStatus finish_upgrade() = 0;
   virtual std::string hand_over(std::string_view successor) = 0;

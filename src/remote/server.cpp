@@ -7,6 +7,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "cluster/client/hand_over.hpp"
 #include "cluster/client/members.hpp"
+#include "cluster/client/roster_client.hpp"
 #include "cluster/client/settings.hpp"
 #include "cluster/config/settings.hpp"
 #include "host/os/clock.hpp"
@@ -343,6 +344,23 @@ class Server final : public v1::Rules::Service {
     return answer(context, [&](Call& call) {
       cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
       fill(*out, cluster::list_hosts(agent));
+    });
+  }
+
+  grpc::Status SetHostAddress(ServerContext* context, const v1::HostAddress* in,
+                              v1::HostAddress* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, in->scope(), Need::kAdminister);
+      call.begin_change();
+      try {
+        cluster::RosterClient(agent).set_address(in->name(), in->address());
+      } catch (const cluster::Unconfirmed&) {
+        throw;
+      } catch (const cluster::Error& refusal) {
+        throw InputError(refusal.what());
+      }
+      out->set_name(in->name());
+      out->set_address(in->address());
     });
   }
 

@@ -36,6 +36,11 @@ json ask_directly(const Config& config, const TlsContext& tls, MemberId coordina
       Requests::call_on(*stream, Service::kRoster, to_text(request), deadline).value_or("null"));
 }
 
+json ask_through(Session& session, MemberId coordinator, const json& request) {
+  return session.call(
+      {{"verb", "ask"}, {"to", coordinator}, {"service", Service::kRoster}, {"request", request}});
+}
+
 }  // namespace
 
 std::string describe_rival(std::string_view name, std::string_view address, std::uint16_t port) {
@@ -50,13 +55,15 @@ RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeo
 
 RosterClient::RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout)
     : ask_([session = std::make_shared<Session>(config, through, ClientOptions{.timeout = timeout})](
-               MemberId to, const json& request) {
-        return session->call(
-            {{"verb", "ask"}, {"to", to}, {"service", Service::kRoster}, {"request", request}});
-      }),
+               MemberId to, const json& request) { return ask_through(*session, to, request); }),
       coordinators_(static_cast<MemberId>(config.coordinator_count())),
       highest_id_(std::ranges::max(config.ids())),
       timeout_(timeout) {}
+
+RosterClient::RosterClient(Session& session)
+    : ask_(std::bind_front(ask_through, std::ref(session))),
+      coordinators_(static_cast<MemberId>(session.coordinators().size())),
+      timeout_(session.options().timeout) {}
 
 void RosterClient::add(std::span<Member> hosts, const std::function<void()>& before_asking) {
   while (!hosts.empty()) {
@@ -89,6 +96,16 @@ RosterClient::Removed RosterClient::remove(const std::string& name) {
   std::this_thread::sleep_until(time + 1020ms);
   return {result.at("id").get<MemberId>(),
           std::chrono::sys_seconds(std::chrono::seconds(result.at("time").get<std::int64_t>()))};
+}
+
+// A root of 0.7.0 sees only the empty question about removals, and answers it with an empty list.
+void RosterClient::set_address(std::string_view name, std::string_view address) {
+  if (ask_root({{"move", name}, {"to", address}, {"last_removed", json::array()}}) != true)
+    throw Error(std::string(describe(Outcome::kNeedsUpgrade)));
+}
+
+void Client::set_host_address(std::string_view host, std::string_view address) {
+  RosterClient(*session_).set_address(host, address);
 }
 
 bool RosterClient::has_host(const std::string& name) { return ask_root({{"has_host", name}}).get<bool>(); }

@@ -1,4 +1,4 @@
-// Adds hosts to a running cluster, and removes them. Each call may be repeated after a failure.
+// Adds hosts to a running cluster, moves them and removes them. Each call may be repeated after a failure.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,8 @@
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
+
+class Session;
 
 /// Checking more at once would hold up the root.
 inline constexpr std::size_t kHostsInRequest = 100;
@@ -32,12 +34,15 @@ class RosterClient {
   RosterClient(const Config& config, std::chrono::milliseconds timeout);
   /// Goes through an agent on this machine.
   RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout);
+  /// The same, through a session that outlives this. It cannot add hosts.
+  explicit RosterClient(Session& session);
 
   /// Sets each host's id. A host that an earlier call admitted keeps the port that it was given then.
   /// `before_asking` is called each time before the change is sent, and may throw to stop it.
   void add(std::span<Member> hosts, const std::function<void()>& before_asking = {});
   /// Also revokes the host's certificates. Returns once a new one would not be covered.
   Removed remove(const std::string& name);
+  void set_address(std::string_view name, std::string_view address);
   [[nodiscard]] bool has_host(const std::string& name);
 
  private:
@@ -47,8 +52,8 @@ class RosterClient {
   /// Null unless that coordinator answers as the root.
   std::function<nlohmann::json(MemberId coordinator, const nlohmann::json& request)> ask_;
   MemberId coordinators_;
-  MemberId highest_id_;  // In the cluster file.
-  MemberId root_ = 0;    // A guess.
+  MemberId highest_id_ = 0;  // In the cluster file.
+  MemberId root_ = 0;        // A guess.
   std::chrono::milliseconds timeout_;
 };
 

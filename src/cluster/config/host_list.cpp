@@ -6,6 +6,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -47,6 +48,15 @@ std::string without_hosts(const std::string& text, const Config& config, const s
   return fmt::to_string(fmt::join(lines, ""));
 }
 
+void replace_keeping_owner(const fs::path& target, const std::string& text) {
+  struct stat before {};
+  if (::stat(target.c_str(), &before) != 0) throw_errno("examine", target);
+  replace_file(target, text, before.st_mode & ACCESSPERMS);
+  // The agent's user must still be able to read a file that root has edited.
+  if (::geteuid() == 0 && ::chown(target.c_str(), before.st_uid, before.st_gid) != 0)
+    throw_errno("restore the owner of", target);
+}
+
 }  // namespace
 
 void edit_hosts(const fs::path& file, std::span<const std::string> dropped, std::span<const Member> added) {
@@ -65,12 +75,28 @@ void edit_hosts(const fs::path& file, std::span<const std::string> dropped, std:
   config.members.insert(config.members.end(), added.begin(), added.end());
   config.validate();
 
-  struct stat before {};
-  if (::stat(target.c_str(), &before) != 0) throw_errno("examine", target);
-  replace_file(target, text, before.st_mode & ACCESSPERMS);
-  // The agent's user must still be able to read a file that root has edited.
-  if (::geteuid() == 0 && ::chown(target.c_str(), before.st_uid, before.st_gid) != 0)
-    throw_errno("restore the owner of", target);
+  replace_keeping_owner(target, text);
+}
+
+void edit_address(const fs::path& file, std::string_view name, const std::string& address) {
+  const auto target = fs::canonical(file);
+  const auto lock = wait_for_lock(target.parent_path());
+  Config config = Config::load(file);
+  const auto member = std::ranges::find(config.members, name, &Member::name);
+  if (member == config.members.end() || member->role != Role::kHost) return;
+  const std::string old = std::exchange(member->address, address);
+  config.validate();
+
+  const std::string text = read_file(target);
+  const toml::table parsed = toml::parse(text);
+  const auto place = static_cast<std::size_t>(member - config.members.begin()) - config.coordinator_count();
+  const toml::node* value = parsed["host"][place]["address"].node();
+  auto lines = lines_of(text);
+  std::string& line = lines[value != nullptr ? value->source().begin.line - 1 : 0];
+  const std::size_t found = value != nullptr ? line.find(old, value->source().begin.column) : line.npos;
+  if (found == line.npos) throw Error("it does not spell out that host's address");
+  line.replace(found, old.size(), address);
+  replace_keeping_owner(target, fmt::to_string(fmt::join(lines, "")));
 }
 
 }  // namespace gracetree::cluster

@@ -14,4 +14,7 @@ std::string table_of(const Member& member);
 void edit_hosts(const std::filesystem::path& file, std::span<const std::string> dropped,
                 std::span<const Member> added);
 
+/// Changes only that host's address, if the file lists the host. Throws as edit_hosts() does.
+void edit_address(const std::filesystem::path& file, std::string_view name, const std::string& address);
+
 }  // namespace gracetree::cluster

@@ -1,7 +1,7 @@
 // Who the other members are, and where they listen. Any thread may use it.
 //
 // Three sources, of which the first that knows a member counts:
-//  1. The log, for a host that `host add` admitted.
+//  1. The log, for a host that `host add` admitted, or that `host set-address` has moved.
 //  2. This member's cluster file.
 //  3. The log's other hosts, and then what a peer has said of itself or a coordinator has said of it.
 // A member that is behind the log has not heard of a newcomer. So a peer that no source knows is accepted if
@@ -42,7 +42,7 @@ class Directory {
   [[nodiscard]] std::optional<Member> find_heard(MemberId id) const;
   [[nodiscard]] std::string name_of(MemberId id) const;
   [[nodiscard]] bool is_removed(const Member& member) const;
-  /// The member, if the operator has listed it: by `host add`, or in this cluster file.
+  /// The member, if the operator has listed it: by `host add` or `host set-address`, or in this cluster file.
   [[nodiscard]] std::optional<Member> find_listed(MemberId id) const;
   /// The hosts of the log and the cluster file, whether or not they have joined, by id.
   [[nodiscard]] std::vector<Member> hosts() const;

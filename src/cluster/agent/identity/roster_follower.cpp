@@ -26,8 +26,12 @@ void RosterFollower::follow_hosts(const protocol::Ledger& ledger) {
   followed_ = roster.changed_at();
   Directory::Logged logged;
   for (const auto& [id, host] : roster.hosts()) {
-    (id >= protocol::kFirstAddedId ? logged.added : logged.others)[id] = {
+    Member member{
         .name = host.name, .address = host.location, .port = host.port, .id = id, .site = host.site};
+    (id >= protocol::kFirstAddedId && host.assigned.empty() ? logged.added : logged.others)[id] = member;
+    if (host.assigned.empty()) continue;
+    member.address = host.assigned;
+    logged.added[id] = std::move(member);
   }
   for (const protocol::Unlist& removed : roster.removed()) {
     logged.removed.emplace(removed.id, removed.name);

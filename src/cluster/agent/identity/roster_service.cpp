@@ -123,7 +123,36 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
   return result_of(*last);
 }
 
+/// Null until the log has the address.
+json set_address(const Context& context, Coordinator& coordinator, const std::string& name,
+                 const std::string& address) {
+  const protocol::Ledger& ledger = *coordinator.ledger();
+  if (ledger.feature_level() < FeatureLevel::k0_8) throw Error(std::string(describe(Outcome::kNeedsUpgrade)));
+  const auto& listed = ledger.roster().hosts();
+  const auto host = std::ranges::find(listed, name, [](const auto& each) { return each.second.name; });
+  if (host == listed.end())
+    throw Error(
+        fmt::format("the log has no host named {:?}. A host of the cluster file must join once first", name));
+  const Member moved{.name = name, .address = address, .port = host->second.port};
+  validate_address(moved);
+  refuse_misspelt_address(moved);
+  const protocol::Readdress change{host->first, address};
+  if (!ledger.accepts(change)) return true;
+  std::vector<Member> others = context.directory().hosts();
+  const auto coordinators = std::span(context.config.members).first(context.config.coordinator_count());
+  others.insert(others.end(), coordinators.begin(), coordinators.end());
+  for (const Member& other : others) {
+    if (other.name != name && other.address == address && other.port == moved.port)
+      throw Error(describe_rival(other.name, other.address, other.port));
+  }
+  require_whole_log(coordinator);
+  coordinator.propose(change);
+  return nullptr;
+}
+
 json result_of(const Context& context, Coordinator& coordinator, const json& request) {
+  if (request.contains("move"))
+    return set_address(context, coordinator, request.at("move"), request.at("to"));
   if (request.contains("add"))
     return add_hosts(context, coordinator, bounded(request.at("add")),
                      {request.at("highest_id").get<MemberId>()});

@@ -235,7 +235,7 @@ struct Raise {
 
 /// The order is part of the format.
 using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
-                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds, Raise>;
+                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds, Raise, Readdress>;
 
 /// Every member that had joined by `through` has passed it, except perhaps those that are left out. They are
 /// fewer than half. It ends the healthy wait and decides nothing else: see straggler_watch.hpp.

@@ -166,6 +166,9 @@ class Ledger {
   [[nodiscard]] bool changes(const Withdraw& withdraw) const;
   [[nodiscard]] bool changes(const Enlist& enlist) const { return roster_.accepts(enlist); }
   [[nodiscard]] bool changes(const SkipIds& skip) const { return roster_.accepts(skip); }
+  [[nodiscard]] bool changes(const Readdress& change) const {
+    return feature_level_ >= FeatureLevel::k0_8 && roster_.accepts(change);
+  }
   [[nodiscard]] bool changes(const Unlist& unlist) const;
   [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
   [[nodiscard]] bool changes(const Set& set) const { return set.sets_before == sets_; }
@@ -199,6 +202,7 @@ class Ledger {
   void enact(const Publish& publish) { files_.publish(publish.checkpoint); }
   void enact(const Enlist& enlist);
   void enact(const SkipIds& skip) { roster_.skip(skip); }
+  void enact(const Readdress& change) { roster_.readdress(change, point_.position); }
   void enact(const Unlist& unlist);
   void enact(const Resize& resize) { roster_.resize(resize); }
   [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;

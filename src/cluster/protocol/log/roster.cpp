@@ -47,11 +47,18 @@ void Roster::unlist(const Unlist& unlist, Position here) {
   note_change(unlist.id, here);
 }
 
+void Roster::readdress(const Readdress& change, Position here) {
+  hosts_.at(change.id).assigned = change.location;
+  note_change(change.id, here);
+}
+
 void Roster::note_join(const Identity& identity, Position here) {
   // The ledger that such a release stored lists nobody, and a replay of its log must agree.
   if (identity.is_of_earlier_release()) return;
-  const Listing listing{identity.name, identity.location, identity.port, identity.site, true};
+  Listing listing{identity.name, identity.location, identity.port, identity.site, true};
   const auto listed = hosts_.find(identity.address);
+  if (listed != hosts_.end() && listed->second.name == identity.name)
+    listing.assigned = listed->second.assigned;
   if (listed == hosts_.end() || listed->second != listing) list(identity.address, listing, here);
 }
 
@@ -59,7 +66,8 @@ const Roster::Hosts::value_type* Roster::rival_of(const Listing& host) const {
   const Hosts::value_type* neighbour = nullptr;
   for (const auto& each : hosts_) {
     if (each.second.name == host.name) return &each;
-    if (each.second.port == host.port && each.second.location == host.location) neighbour = &each;
+    const std::string& address = each.second.assigned.empty() ? each.second.location : each.second.assigned;
+    if (each.second.port == host.port && address == host.location) neighbour = &each;
   }
   return neighbour;
 }

@@ -18,10 +18,12 @@ struct Listing {
   std::uint16_t port = 0;
   std::string site;
   bool has_joined = false;
+  /// The address that the operator has given it since, if any. `location` stays where it last joined.
+  std::string assigned;
 
   friend bool operator==(const Listing&, const Listing&) = default;
   static void fields(auto& self, auto& visit) {
-    visit(self.name, self.location, self.port, self.site, self.has_joined);
+    visit(self.name, self.location, self.port, self.site, self.has_joined, self.assigned);
   }
 };
 
@@ -48,6 +50,15 @@ struct Unlist {
   static void fields(auto& self, auto& visit) { visit(self.id, self.name, self.revoked_through); }
 };
 
+/// The operator's word on a listed host's address, which outranks every cluster file. It needs
+/// FeatureLevel::k0_8.
+struct Readdress {
+  Address id = 0;
+  std::string location;
+
+  static void fields(auto& self, auto& visit) { visit(self.id, self.location); }
+};
+
 /// A coordinator's heap. A host's comes with its Join.
 struct Resize {
   Address coordinator = 0;
@@ -65,10 +76,14 @@ class Roster {
   [[nodiscard]] bool accepts(const Resize& resize) const {
     return heap_of(resize.coordinator) != resize.heap_bytes;
   }
+  [[nodiscard]] bool accepts(const Readdress& change) const {
+    return hosts_.contains(change.id) && hosts_.at(change.id).assigned != change.location;
+  }
   [[nodiscard]] bool admits(const Identity& identity) const;
   /// `here` is the position of the batch.
   void enlist(const Listing& host, Position here);
   void unlist(const Unlist& unlist, Position here);
+  void readdress(const Readdress& change, Position here);
   void note_join(const Identity& identity, Position here);
   void skip(const SkipIds& skip) { highest_id_ = skip.through; }
   void resize(const Resize& resize) { heaps_[resize.coordinator] = resize.heap_bytes; }
