@@ -97,6 +97,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 
 ## Members and their failures
 
+- [The feature level, and upgrades with no outage](feature-level.md)
 - [Certificates by default](certificates.md)
 - [Catching up on a table that takes minutes to copy](cluster-catch-up.md)
 - [What a report up the tree says](cluster-coverage.md)
