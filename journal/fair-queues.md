@@ -23,6 +23,8 @@ Two guesses were wrong, and the simulator showed both.
 - A surge's wait in the agent went from 0.3 to 0.5 s, since the queues behind it no longer absorb a burst. With five sites a verdict then took 1.34 s. The longer wait now needs answers that take under 75 ms.
 - A backlog's horizon first grew by a fixed 60 ms a second. A flood across five sites then lost 5% of its rate. It now grows in proportion to itself.
 
+Rereading the code found a third fault. A backlog whose root had gone waited for a window that could not open, and so never met the host's refusal. The window now holds only while the host has a root.
+
 ## The length of the queue
 
 `gracetree-bench-neighbours` ran on three coordinators and four hosts, on 32 virtual cores. Each row is one run. Cells are the p99 in ms until in force, for a table that is written through the disturbed host.

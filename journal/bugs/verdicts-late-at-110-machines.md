@@ -33,3 +33,6 @@ A second attempt counted the whole time of an answer. It passed the case, but in
 
 Since then the wait in the agent also leaves time for answers that stay slow. And a replica whose last batch took long counts as stuck only after up to 550 ms, so it keeps
 setting the pace. With five copies on four cores, both cases then passed 5 of 5, where `verdicts-late-just-over-capacity` had passed 1. Such a replica holds writers 275 ms longer if it does stop.
+
+[A window for each client](../fair-queues.md) eases the open case, but does not close it, since a quick host's window does not see another host's slow replica.
+With four copies on four cores, it failed 3 of 8 runs with verdicts of up to 1.2 s, where 0.7.0 failed 5 of 8 with up to 1.8 s. Run alone, it passed 4 of 4.

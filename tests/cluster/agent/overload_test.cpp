@@ -251,6 +251,23 @@ TEST(LargeRecords, LetOtherWritersGoBetweenThem) {
   EXPECT_TRUE(large[2].get_future().get());
 }
 
+TEST(Burst, ThatLosesItsRootIsRefusedAndDoesNotWaitForItsTimeout) {
+  Rig rig(1, 1);
+  rig.make_replica = [] { return std::make_unique<SlowReplica>(); };
+  rig.start_all();
+  std::atomic<int> accepted{0};
+  std::atomic<int> refused{0};
+  Client client(rig.config, rig.host(0), {.timeout = 10min});
+  for (std::uint64_t number = 0; number < 4000; ++number) {
+    std::string update = '#' + pack(number);
+    update.resize(4096, '#');
+    client.submit({.update = update}, [&](Receipt receipt) { ++(receipt ? accepted : refused); });
+  }
+  ASSERT_TRUE(eventually([&] { return accepted > 50 || refused > 0; }));
+  rig.stop(0);
+  EXPECT_TRUE(eventually([&] { return refused > 0; }));
+}
+
 TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {
   const Rig rig(1, 1);
   int refused = 0;

@@ -61,6 +61,12 @@ std::uint64_t work_of(const Request& request) {
   return record.update.size() + record.payload.size() + (record.steps + 1U) * protocol::kWorkPerRecord;
 }
 
+/// If not, no window will open, and it is for the host to say why it takes no records.
+bool awaits_answers(const protocol::Host& host) {
+  const protocol::HostStatus status = host.status();
+  return status.rooted && !status.log_lost;
+}
+
 std::size_t count_record_bytes(std::string_view requests) {
   std::size_t bytes = 0;
   while (!requests.empty()) {
@@ -182,7 +188,8 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
     auto after = rest;
     const Request request = Request::take_from(after);
     // A resent request may be in the log already.
-    if (work_of(request) > 0 && !bundle.header.resent && source->window_.room(now) == 0) {
+    if (work_of(request) > 0 && !bundle.header.resent && source->window_.room(now) == 0 &&
+        awaits_answers(host)) {
       source->window_.note_held(now);
       source->window_is_full_ = true;
       break;
