@@ -1,6 +1,7 @@
 #include "harness/fleet/stored_table.hpp"
 
 #include "classifier/cluster/replica/compact/layout.hpp"
+#include "classifier/cluster/replica/shared_state.hpp"
 #include "classifier/table/digest.hpp"
 
 namespace gracetree::fleet {
@@ -16,10 +17,10 @@ classifier::Totals stored_totals(const Domain& domain) {
 classifier::TableSummary stored_summary(const Domain& domain) {
   const Header* compact = Header::find(domain);
   if (compact == nullptr) return classifier::Table::open(domain).value().summary();
-  classifier::TableSummary summary;
+  classifier::TableSummary summary{.blocks = classifier::SharedState::of(domain).last_edits.blocks()};
   const auto* root = compact->live(domain);
   if (root == nullptr) return summary;
-  summary.blocks = root->many_steps.load() ? 2 : 1;
+  summary.blocks += root->many_steps.load() ? 2 : 1;
   for (const Leaf* leaf = domain.get<Leaf>(root->first_leaf.load()); leaf != nullptr;
        leaf = domain.get<Leaf>(leaf->next.load())) {
     ++summary.blocks;

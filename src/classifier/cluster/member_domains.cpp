@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "classifier/cluster/replica/shared_state.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/segment/segment.hpp"
 
@@ -54,6 +55,10 @@ void refuse_members_domain(const Domain& domain) {
                     "agent, and use Table::open",
                     name));
   }
+}
+
+std::uint64_t blocks_of_replica(const Table& table) {
+  return SharedState::find(table.domain()) != nullptr ? SharedState::of(table).last_edits.blocks() : 0;
 }
 
 }  // namespace gracetree::classifier

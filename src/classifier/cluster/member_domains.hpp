@@ -14,4 +14,8 @@ bool may_be_members(const Domain& domain);
 // member, or if it has a name such as `gracetree up` and `init` give.
 void refuse_members_domain(const Domain& domain);
 
+class Table;
+// The heap blocks that a replica keeps for the table beside its rules. A table of your own has none.
+std::uint64_t blocks_of_replica(const Table& table);
+
 }  // namespace gracetree::classifier

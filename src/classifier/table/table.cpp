@@ -381,10 +381,10 @@ bool TableAccess::is_replica(const Table& table) {
 
 std::uint64_t TableAccess::other_blocks(const Table& table) {
   const TableRoot* const root = header(table).root_in(table.domain().base());
-  if (root == nullptr) return 0;
+  if (root == nullptr) return blocks_of_replica(table);
   const Ref forest = root->forest.load();
   const bool has_trees = forest && table.domain().get<Forest>(forest)->log != forest;
-  return 1 + (forest ? 1 : 0) + (has_trees ? 1 : 0) +
+  return blocks_of_replica(table) + 1 + (forest ? 1 : 0) + (has_trees ? 1 : 0) +
          std::ranges::count_if(root->indexes, [](const Slot& slot) { return !!slot.load(); });
 }
 

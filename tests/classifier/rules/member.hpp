@@ -105,14 +105,10 @@ struct Member : AnyMember {
     replica->release(Position{position});
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
     // The compiler's thread may begin to hold drafts at any moment, so the reading that ends the wait counts.
-    const auto has_block = [](const StoredLastEdits::Page& page) {
-      return static_cast<bool>(page.cells.load());
-    };
-    const auto pages = std::ranges::count_if(SharedState::of(domain).last_edits.pages, has_block);
     std::int64_t unlinked = 0;
     do {
       ASSERT_EQ(domain.barrier(), Status::ok);
-      unlinked = static_cast<std::int64_t>(domain.census().live_blocks - table.summary().blocks) - pages;
+      unlinked = static_cast<std::int64_t>(domain.census().live_blocks - table.summary().blocks);
     } while (unlinked != 0 && std::chrono::steady_clock::now() < deadline);
     EXPECT_EQ(unlinked, 0);
   }

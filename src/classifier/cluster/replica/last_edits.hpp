@@ -13,6 +13,7 @@
 //    a switch, which counts as an edit of every rule.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 
@@ -23,7 +24,7 @@
 
 namespace gracetree::classifier {
 
-// In the table's SharedState. Only the applier's thread uses it.
+// In the table's SharedState. Only the applier's thread writes it.
 struct StoredLastEdits {
   struct Page {
     Slot cells;
@@ -31,6 +32,12 @@ struct StoredLastEdits {
     std::atomic<std::uint64_t> last;  // its latest revision, or 0 if the page is not in use
     std::atomic<std::uint64_t> seed;  // of the hash, so that no choice of numbers makes searches long
   };
+
+  // Of the heap. Any thread or process may ask.
+  std::uint64_t blocks() const {
+    return std::ranges::count_if(pages,
+                                 [](const Page& page) { return static_cast<bool>(page.cells.load()); });
+  }
 
   std::atomic<std::uint64_t> horizon;
   std::array<Page, EditedRules::kMostPages> pages;
