@@ -14,6 +14,14 @@ We first meant to make the tree afresh, as an upgrade does. But the operator's w
 
 The number of cores is part of the layout. On a larger machine, cores must share records, and their readers would take turns with each other for nothing. So there they never yield.
 
+## Two copies that cannot be told
+
+A segment of 0.3.0 or earlier has no stamp, so nothing at all separates it from a copy of it. Refusing both would break the promise that every earlier release's segment opens. The first opening stamps it.
+
+The tripwire needs a file system that keeps blocks past a file's end, which tmpfs and ext4 do and XFS may not. Elsewhere, a copy that empties the file and writes an earlier state back leaves the same inode with consistent bytes.
+An extended attribute named after each opening would catch `cp` and `cp -a`. But `rsync -X` removes it, ramfs has none, and segments that 0.7.0 last opened lack it, so it would be one more partial sign. A copy that was made in use is still refused there,
+by its held sentinel. Domains are in `/dev/shm` unless a program says otherwise.
+
 ## Can a live segment be kept from being overwritten?
 
 Not while it is a file that other processes must open for writing. [Seals, leases, mandatory locks and modes were tried](bugs/reader-sees-a-restore-before-it-is-aborted.md). These were weighed, and not built:

@@ -18,4 +18,7 @@
 | Marking in a handler of the fatal signals | It could be exact. But programs install their own handlers, which take the library's place |
 | Marking whatever `ulimit -c` is | It splits the mapping, so that a bare `mlockall` fills the heap |
 
+We found no way to have both. The guard page that stops a bare `mlockall` must be the first page of each part of the mapping, and the part that is left out of a core begins inside the heap, where another process may allocate at any time.
+So with `ulimit -c` above 0, a program that bypasses the library's `mlockall` needs `MCL_ONFAULT`, or `core_dump_bytes` of 0.
+
 **Cost.** A dump fills the holes in what is marked: 18 MiB of margin, and any spans that were given back. Memory past the limit still shows false values, and so does what another process has added in the last half second beyond the margin.

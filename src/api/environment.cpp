@@ -170,6 +170,7 @@ Options options_from_environment() {
 
 std::optional<Domain> open_named_by_environment(Options options) {
   options.heap_bytes = kHeapBytes;
+  options.core_dump_bytes = 0;  // It holds none of the program's data.
   std::optional<Domain> domain;
   with_variable("GRACETREE_DOMAIN", [&](const std::string& name) {
     const std::scoped_lock lock(claiming);

@@ -126,6 +126,7 @@ Options options_for(const rte_rcu_qsbr& shared) {
   Options options = compat::options_from_environment();
   if (options.housekeeping_cores.empty()) options.housekeeping_cores = cores_without_lcores();
   options.heap_bytes = 1;
+  options.core_dump_bytes = 0;  // It holds none of the program's data.
   options.max_processors = Variable::places_for(shared.max_threads);
   options.sharing = Sharing::never_yield;
   options.housekeeping = false;  // until some reader has gone online
