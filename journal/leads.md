@@ -8,7 +8,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | DPDK | Processes that exit together may leave their segments in `/dev/shm` |
 | Stores | With a loader at 40 kbit/s and a coordinator at 20, a load was refused with "no member sends it the file". A coordinator's unreachable second address may slow a failover |
 | Remote | After a watch that was too old, Python once stayed on a server with no agent |
-| Host | The probe of an exit does not read what AVX and SVE add to the registers, and its Arm code has not been compiled |
 | Host | `mlockall` may fill a split segment past 256 handles, without `/proc`, or while `malloc` fails |
 | DPDK | If another process registers an online id, and the worker dies before its next call, tokens wait until the id is used or unregistered |
 | Protocol | A load waits without end if its own host's replica hangs in a call after the switch is logged. A slow coordinator or relay may set the pace of every load |

@@ -1,9 +1,9 @@
 # shellcheck shell=bash disable=SC2154
 # For the cases in which a static destructor waits for closures or frees.
 
-# expect_end COMMAND...: the program must end with status 0.
+# expect_end SECONDS COMMAND...: the program must end in that time, with status 0.
 expect_end() {
-  within 40 "$@"
+  within "$@"
   [ "$status" = 0 ] || echo "BUG: $*: status $status" | tee -a bugs
 }
 

@@ -27,6 +27,6 @@ int main(int, char** words) {
     set_up_failed("dd");
   is_busy ? self.quiescent() : self.lock();
   const int value = *self.read<int>(slot);
-  std::printf("the reader read %d\n", value);
+  std::fprintf(stderr, "the reader read %d\n", value);
   finish(value != 2);
 }
