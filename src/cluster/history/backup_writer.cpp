@@ -127,7 +127,7 @@ class BackupWriter::Follower {
   /// The local member had every change that was accepted before `time_ms` when it was at `applied`.
   struct Goal {
     std::uint64_t time_ms = 0;
-    protocol::Position applied;
+    LogPoint applied;
   };
 
   void follow(MemberIndex coordinator) {
@@ -150,8 +150,10 @@ class BackupWriter::Follower {
     if (Clock::now() - looked_at_ >= kSavePeriod) {
       looked_at_ = Clock::now();
       if (!goal_) set_goal();
-      if (goal_ && goal_->applied <= recording_.span().end.position)
-        recording_.note_current(std::exchange(goal_, std::nullopt)->time_ms);
+      // Only an equal point proves anything, since the member may follow a log that has lost the backup's
+      // end.
+      if (goal_ && goal_->applied == recording_.span().end) recording_.note_current(goal_->time_ms);
+      if (goal_ && goal_->applied.position <= recording_.span().end.position) goal_.reset();
       if (!goal_) moved_at_ = Clock::now();
       save();
       moved_at_ += Clock::now() - std::exchange(looked_at_, Clock::now());
@@ -169,7 +171,7 @@ class BackupWriter::Follower {
     const auto asked_at = std::chrono::system_clock::now();
     const auto staleness = Staleness(domain).get();
     if (const ResumeState* resume = ResumeState::find(domain))
-      goal_ = {staleness ? ms_of(asked_at - *staleness) : 0, resume->point().position};
+      goal_ = {staleness ? ms_of(asked_at - *staleness) : 0, resume->point()};
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the member is being restarted
   }
 
