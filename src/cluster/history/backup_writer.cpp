@@ -77,7 +77,7 @@ void BackupWriter::copy_checkpoint(MemberIndex coordinator, const Status& status
   CoordinatorSource source(config_, member_, coordinator, kCheckpointPatience);
   const auto [checkpoint, file] =
       source.checkpoint({static_cast<std::uint64_t>(status.local.progress.accepted)});
-  Base base{checkpoint, now_ms()};
+  Base base{checkpoint, now_ms(), {}, status.settings_version};
   if (confirmed_status().settings_version != status.settings_version)
     throw Unavailable("the settings keep changing");
   for (const auto& [key, value] : status.settings) base.settings[key] = parse_setting(key, value);

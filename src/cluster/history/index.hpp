@@ -21,9 +21,12 @@ struct Base {
   protocol::CheckpointFile checkpoint;  ///< It has no file if the log is empty there.
   std::uint64_t time_ms = 0;            ///< Every change in it was logged by then.
   protocol::Settings settings;          ///< Only in a backup.
+  std::uint64_t sets = 0;               ///< Ledger::sets() for those settings.
 
   [[nodiscard]] bool has_file() const { return checkpoint.file.bytes != 0; }
-  static void fields(auto& self, auto& visit) { visit(self.checkpoint, self.time_ms, self.settings); }
+  static void fields(auto& self, auto& visit) {
+    visit(self.checkpoint, self.time_ms, self.settings, self.sets);
+  }
 };
 
 /// Consecutive batches in one file.

@@ -4,8 +4,13 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/past/backup_reader.hpp"
+#include "classifier/cluster/replica/compact/compact_store.hpp"
+#include "classifier/cluster/replica/stored_tables.hpp"
+#include "classifier/details/details.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/history/backup_writer.hpp"
 #include "host/os/bulk_work.hpp"
@@ -46,6 +51,12 @@ class Restore {
       return std::ranges::count(found, name, &TableInfo::name) != 0;
     };
     refuse_other_data(found, wanted, marker);
+    std::set<std::string> restored;
+    for (const TableInfo& table : found) {
+      if (table.revision == 0) continue;
+      refuse_other_rules(table.name, state.tables->domain());
+      restored.insert(table.name);
+    }
     refuse_shortage(wanted);
     const protocol::Settings settings = fitted(state.settings);
 
@@ -58,7 +69,7 @@ class Restore {
       if (table.quota_bytes)
         require_applied(main_.set_table(table.name, {table.quota_bytes}),
                         "set the quota of table " + table.name);
-      load(table, state.tables->replica());
+      if (table.revision != 0 && !restored.contains(table.name)) load(table, state.tables->replica());
     }
     if (wanted.size() <= kMaxNamedTables) finish(marker);
   }
@@ -82,6 +93,24 @@ class Restore {
       if (!goes_on || own == wanted.end() || (table.revision != 0 && table.revision != own->revision))
         throw InputError(kHasData);
     }
+  }
+
+  // Somebody else may have brought a table to the backup's revision since an earlier run was killed.
+  void refuse_other_rules(const std::string& name, const Domain& backup) const {
+    const RuleClient::Listing has = RuleClient(config_, host_, options_, {.table = name}).list();
+    const RuleClient::Listing wanted =
+        compact::list_rules(backup, *find_compact_table(backup, name), options_.timeout);
+    const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+    std::size_t matched = 0;
+    for (std::size_t index = 0; index < wanted.rules.size(); ++index) {
+      const RuleLine line = wanted.line(index);
+      if (matched < has.rules.size() && has.line(matched) == line) {
+        ++matched;
+      } else if (!has_expired(line.details.get(), now)) {
+        throw InputError(kHasData);
+      }
+    }
+    if (matched != has.rules.size()) throw InputError(kHasData);
   }
 
   void refuse_shortage(std::span<const TableInfo> wanted) const {
@@ -123,7 +152,6 @@ class Restore {
   void load(const TableInfo& table, cluster::Replica& from) {
     const RuleScope scope{.table = table.name, .author = "restore"};
     RuleClient client(config_, host_, options_, scope);
-    if (client.table().revision() == table.revision) return;
     Conditions conditions =
         ChangeEncoder(config_, config_.members[host_], client.cluster(), scope, client.table())
             .conditions_with_room();

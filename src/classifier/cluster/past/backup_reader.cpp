@@ -30,11 +30,10 @@ void check_files(const fs::path& folder, const cluster::history::Index& index, c
   }
 }
 
-// A checkpoint with no log after it shows one moment, which lies between its two times.
+// A checkpoint may hold changes that were logged while it was being made. Unless the log was followed past
+// that, the span has only its end.
 std::pair<LogTime, LogTime> times_of(const Span& span) {
-  const std::uint64_t base = span.bases.front().time_ms;
-  return std::minmax(
-      {time_of(span.log.empty() ? span.end_time_ms : base), time_of(std::max(base, span.end_time_ms))});
+  return {time_of(std::min(span.bases.front().time_ms, span.end_time_ms)), time_of(span.end_time_ms)};
 }
 
 const Span& span_at(const cluster::history::Index& index, std::optional<LogTime> time) {
@@ -66,13 +65,16 @@ BackedUpState read_backup(const fs::path& folder, std::optional<LogTime> at_time
   BackedUpState state{std::make_unique<ScratchReplica>(index->heap_bytes), base->settings, index->cluster,
                       base->checkpoint.point,
                       std::min(at_time.value_or(LogTime::max()), time_of(span.end_time_ms))};
+  std::uint64_t sets = base->sets;
   const auto before_batch = [&](const protocol::Delivery& batch) {
     if (at_time && batch.time() > *at_time) return false;
     state.point = batch.point();
     for (const protocol::Control& control : batch.batch()->controls) {
-      if (const auto* set = std::get_if<protocol::Set>(&control)) {
-        for (const auto& [key, value] : set->settings) state.settings[key] = value;
-      }
+      // Of two rivals, the log has both and the ledger takes the first.
+      const auto* set = std::get_if<protocol::Set>(&control);
+      if (set == nullptr || set->sets_before != sets) continue;
+      ++sets;
+      for (const auto& [key, value] : set->settings) state.settings[key] = value;
     }
     return true;
   };

@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cluster/config/settings.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
-// Gives nothing for the log's own upkeep.
+// Gives nothing for the log's own upkeep, or for a repeat or a rival that the ledger has ignored.
 class ControlText {
  public:
   std::string operator()(const protocol::Join& join) {
@@ -16,7 +18,8 @@ class ControlText {
     if (!names_.try_emplace(host.incarnation, host.name).second) return {};
     return name_of(host.incarnation) + " joined, or its agent restarted";
   }
-  std::string operator()(const protocol::Remove& remove) const {
+  std::string operator()(const protocol::Remove& remove) {
+    if (!removed_.insert(remove.incarnation).second) return {};
     const std::string name = name_of(remove.incarnation);
     if (remove.why == protocol::Departure::kLeft) return name + " left";
     if (remove.why == protocol::Departure::kProvenGone) return name + " was proved gone by its successor";
@@ -31,7 +34,9 @@ class ControlText {
   std::string operator()(const protocol::Unlist& unlist) const {
     return fmt::format("host {} was removed", unlist.name);
   }
-  std::string operator()(const protocol::Set& set) const {
+  std::string operator()(const protocol::Set& set) {
+    if (set.sets_before < sets_) return {};
+    sets_ = set.sets_before + 1;
     std::vector<std::string> values;
     for (const auto& [key, value] : set.settings)
       values.push_back(key + " = " + cluster::spell_setting(key, value));
@@ -49,6 +54,8 @@ class ControlText {
   }
 
   std::map<protocol::Incarnation, std::string> names_;
+  std::set<protocol::Incarnation> removed_;
+  std::uint64_t sets_ = 0;
 };
 
 std::string text_of(const Conditions& change) {

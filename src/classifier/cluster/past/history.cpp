@@ -238,9 +238,11 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
     std::vector<std::uint32_t> numbers;
     std::vector<NewRule> old, present;
     std::uint64_t previous = 0;
+    bool was_empty = false;
     const auto before = [&](const Candidate& change) {
       if (replay->revision() >= revision) return;
       previous = replay->revision();
+      if (change.is_switch()) was_empty = replay->stored().rules == 0;
       if (change.is_switch()) undo.rule_bytes = replay->smallest_block();
       if (previous + 1 == revision) old = replay->rules_numbered(numbers = numbers_of(change.edits));
     };
@@ -263,6 +265,12 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
       return false;
     };
     replay->run(inquiry.end(), {.before = before, .changed = changed});
+    if (undo.revision_to_load && was_empty) {
+      throw InputError(fmt::format(
+          "the table had no rule before revision {}, so a revert would empty it; to do that, load an "
+          "empty file with --allow-empty",
+          revision));
+    }
     if (undo.conflict.empty())
       undo.edits = edits_back(unmatched(old, present), unmatched(present, old), replay->revision());
     return undo;

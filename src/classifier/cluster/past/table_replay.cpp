@@ -13,13 +13,13 @@ TableReplay::TableReplay(cluster::history::Source& source, const cluster::histor
                          std::uint64_t heap_bytes, TableId table)
     : source_(source), start_(base.checkpoint.point), table_(table), tables_(heap_bytes) {
   cluster::history::restore_base(source, base, tables_.replica());
-  revision_ = stored_revision();
+  revision_ = stored().revision;
 }
 
-std::uint64_t TableReplay::stored_revision() const {
+TableInfo TableReplay::stored() const {
   const std::vector<TableInfo> tables = list_tables(tables_.domain());
   const auto own = std::ranges::find(tables, table_, &TableInfo::id);
-  return own != tables.end() ? own->revision : 0;
+  return own != tables.end() ? *own : TableInfo{};
 }
 
 void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
@@ -46,7 +46,7 @@ void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
     if (!is_own || !verdict.took_effect()) return true;
     // The new table can be read only after the switch's batch, and a rollback's verdict is not its revision.
     if (record.staged != nullptr) tables_.replica().end_batch();
-    const std::uint64_t revision = record.staged != nullptr ? stored_revision() : verdict.value;
+    const std::uint64_t revision = record.staged != nullptr ? stored().revision : verdict.value;
     if (revision <= revision_) return true;
     revision_ = revision;
     return !hooks.changed || hooks.changed({record, conditions, edits});

@@ -40,6 +40,8 @@ class TableReplay {
   void run(const protocol::LogPoint& end, const Hooks& hooks);
 
   std::uint64_t revision() const { return revision_; }
+  // Of the table, as it is now.
+  TableInfo stored() const;
   // In order of key.
   std::vector<NewRule> rules_numbered(std::span<const std::uint32_t> numbers);
   // What a load must ask for, to give plain rules the blocks that they have.
@@ -48,8 +50,6 @@ class TableReplay {
   std::optional<RuleClient::Listing> list(std::string_view name) const;
 
  private:
-  std::uint64_t stored_revision() const;
-
   cluster::history::Source& source_;
   const protocol::LogPoint start_;
   const TableId table_;

@@ -2,7 +2,7 @@
 import os
 import shutil
 
-from rig.core import FILE, gt, until
+from rig.core import FILE, gt, need, until
 from rig.system import rule, start, state, status, stop
 
 MEMBERS = ("coordinator0", "coordinator1", "coordinator2", "host0")
@@ -34,15 +34,16 @@ def lose(*folders):
         shutil.rmtree(folder)
 
 
-def revocation_outlasts(wipe):
-    """`wipe` ends the cluster and its data, unless it is None."""
+def revocation_outlasts(wipe, needs_log=True):
+    """`wipe` ends the cluster and its data, unless it is None. Without `needs_log`, a refusal to start again will do."""
     gt("init", "site", "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts", "127.0.0.5,127.0.0.6",
        "--heap", "64MiB", "--state", os.path.abspath("state"), show=False)
-    has_log = distribute_and_start()
+    need(has_log := distribute_and_start(), "the first start")
     gt("certificates", "revoke", "host1")
     if wipe:
         wipe()
         has_log = distribute_and_start()
+    need(has_log or not needs_log, "a second log is begun")
     start("host1")
     wrote = gt("rules", "insert", 66, rule(66), "--host", "host1", "--timeout", 3, ok=False).returncode == 0
     if has_log:
