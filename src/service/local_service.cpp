@@ -71,12 +71,12 @@ class LocalService final : public HostService {
     const bool all = !hosts.only_healthy;
     Waited waited{all ? client.wait_in_force(position, timeout)
                       : client.wait_healthy(position, timeout, hosts.allowance)};
-    const cluster::Progress progress = client.progress();
-    waited.through = all ? progress.in_force : progress.healthy;
-    // Later positions have not had their allowance.
-    if (hosts.allowance.count() != 0)
-      waited.through = std::max(progress.in_force, waited.reached ? position : cluster::Position{});
-    if (!all && waited.reached && progress.in_force < position) waited.left_out = client.hosts_behind();
+    waited.through = client.progress().in_force;
+    // Only this position has had its allowance, and the names of those who lack it go with it.
+    if (!all && waited.reached && waited.through < position) {
+      waited.through = position;
+      waited.left_out = client.hosts_behind();
+    }
     return waited;
   }
   std::vector<cluster::Holder> holders() override { return client_.cluster().status().holders; }
