@@ -271,5 +271,18 @@ TEST(ProtocolStragglers, ARestartedAgentIsWaitedForAgainOnceItIsLevel) {
   EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
 }
 
+TEST(ProtocolStragglers, ARestartedRelayIsNotWaitedForWhileItsReplicaCatchesUp) {
+  World world(busy(39));
+  settle(world);
+  Machine& relay = proper_parent(world, a_deep_host(world));
+  relay.stop_agent();
+  world.run_for(200ms);
+  relay.section = 5s;
+  relay.start_agent();
+  // Its children come back meanwhile, and no claim covers them for a moment.
+  for (const Time end = world.now() + 700ms; world.now() < end; world.run_for(5ms))
+    ASSERT_LT(healthy_wait(world), 30ms);
+}
+
 }  // namespace
 }  // namespace gracetree::sim

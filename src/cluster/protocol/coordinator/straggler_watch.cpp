@@ -71,7 +71,7 @@ void StragglerWatch::forget_returned(std::span<const Claim* const> claims, Time 
     const Member* member = root_.ledger.find(each.first);
     if (member == nullptr || now - each.second.at > root_.config.unavailable_after) return true;
     const auto is_level = [&](const Claim* claim) {
-      return claim->passed >= answered_ && claim->cover.contains(member->slot);
+      return claim->passed >= most_answered_ && claim->cover.contains(member->slot);
     };
     return member->identity.session != each.second.session && std::ranges::any_of(claims, is_level);
   });

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMargin = 8ms;
 /// A parent forwards a batch only once it has all of it, so a large one gets the time of a modest link.
 constexpr std::uint64_t kBytesInAMicrosecond = 25;
+/// A starved parent gets only this part of what its timeout grows by, since a needless move costs little.
+constexpr int kShareOfAllowance = 8;
 constexpr unsigned kMostDoublings = 6;
 constexpr Duration kRenewalPeriod = 3s;
 
@@ -70,7 +72,7 @@ void Backups::subscribe(PollClock& clock) {
 Duration Backups::patience(std::uint64_t lacking_bytes) const {
   return std::min(usual_.allowance(kMargin) * (1 << recent_tries_), 3 * config_.heartbeat) +
          Duration(std::min<std::uint64_t>(lacking_bytes, kMaxFrameBytes) / kBytesInAMicrosecond) +
-         finder_.allowance(finder_.parent());
+         finder_.allowance(finder_.parent()) / kShareOfAllowance;
 }
 
 bool Backups::blames_parent(PollClock& clock, Duration patience) {
