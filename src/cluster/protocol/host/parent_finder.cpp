@@ -229,7 +229,7 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
         clock.every(asked_standbys_at_, config_.heartbeat))
       return standbys();
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
-    if (rank(*parent_) == 0 || (stays_ && settled())) return {};
+    if (rank(*parent_) == 0 || (stays_ && rank(*parent_) == 1 && settled())) return {};
     if (reach_ < top && clock.due(widened_at_ + 4 * config_.link_timeout))
       restart_search(clock.now(), reach_ + 1);
     if (!clock.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};

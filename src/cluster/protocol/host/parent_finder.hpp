@@ -31,7 +31,7 @@ class ParentFinder {
     preferred_ = relay;
     asks_preferred_ = relay.has_value();
   }
-  /// While set, a member that has a root and is not on a detour looks for no better parent.
+  /// While set, a member under a backup or its grandparent does not go back to its proper parent.
   void stay(bool stays) { stays_ = stays; }
   [[nodiscard]] bool prefers(Address relay) const { return preferred_ == relay; }
   /// Leaves the parent, if any, and starts a new search.
