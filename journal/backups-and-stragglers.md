@@ -1,0 +1,92 @@
+# Backups, and a healthy wait without stragglers
+
+## The problem
+
+In 0.7.0 every ordinary fault put a timeout in the way of the healthy hosts. The hosts below a paused relay got nothing for 550 ms. A healthy wait lasted until the
+root had logged the faulty host as behind, which took 1,380 ms for a pause and 1,250 ms for a stalled reader. A clean restart of an agent held it for about 200 ms.
+The targets were 100 ms, and 50 ms for restarts, at no more than 20% more messages and with no timeout shortened.
+
+A bare probe of 105 processes had shown that a lazy backup parent hides one paused relay for 16% more messages. Always sending by two parents was no quicker, and doubled
+the messages and the bytes. The probe did not hide a relay that fails together with its backup.
+
+## The decisions
+
+**The child moves, and does not keep two parents.** The probe's child pulled from its backup and reported to both. In the product a parent also carries records, controls, findings and
+a load's readiness, so two parents would have meant two of each. A move reuses `Attach`, and the child keeps the old parent until the new one answers, so nothing is decided about who is dead.
+This was chosen by reading the code; two parents were not built in the product.
+
+**Two backups take turns.** One backup with news after every third batch costs one message in six. Two backups with news after every sixth cost the same, and they also hide a relay that
+fails together with one of them. Counting batches, and not milliseconds, keeps the cost at that share under any load. An idle cluster pays two requests every 3 s for each host.
+The price is that a lone record gives a backup nothing to announce. So the root follows an overdue record with up to six empty batches.
+
+**The child asks its parent before it blames it.** A child on a slow link is late under any parent. It therefore moves only if the parent is silent, or answers that it lacks the batch too.
+That was not enough: on a link of 6 kB/s the gaps between frames look like silence. The child went back and forth, each new parent filled the link's queue again, and nobody watched it for long enough to name it as slow.
+Now a child that has moved stays until it has been on time again.
+
+**The usual time is a median, of one wave at a time.** The probe kept a running 90th percentile of every wave. A fault of 1.4 s gives that hundreds of long samples, and the next fault would meet a large allowance.
+With one wave timed at a time, a fault is one sample of sixteen.
+
+**A straggler must be late twice over.** It must be 45 ms later than one and a half times the usual wave, and 20 ms behind the other hosts. Without the second rule, a wave that is slow everywhere ends without
+whichever host happens to be last. The 45 ms outlast a move at 100 hosts, where three batches take 24 ms.
+
+**The new position stays apart from the old one.** `Lag::healthy` and `LagWatch::current` decide frees under `reclaim = "host"`, and programs of 0.7.0 take their names from the log. So both are unchanged.
+The new position travels with its names as far as the client's session, where it outlasts a restart of the agent.
+
+**`Invite::avoid` remains only below feature level 0.8,** since a relay of 0.7.0 neither gives news nor answers a child's question.
+
+## What each rule gains by itself
+
+These are from the simulator, with 21 hosts in three levels and batches 8 ms apart. Each rule was removed alone, as in `planted_stragglers.cmake`, and its test or bound then failed.
+
+| Without | What fails |
+|---|---|
+| The move to a backup | The hosts below a paused relay wait over 100 ms |
+| The list of higher claims | One straggler hides its branch, so the healthy wait takes over 100 ms |
+| `Farewell` | A clean restart costs the whole allowance, which is over 50 ms |
+| The empty batches | A lone record waits for the link's timeout |
+| The question to the parent | The hosts stay under a relay that lags but is never silent |
+| Telling the hosts below of a move | Their records wait in the silent relay until a probe, after 150 ms |
+| Leaving a quiet child out of the pace | At 50,000 records a second the pacer's window fills before the link times out |
+
+## Wrong guesses
+
+- Children first went back to their proper parent as soon as its log was level. But that relay was still named as behind, and its parent drops the healthy claim of its whole branch. At 107 simulated hosts
+  the wait rose to 330 ms after the fault had ended. They now wait until the name is cleared, and it is 82 ms.
+- A restarted agent counted as level once it had passed what all but a few hosts had. While its children moved back no claim covered them, that position read as zero, and the excuse ended too soon.
+  Six hosts never showed this, since one child is within the few. At 100 hosts it held waits for the whole allowance.
+
+## Measured
+
+`bench/day/run --fault-s 1.8` on 32 virtual cores, at 50,000 changes a second. Each cell gives the worst time of each of three runs, in ms.
+
+| 6 hosts, at 904b2e1c | Until the healthy readers have it | Healthy wait |
+|---|---|---|
+| A leaf is paused | 16, 19, 18 | 57, 60, 63 |
+| A relay is paused | 19, 17, 15 | 55, 59, 58 |
+| A relay is cut off | 18, 15, 23 | 62, 57, 60 |
+| A reader stalls | 17, 16, 24 | 61, 60, 70 |
+| The agents restart in turn | 14, 16, 17 | 19, 24, 20 |
+
+No wait left out a healthy host. The calm p50 of the wait was 5.3, 5.5 and 6.5 ms, and that of 0.7.0, run alternately, was 5.2, 5.4 and 7.1. Both sent about as many messages.
+
+| 100 hosts, at 904b2e1c | Until the healthy readers have it | Healthy wait |
+|---|---|---|
+| A leaf is paused | 59, 59, 87 | 90, 88, 118 |
+| A relay is paused | 59, 70, 144 | 84, 92, 113 |
+| A top relay is paused | 182, 93, 79 | 207, 125, 119 |
+| A relay is cut off | 52, 52, 44 | 75, 89, 75 |
+| A reader stalls | 59, 187, 134 | 92, 237, 155 |
+| The agents restart in turn | 51, 60, 45 | 73, 100, 91 |
+
+The hypervisor took 1, 89 and 193 s from those runs. With no fault at all, 0.7.0's worst wait in the same sandbox was 108, 106 and 155 ms, so 100 agents on 32 cores cannot show a bound of 100 ms.
+The calm p50 was 14.8, 15.0 and 28.0 ms against 14.5, 17.2 and 14.5, where the last run of the new code lost the most time. In the first two runs it sent 12 and 13% more messages, and the hosts used 9 and 11% more CPU time.
+No calm wait left out a host. During faults, up to 2.3% of waits left out a healthy host besides the faulty one.
+
+In the simulator's model of 107 one-core machines (`gracetree-sim setbacks --shared --fanout 0 --writers 2`), where the worst calm wait is 32 ms, single faults gave 82 to 87 ms.
+A relay paused together with its children's first backup gave 105 ms.
+
+## What is not hidden
+
+- A cluster of under 100 hosts leaves out one straggler. Two that fail together hold the wait until the root names them, though the readers of the other hosts are not delayed.
+- A relay whose own uplink is slow looks to its children like their own slow link, so they may stay.
+- In an idle cluster, a first record that is sent up through a silent relay waits for the link's timeout, since no batch reveals the silence.
