@@ -163,7 +163,13 @@ bool try_lock_briefly(std::unique_lock<std::mutex>& lock) noexcept {
 }
 
 ServiceCores service_cores(const std::vector<unsigned>& asked) {
-  const std::array usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
+  // A program's first section may come here on the smallest stack.
+  struct Masks {
+    std::array<CoreMask, 3> usual{beginnings().cores, cores_of(getpid()), cores_of(0)};
+    CoreMask granted{};
+  };
+  const auto masks = std::make_unique<Masks>();
+  const auto& usual = masks->usual;
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < kMaxCores; ++core) {
     if (std::ranges::any_of(usual, [&](const CoreMask& set) { return has(set, core); }))
@@ -177,7 +183,7 @@ ServiceCores service_cores(const std::vector<unsigned>& asked) {
   }
 
   // The kernel silently leaves out the cores that are offline or outside the cpuset.
-  CoreMask granted{};
+  CoreMask& granted = masks->granted;
   start_service("gracetree-try", asked, [&] { granted = cores_of(0); }).join();
   for (const unsigned core : asked) {
     if (has(granted, core)) continue;
