@@ -1,4 +1,6 @@
 // Edits with RuleEdit::if_unchanged_since get exact verdicts, alike from both stores and after restores.
+#include <list>
+
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -131,6 +133,13 @@ TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
     ASSERT_EQ(probe(number, number), Rejection::kNone);
   }
   host_.expect_no_leak();
+}
+
+TEST_F(IfUnchanged, RememberingNeedsNoProcessorBeyondTheReplicasOwn) {
+  load(std::array{RuleLine{{1, host_match(1)}}});
+  std::list<Processor> readers;
+  EXPECT_THROW(for (;;) readers.emplace_back(host_.domain, "reader"), Error);
+  EXPECT_EQ(edit("replace 1 action 2"), Rejection::kNone);
 }
 
 TEST_F(IfUnchanged, EditingTheSameRulesAgainForgetsNothing) {

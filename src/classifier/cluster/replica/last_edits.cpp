@@ -9,8 +9,8 @@
 #include <cstring>
 #include <random>
 
+#include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/index/rebuild.hpp"
-#include "classifier/table/directory.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "gracetree/classifier/cluster.hpp"
 
@@ -19,7 +19,6 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr auto kRelease = std::memory_order_release;
-constexpr std::string_view kProcessorName = "tables";
 
 static_assert(kMaxEditsInRecord <= EditedRules::kNumbersInPage, "a change fits in an empty page");
 
@@ -43,6 +42,13 @@ Change retirement(const Domain& domain) {
 void require(Status status) {
   if (status != Status::ok)
     throw_refusal(status, fmt::format("cannot remember a table's edits: {}", to_string(status)));
+}
+
+Draft zeroed_draft(Processor& processor, std::size_t bytes) {
+  Draft draft = processor.allocate(bytes);
+  require(draft.status());
+  std::memset(draft.data(), 0, bytes);
+  return draft;
 }
 
 }  // namespace
@@ -139,15 +145,13 @@ void LastEdits::put(std::uint64_t cell) {
 }
 
 [[gnu::noinline]] void LastEdits::enlarge_newest() {
-  Processor processor(domain_, kProcessorName, Admission::exempt);
-  Draft draft = processor.allocate(kPageBytes);
-  require(draft.status());
-  std::memset(draft.data(), 0, kPageBytes);
+  const std::shared_ptr<Processor> processor = replica_processor(domain_);
+  Draft draft = zeroed_draft(*processor, kPageBytes);
   const Cells larger{{draft.as<Cell>(), kPageBytes / sizeof(Cell)}, cells_.seed};
   for (const Cell& cell : cells_.all) {
     if (const std::uint64_t held = cell.load(kRelaxed); held != 0) larger.cell_of(number_in(held)) = held;
   }
-  require(processor.replace(newest_->cells, std::move(draft), retirement(domain_)));
+  require(processor->replace(newest_->cells, std::move(draft), retirement(domain_)));
   cells_ = larger;
 }
 
@@ -164,9 +168,13 @@ void LastEdits::find_newest() {
 // Pages take their blocks in order and keep them, so the first that is not in use has one if any has.
 void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
   Page& page = *std::ranges::find_if_not(stored_.pages, is_in_use);
-  if (const Ref block = page.cells.load())
+  if (const Ref block = page.cells.load()) {
     std::memset(domain_.get<std::byte>(block), 0, domain_.block_bytes(block));
-  give_zeroed_block(domain_, page.cells, &page == stored_.pages.data() ? kSmallPageBytes : kPageBytes);
+  } else {
+    const std::shared_ptr<Processor> processor = replica_processor(domain_);
+    const std::uint64_t bytes = &page == stored_.pages.data() ? kSmallPageBytes : kPageBytes;
+    require(processor->replace(page.cells, zeroed_draft(*processor, bytes)));
+  }
   page.seed = std::random_device()();
   page.base = base;
   page.last = last;
@@ -216,9 +224,9 @@ std::uint64_t LastEdits::bytes() const {
 
 void LastEdits::free_pages() {
   forget();
-  Processor processor(domain_, kProcessorName, Admission::exempt);
   for (Page& page : stored_.pages) {
-    if (const Ref block = page.cells.load()) require(processor.erase(page.cells, block, retirement(domain_)));
+    if (const Ref block = page.cells.load())
+      require(replica_processor(domain_)->erase(page.cells, block, retirement(domain_)));
   }
 }
 

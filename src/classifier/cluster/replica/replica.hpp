@@ -32,7 +32,7 @@ struct Commons {
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
-  std::uint64_t page_bytes = 0;               // of LastEdits
+  std::atomic<std::uint64_t> page_bytes = 0;  // of LastEdits
   std::atomic<bool> build_overdraws = false;  // The staging thread writes it.
   cluster::Position reclaimed{};              // of the last record that needed heap
   cluster::Position short_at{};               // the last record that found the heap or the memory full
