@@ -137,6 +137,9 @@ void add_rules_load_commands(CLI::App& rules) {
   command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
   command.add_flag("--allow-empty", arguments->allow_empty,
                    "Let a file with no rules, or only expired ones, empty the table");
+  add("rollback", "Return to the table from before the last load", roll_back)
+      .add_flag("--allow-empty", arguments->allow_empty,
+                "Roll back even if that leaves the table with no rule");
   CLI::App& difference = arguments->add_query(
       rules, "diff",
       "Print the edits that would make the table equal to a file; exit with 1 if there are any");
@@ -144,9 +147,6 @@ void add_rules_load_commands(CLI::App& rules) {
   add_file(difference);
   difference.add_flag("--json", arguments->json,
                       "Print the edits and the revision that they start from as JSON");
-  add("rollback", "Return to the table from before the last load", roll_back)
-      .add_flag("--allow-empty", arguments->allow_empty,
-                "Roll back even if that leaves the table with no rule");
 }
 
 }  // namespace gracetree::cli
