@@ -21,6 +21,7 @@ A table keeps two pages, and one more for each 100,000 rules, up to 16. Before t
 With 50,000 replacements a second spread evenly over 43 million rules, the pages cover 30 s. A load or a rollback empties them, since it counts as a change of every rule.
 
 A table's first page starts at 4 KiB. At first it did not, and then 256 small tables took 256 MiB more on each member, which each checkpoint had to scan.
+A domain with no overdraft starts with a whole page. The second size took one more span there, and `Room.LeavesOutTheAgentsRegions` then filled its heap for good.
 
 The pages are the same for both stores, and lie beside them. Only the count of numbers in a page decides when it is full, so each member may seed its own hash.
 

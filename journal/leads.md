@@ -19,6 +19,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
 | Protocol | A relay's slow uplink may still have large records resent from below it. A root that drops large packets kept its seat for 10 s |
 | Table | A kill during packing may pin a span |
+| Table | The room does not count the pages of remembered edits, and a domain with no overdraft takes them from its heap. If that is full, a change as large as the cap that also rebuilds an index may never fit |
 | Table | A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
 | Remote | A load through two servers ended as unknown while the first one's disk hung |
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |

@@ -120,7 +120,10 @@ TEST_F(IfUnchanged, AgreesWithAModelOfEveryRulesLastChange) {
 }
 
 TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
-  const LastEdits pages(host_.domain, SharedState::of(host_.domain).last_edits);
+  Options with_overdraft = small_options();
+  with_overdraft.membership = {Membership::State::joining};
+  coordinator_ = AnyMember(Domain::anonymous(with_overdraft), kCompact);
+  const LastEdits pages(coordinator_.domain, SharedState::of(coordinator_.domain).last_edits);
   for (std::uint32_t number = 1; number <= 1000; ++number) {
     EXPECT_EQ(edit_range(Operation::kInsert, number, 1), number);
     if (number == 300) {

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <random>
 
+#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/table/heap_full.hpp"
@@ -172,7 +173,9 @@ void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
     std::memset(domain_.get<std::byte>(block), 0, domain_.block_bytes(block));
   } else {
     const std::shared_ptr<Processor> processor = replica_processor(domain_);
-    const std::uint64_t bytes = &page == stored_.pages.data() ? kSmallPageBytes : kPageBytes;
+    // A heap with no overdraft has no span to spare for a second size of page.
+    const bool starts_small = &page == stored_.pages.data() && has_overdraft(domain_);
+    const std::uint64_t bytes = starts_small ? kSmallPageBytes : kPageBytes;
     require(processor->replace(page.cells, zeroed_draft(*processor, bytes)));
   }
   page.seed = std::random_device()();

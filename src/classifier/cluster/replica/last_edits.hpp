@@ -51,7 +51,7 @@ struct StoredLastEdits {
 class LastEdits {
  public:
   static constexpr std::uint64_t kPageBytes = 1 << 20;
-  // A table's first page has only this much until it needs more.
+  // Where the heap has an overdraft, a table's first page has only this much until it needs more.
   static constexpr std::uint64_t kSmallPageBytes = 4 << 10;
 
   enum class Answer : std::uint8_t { kUnchanged, kChanged, kForgotten };
