@@ -15,7 +15,7 @@ None of the designs that lost was built. Their figures are worked out from the l
 | A hash table of every number | It takes 430 MB at 43 million rules, and about 200 MB more in each checkpoint. Each replacement gets one more miss to memory, growth needs a pause or a second table, and checkpoints need a copy on write |
 | An array of revisions, by the number modulo its size | It cannot tell a collision from a change, so it would call rules changed that are not |
 | A ring of the latest edits | Writes are sequential. But one busy rule pushes out all the others, so a table of ten rules would forget within seconds. A question needs a scan or a second index |
-| **Pages of 100,000 numbers, each a hash table** | A rule that is edited again takes no more memory, so a table in which at most 100,000 numbers are edited never forgets. Only the newest page is written, and its 1 MiB stays in the cache. No full page is ever rehashed or moved |
+| **Pages of 100,000 numbers, each a hash table** | A rule that is edited again takes no more memory, so a table in which at most 100,000 numbers are edited never forgets. Only the newest page is written, and it has just 1 MiB. No full page is ever rehashed or moved |
 
 A table keeps two pages, and one more for each 100,000 rules, up to 16. Before the oldest page's revisions the verdict is `kTooOld`, which is a refusal of its own, so no verdict is ever wrong.
 With 50,000 replacements a second spread evenly over 43 million rules, the pages cover 30 s. A load or a rollback empties them, since it counts as a change of every rule.
@@ -30,3 +30,28 @@ borrowed from the overdraft instead. A domain that has no overdraft takes them f
 
 **Kills.** An edit is noted after it has taken effect, and again if its record is repeated. Noting it first would make a repeated record fail its own condition. An expiry is noted first,
 since its rules cannot be found again afterwards, and it has no such condition.
+
+## What it costs
+
+`classifier-bench --gigabytes 0.256 --rule-bytes 256 --skews 0 replicas`, and the same with 2.56, ran three times for each commit in turn on 32 quiet cores.
+The figures are microseconds to apply one replacement, as the median and the worst run.
+
+| Store and rules | 0.7.0 | Each edit put in its page at once |
+|---|---|---|
+| Host, 1 million | 0.295, 0.343 | 0.340, 0.376 |
+| Host, 10 million | 0.336, 0.364 | 0.391, 0.456 |
+| Coordinator, 1 million | 0.176, 0.200 | 0.236, 0.266 |
+| Coordinator, 10 million | 0.258, 0.266 | 0.320, 0.339 |
+
+So the aim that replacements get no slower was missed, by about 55 ns each. At 50,000 a second that is 0.3% of a core. The code of lookups did not change.
+A snapshot grew by 3.5 MB and by 6.2 MB. With 43 million rules of 256 bytes, after 2 million replacements, the room was the same, and a host with its coordinator took 14,755 MiB of shared memory against 14,737.
+
+The guess that the newest page stays in the cache was wrong: the rules' own blocks push it out. These tries were compared by their share of a profile on a crowded machine, so they are only hints.
+
+| Try | Time in the pages, for each record |
+|---|---|
+| Prefetch each edit's cell with its rule | 48 ns |
+| Load the cell in place of prefetching it | 70 ns |
+| Prefetch the next line too | 42 ns |
+| Test a line's eight cells with no branch | 65 ns |
+| **Append to a list of 64, and put those in the page together** | 32 ns |
