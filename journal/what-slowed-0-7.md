@@ -23,3 +23,32 @@ A small program wrote two blocks and flushed them, 1,000 times for each variant,
 
 A change waits for one and a half commits, so this explains about 0.15 ms of the 0.3. The check itself stays. Other file systems were not tried, and one with a journal may never have paid this.
 Direct writes would gain under a tenth more, and were not built.
+
+## The reads
+
+The reader's path is the same in both releases. In four phases of 4 s on 32 cores, with 12 GB and 4,096 readers, 0.7.0 read at 96, 98, 96 and 99% of the rate in the calm phases on either side.
+The calm phases themselves differed by up to 5%, so the earlier figure of 94% against 98% is within the noise of that method.
+
+## What stands between this and twice the floor
+
+A trace of system calls at 50,000 changes a second, on three busy cores, gave these steps. The flush is a median, and the rest is read from a few cycles.
+
+| Step | µs |
+|---|---|
+| Half of the client's gap | 200 |
+| From the client through the host to the coordinator | 60 to 150 |
+| Half a cycle of the store, and the change's own flush of 320 | About 570 |
+| Of each cycle, with the disk idle: checking the name, sending the batch, reading requests and making the next batch | 180 to 290 |
+| To the host, applying, and to the client | 170 to 360 |
+
+The floor has only the third row, with a shorter cycle. [Earlier trials](one-process-or-two.md) already tried one process, and starting the next write sooner. Two more variants ran twice each on 32 cores,
+with 3 million rules. Pairs are p50 / p99 in ms until in force, and the floor had 0.49 / 3.8 and 0.50 / 3.1.
+
+| Variant | First run | Second run |
+|---|---|---|
+| As it is | 1.50 / 5.1 | 1.25 / 4.7 |
+| The host writes its cached log in pieces of 64 KiB | 1.47 / 6.6 | 1.53 / 7.4 |
+| That, and a client's gap of 250 µs in place of 400 | 1.59 / 6.6 | 1.44 / 4.9 |
+| That, and a gap of 120 µs | 1.20 / 4.7 | 1.36 / 6.2 |
+
+**Neither was kept.** The pieces were meant to keep a megabyte's flush from delaying commits, and made the p99 no better. The shortest gap may gain 0.2 ms, which is no more than runs differ by, and it costs processor time.
