@@ -55,3 +55,5 @@ The guess that the newest page stays in the cache was wrong: the rules' own bloc
 | Prefetch the next line too | 42 ns |
 | Test a line's eight cells with no branch | 65 ns |
 | **Append to a list of 64, and put those in the page together** | 32 ns |
+
+The last try is the code as it is now. It has not been timed on a quiet machine.
