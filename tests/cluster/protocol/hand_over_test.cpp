@@ -190,6 +190,15 @@ TEST_F(ProtocolHandOver, ARootWhoseDiskAloneIsSlowMovesAndIsReported) {
   }
 }
 
+TEST_F(ProtocolHandOver, ARootHandsOverThoughItsSlowDiskKeepsTheStoreFromAnsweringIt) {
+  const Address slow = root().address();
+  const Address chosen = after_root(2).address();  // After a timeout the other standby would come first.
+  world.store().slow_disk(slow, 900ms);
+  world.store().mute = {slow};
+  world.run_for(3s);
+  EXPECT_EQ(root().address(), chosen);
+}
+
 TEST_F(ProtocolHandOver, ALeaderOfTheStoreWhoseDiskIsSlowIsReplacedAndReported) {
   const Epoch before = epoch();
   world.run_for(30s);

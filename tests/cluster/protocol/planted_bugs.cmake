@@ -171,7 +171,7 @@ remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "2 * (quick.size
 remove_guard(moves_for_a_small_gain coordinator/placement.cpp "other->most * kFarQuicker" "other->most"
   ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
 remove_guard(falls_silent_on_a_slow_disk coordinator/coordinator.cpp "!confirmed && !is_slow(state.flushes)" "!confirmed"
-  ProtocolHandOver.ARootWhoseDiskAloneIsSlowMovesAndIsReported)
+  ProtocolHandOver.ARootHandsOverThoughItsSlowDiskKeepsTheStoreFromAnsweringIt)
 remove_guard(bears_a_slow_leader coordinator/coordinator.cpp "wanted = Summons::kByElection;" ""
   ProtocolHandOver.ALeaderOfTheStoreWhoseDiskIsSlowIsReplacedAndReported)
 remove_guard(summons_without_rest coordinator/placement.cpp "2 * wait_" "wait_"

@@ -35,7 +35,8 @@ std::vector<Address> Successors::ready(Time now) const {
     const Address standby = (self_ + config_.coordinators - step) % config_.coordinators;
     if (is_ready(standby, now)) found.push_back(standby);
   }
-  std::ranges::stable_partition(found, [this](Address each) { return !is_slow(answers_[each].flushes); });
+  std::stable_partition(found.begin(), found.end(),
+                        [this](Address each) { return !is_slow(answers_[each].flushes); });
   return found;
 }
 
