@@ -95,10 +95,9 @@ Certificate sign(const std::string& name, EVP_PKEY& key, const Extensions& exten
 Certificate prolong(const Signer& authority) {
   Certificate made(openssl_check(X509_dup(authority.certificate.get()), kIssue));
   const auto now = std::chrono::system_clock::now();
-  const bool is_early = valid_from(*made) > now;
-  if (is_early)
+  if (valid_from(*made) > now)
     openssl_check(X509_time_adj_ex(X509_getm_notBefore(made.get()), -kDaysBefore, 0, nullptr), kIssue);
-  if (is_early || expiry(*made) < now + std::chrono::days(kDaysAfter))
+  if (expiry(*made) < now + std::chrono::days(kDaysAfter))
     openssl_check(X509_time_adj_ex(X509_getm_notAfter(made.get()), kDaysAfter, 0, nullptr), kIssue);
   openssl_check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), random_id()) &&
                     X509_sign(made.get(), authority.key.get(), EVP_sha256()),
@@ -183,7 +182,10 @@ std::chrono::sys_seconds expiry(const X509& certificate) { return time_of(X509_g
 std::chrono::sys_seconds issued_at(const X509& certificate) {
   const auto start = valid_from(certificate);
   const auto days = std::chrono::floor<std::chrono::days>(expiry(certificate) - start).count();
-  return days == kDaysBefore + kDaysAfter ? start + std::chrono::days(kDaysBefore) : start;
+  const bool is_authority =
+      X509_NAME_cmp(X509_get_subject_name(&certificate), X509_get_issuer_name(&certificate)) == 0;
+  const bool is_prolonged = is_authority && days > kDaysBefore + kDaysAfter;
+  return days == kDaysBefore + kDaysAfter || is_prolonged ? start + std::chrono::days(kDaysBefore) : start;
 }
 
 bool has_key(const X509& certificate, const EVP_PKEY& key) {
