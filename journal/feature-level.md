@@ -29,7 +29,7 @@ The answers travel as a survey, because agents of 0.7.0 already pass surveys on.
 
 We expected it to stop with its message about a later release. A host does. A coordinator took the unknown field in etcd for damage, set its log aside and joined again as an empty member.
 So a coordinator now raises the version of its folder once it sees the level, and 0.7.0 refuses to start there. Hosts' folders keep their version, since the clients of 0.7.0 read that file too.
-A coordinator that dies between storing the level and marking its folder, and is then started under 0.7.0, still sets its log aside.
+A coordinator that dies between storing the level and marking its folder, and is then started under 0.7.0, can still set its log aside. That [loses nothing](checked-tests-of-0-8.md#a-coordinator-that-goes-back-before-its-folder-is-marked).
 
 ## What it costs
 
