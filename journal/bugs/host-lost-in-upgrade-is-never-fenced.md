@@ -1,4 +1,4 @@
-# `fence_program` is not run for a host that last joined under 0.4.0 or an earlier release
+# `fence_program` is not run for a host that last joined under an earlier release
 
 **Found by** a tester of the operator's tools. It is open.
 
@@ -11,6 +11,10 @@
 **Test.** `tests/cases/operator/host-lost-in-upgrade-is-never-fenced`, which is expected to fail.
 
 **On the way.** Trusting the cluster file would power off whichever machine has that address now, and then let frees pass the readers of the
-real one. Release 0.5.0 and later ones record the address, so their hosts are fenced as usual.
+real one. 0.5.0 does record the address, but hosts are now upgraded in turn. One that waits is as silent as a dead one, and powering it off would stop
+its forwarding. So this stays.
+
+The root could spare the hosts whose connections it refuses for their version. But a host whose agent is stopped for its upgrade makes none, and would lose
+its power in mid-install. Nor would that give the address of a host of 0.4.0.
 
 **Cost.** None.

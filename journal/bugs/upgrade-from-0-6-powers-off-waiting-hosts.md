@@ -11,5 +11,3 @@
 **Test.** `tests/cases/operator/upgrade-from-0-6-0-in-turn`, which failed before.
 
 **Cost.** A host of 0.6.0 that is lost in mid-upgrade needs a fence by hand.
-
-**Since 0.8.0** the fencer no longer looks at a host's release, since a host of 0.7.0 is not silent while it waits for its turn. The steps for an upgrade from 0.6.0 say to take `fence_program` out first.

@@ -92,7 +92,7 @@ struct Identity {
   std::uint16_t port = 0;  ///< Zero before format 4, which has the next two as well.
   std::string site;
   std::uint64_t heap_bytes = 0;
-  std::uint32_t wire_version = 0;  ///< Of the links. A root of 0.7.0 needs it to run the fencing program.
+  std::uint32_t wire_version = 0;  ///< Of the links. The fencing program is run only for the root's own.
 
   [[nodiscard]] bool is_of_earlier_release() const { return port == 0; }
   static void fields(auto& self, auto& visit) {

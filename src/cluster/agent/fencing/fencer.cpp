@@ -84,6 +84,13 @@ void Fencer::start(const protocol::MemberStatus& silent, const protocol::Cluster
   auto& attempt = attempts_[host.incarnation];
   attempt.host = host.name;
   attempt.started = Clock::now();
+  if (host.wire_version != kWireVersion) {
+    return context_.log.warn(
+        "the fencing program is not run for {:?}: it joined under an earlier release, and may be waiting for "
+        "its "
+        "upgrade. If its power is off, run `gracetree host fence`",
+        host.name);
+  }
   // Either address may be another machine's by now.
   const Member member = context_.directory().find_listed(host.address).value_or(Member{});
   if (member.name != host.name || member.address != host.location) {
