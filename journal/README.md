@@ -174,3 +174,4 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A suite that drops unflushed writes](faults-then-power-loss.md)
 - [Following the manual as a new customer](following-the-manual.md)
 - [A shorter CI, with every check kept](shorter-ci.md)
+- [The tests that changed between 0.7.0 and 0.8.0](checked-tests-of-0-8.md)

@@ -1,0 +1,76 @@
+# The tests that changed between 0.7.0 and 0.8.0
+
+A reader who had written none of the changes went through `git diff --diff-filter=MDR 4456271c -- tests harness models`. The question for each test was whether it is
+still as strict about the outcome that must hold. The verdicts come from reading. Only the cases that the reader changed or added were also run.
+
+No model changed. No fault test was given a wider limit, a lighter load or another seed in order to pass. Tests that only gained checks are not listed.
+
+## Looser, and made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| `upgrade-from-0-5-0-in-turn`, `upgrade-from-0-6-0-in-turn` | They ran without `fence_program`, which would have powered off the waiting hosts | The fencer's check and both assertions are back |
+| `change-refused-by-0-6-takes-effect-after-upgrade` | Any failure of a command counted as a refusal | It must say "refused" |
+| `destructor-blocks-until-its-closures-run`, `exit-hangs-joining-a-writer-of-a-kind` | A shared helper allowed 40 s, in place of 15 and 25 | The limits are back |
+| `reader-sees-a-restore-before-it-is-aborted` | A reader that read first and was aborted later would have passed | It must not read |
+| `example-hash-table-reserves-the-last-of-shm` | The map's case tried 4 amounts of room, in place of 225 | It tries them all |
+| `erase-forgets-revocations`, `revocations-lost-on-new-disks` | A refusal to start would have passed them with nothing checked | A second log must begin |
+
+## Looser by design
+
+| Test | What is no longer required, and what still is |
+|---|---|
+| The cases of destructors that wait, with `writer-at-cap-hangs-exit` and `closures-run-beside-a-computing-destructor` | A wait without a barrier no longer ends. It must be reported once, and must end with a barrier. No closure may run otherwise |
+| `reader-sees-a-restore-before-it-is-aborted` | It was an expected failure that held a block across `dd`. A section that is open during such a write is still not protected, and the promises trust that nobody makes one |
+| `Identity.ARestoreThatSkipsZerosIsRefusedOverADomainThatWasMadeAgain` | A false `--as copy` is no longer caught. Every opener must still refuse the file |
+| `reader-of-0-6-outlasts-its-domain`, `upgrade-holds-frees-beside-a-deleted-shm-file`, `old-reader-leaks-annexed-spans`, `upgrade-stops-host-with-full-disk` | An old domain that was removed with no note now needs a fence. Frees must still wait for an old reader |
+| `revocations-lost-with-every-file` | A refusal to start will do. The part that is not fixed is the expected failure `first-days-files-found-a-second-log` |
+| `Commands.ALostLogIsRefusedUntilEveryReplicaIsDropped` | The refusal no longer lists its possible causes. `status` must give the cure |
+
+## Removed with their mechanism
+
+| Test | Where its outcome is tested now |
+|---|---|
+| `killed-old-clients-load-overwrites-later-edit`, `expiries-refuse-an-old-clients-load` | The calls are gone. `killed-remote-load-overwrites-later-edit` and the cases `killed-callers-deletion-*` test `Switch`. Nothing tests what a client of 0.6.0 is told |
+| `old-agent-is-not-named-as-the-cause` | Nowhere, since it tested only a remark. Beside agents of 0.6.0, a command now says only that no root can be reached |
+| `ProtocolRoot.ARootWhoseClockIsBehindSkipsTheTicketsThatAHostsCacheShows` | `ProtocolTickets.AreNotUsedAgainAfterTheStoreIsPutBack`, which compares whole tickets and now puts the clock back too |
+| `HashTableExample.*`, and the other two cases `example-hash-table-*` | `MapCrash.*`, `MapTest.*` and `map-is-filled-in-a-small-file-system` |
+
+## As strict as before, or stricter
+
+| Tests | The change |
+|---|---|
+| `dead-callers-edit-arrives-late` | The edit has a condition. It must be refused after four kinds of change, and made after none |
+| `position-handler-ticket-repeats`, and the handlers of other tests | No way to keep only a position may compile. Handlers take the whole ticket |
+| `copy-restored-in-place-is-trusted`, `ninth-opener-misses-a-restore`, `backup-refused-after-a-reboot` | A copy must be refused, where it had to get a new id |
+| The other cases of copied segments, `Identity.*`, `ReleasedSegment.*` and `ReleasedTable.*` | A sound backup is imported or vouched for. The torn steps are unchanged |
+| The cases of 0.5.0's write-ahead log, `Upgrade.*`, and cases that upgrade a lone coordinator | They write the expected position. A damaged log must be refused with it and without it |
+| `hosts-follow-a-log-begun-on-empty-disks`, `whole-disks-*`, `folders-put-back-cause-false-log-lost`, `root-bars-owner-without-state`, `revocations-of-0-6-lost-on-new-disks`, `faults-then-power-loss`, `load-accepted-past-paused-small-host` | Their set-up deletes the marks of founding, or the authority, so that their old checks still run |
+| Tests that roll back to an empty table, the audit and `careless.py` | They pass `--allow-empty`, or expect the refusal. The recorded history checks both |
+| `Rules.LineEndsMarksCommentsAndBlankLinesAreOrdinary`, `Lines.APipeGivesEachLine*` | They asserted the bug with carriage returns |
+| `compact_test`, `expect_no_leak`, `Room.IsCountedFromTheFirstRecordThatAsksForIt` | They count the pages of remembered edits, still exactly |
+| Two scenarios that resend past a paused relay | They also drop `HeadNews`, or the host would avoid the fault. The assertions are unchanged |
+| `ProtocolCodec.*`, `ProtocolLaterRelease.*`, `change_test`, `remote_test.py`, `full-lone-disk-blamed-on-writers` | They follow new kinds, tags, calls or words |
+| The simulator's `chaos`, and the recorded history | They draw more kinds of fault, so a seed gives another run. Some of chaos's kills hand over first, and its writers have the real client's window |
+| `history-agrees-with-a-model` | It no longer draws the revert of a first load, and requires that to be refused |
+
+## The promises
+
+No sentence of [promises.md](../docs/promises.md) was removed or changed, and the section on faults was added. Three things that it trusts were known issues of 0.7.0, or worked then:
+nobody writes over a live segment, an exit waits with `barrier()`, and nobody starts new coordinators from the first day's files. The healthy wait may now leave out a straggler
+that only the call names, and not the root. Each expected failure has its line in the README, and each such line has its case.
+
+Reading the new code found five wrong answers, which were fixed before the release. A restore that was run again could take another writer's table for the backup's.
+A restore could apply a setting that the log had refused, and could accept a time that its backup did not have. The revert of a first load emptied the table.
+A healthy wait that had timed out could call changes done without naming the stragglers.
+
+## A coordinator that goes back before its folder is marked
+
+A coordinator may die after `upgrade finish` has raised the level, and before it has marked its folder. Release 0.7.0 then starts there, and takes the log for a damaged one. That loses nothing.
+
+- A lone coordinator says that it needs an upgrade, and takes no change.
+- One of three that goes back says the same, and the other two go on.
+- If all three go back, the one with the most advanced log sets its copy aside as `etcd/damaged-*`. It does so only if both others show a copy, and each accepted change is on one of those.
+  The next one then sees an empty peer, so it keeps its copy and waits. Under 0.8.0 the cluster starts again unaided. Until then, that counts as the one disk that may be lost.
+
+The case `earlier-release-meets-the-level-unmarked` runs all three. It takes the marks off by hand, and does not kill a coordinator at the very moment.
