@@ -44,3 +44,16 @@ The floods ran afterwards, with one writer. The machine's speed varied twofold b
 
 A short queue makes batches small, which costs a flood up to half of its rate, and a burst takes about twice as long. So the queue is 2 ms while anybody else has written in the last second, and 30 ms for a writer that is alone.
 The first change of a new writer, such as an emergency one, can therefore wait about 40 ms behind a lone flood.
+Those two lengths were chosen from the table. The code that switches between them has not been timed on quiet cores.
+
+## What the window does not help
+
+| Disturbance | The other tables' p99 in those runs, ms | Why |
+|---|---|---|
+| One change of 50,000 edits | 70 and 86 in 0.7.0, and 82 to 142 with a window | It is one record, which each replica applies whole. Its profile is flat, with no function of ours above 3%. It needs a position for each table |
+| A load of a million rules | 32 and 37 in 0.7.0, and 23 to 48 with a window | Not found. All seven members shared one disk, and the root also holds records before the switch |
+
+A window sees only its own host's replica. A slower replica on another host may still fall 200 ms behind, and every change then waits that long until it is in force.
+A flood that the store limits, and not a replica, slowly lengthens its own horizon until the root's credit bounds it, as in 0.7.0.
+
+The older rules for refusing were not deleted. The tests of overload pin them, and they still decide what happens when the store or another host is the bottleneck.

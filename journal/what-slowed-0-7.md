@@ -24,6 +24,18 @@ A small program wrote two blocks and flushed them, 1,000 times for each variant,
 A change waits for one and a half commits, so this explains about 0.15 ms of the 0.3. The check itself stays. Other file systems were not tried, and one with a journal may never have paid this.
 Direct writes would gain under a tenth more, and were not built.
 
+## In the whole job
+
+The two versions took turns on 32 virtual cores, at 50,000 changes a second. Pairs are p50 / p99 in ms until in force, for one phase of 4 s each. The new version also had [a window for each client](fair-queues.md).
+
+| | 0.7.0 | With `statx` |
+|---|---|---|
+| 12 GB and 4,096 readers | 2.24 / 8.9, 2.47 / 9.6, 1.98 / 6.1, 1.94 / 6.2 | 2.06 / 11.1, 1.72 / 8.9, 5.39 / 22.3, 1.53 / 8.5 |
+| 3 million rules and 26 readers | 1.76 / 6.1, 1.53 / 5.4 | 1.50 / 5.1, 1.25 / 4.7 |
+
+The median was lower in five of six phases. The hypervisor kept the cores waiting for 14 s in the run that had 5.39, and for under 4 s in the others.
+**At 12 GB the p99 was higher in every phase, and no gain there is shown.** Those runs wrote the cached log in pieces, a variant that also had the worse p99 below and was dropped. They were not repeated without it.
+
 ## The reads
 
 The reader's path is the same in both releases. In four phases of 4 s on 32 cores, with 12 GB and 4,096 readers, 0.7.0 read at 96, 98, 96 and 99% of the rate in the calm phases on either side.
