@@ -34,7 +34,7 @@ The two versions took turns on 32 virtual cores, at 50,000 changes a second. Pai
 | 3 million rules and 26 readers | 1.76 / 6.1, 1.53 / 5.4 | 1.50 / 5.1, 1.25 / 4.7 |
 
 The median was lower in five of six phases. The hypervisor kept the cores waiting for 14 s in the run that had 5.39, and for under 4 s in the others.
-**At 12 GB the p99 was higher in every phase, and no gain there is shown.** Those runs wrote the cached log in pieces, a variant that also had the worse p99 below and was dropped. They were not repeated without it.
+**At 12 GB the p99 was higher in three of four phases, and no gain there is shown.** Those runs wrote the cached log in pieces, a variant that also had the worse p99 below and was dropped. They were not repeated without it.
 
 ## The reads
 
