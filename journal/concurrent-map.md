@@ -19,6 +19,12 @@ The directories use linear hashing, so each grows by one leaf at a time. The pri
 A directory's element has a bit for each of the leaf's 64 positions. A count of bits then gives the entry's exact place in a leaf with no gaps, so a lookup reads one line of the leaf, and most lookups of absent keys read none.
 The directories take a little over one byte a key.
 
+**Results.** [performance.md](../docs/performance.md#the-map) has the figures for uneven keys. They come from a machine with a load of 50 to 150, and a quiet one has yet to be tried. With even keys, the medians of single lookups and of bursts were,
+in millions a second, 7.7 and 25.9 at a million keys, against 2.9 and 2.9 for `cds_lfht` and 4.1 and 18.8 for `rte_hash`. At 20 million they were 5.9 and 23.3, against about 2.3 and 2.3, and 2.3 and 6.8.
+One run of `cds_lfht` at 20 million keys did not end within its 70 s. Only this design was built, and it has not been profiled or tuned.
+
+Our first figures for `cds_lfht` were half as high, and unfair: its automatic resizing had not caught up 3 s after the last insertion. The benchmark now resizes it by hand. With a size that is no power of two, that call never returned.
+
 **A full heap.** Erasing needs new blocks too, and it took three tries to make that safe and quick. The test fills a small file system and then erases every key.
 
 | Rule | Result |
