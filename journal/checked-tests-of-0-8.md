@@ -48,11 +48,12 @@ No model changed. No fault test was given a wider limit, a lighter load or anoth
 | `hosts-follow-a-log-begun-on-empty-disks`, `whole-disks-*`, `folders-put-back-cause-false-log-lost`, `root-bars-owner-without-state`, `revocations-of-0-6-lost-on-new-disks`, `faults-then-power-loss`, `load-accepted-past-paused-small-host` | Their set-up deletes the marks of founding, or the authority, so that their old checks still run |
 | Tests that roll back to an empty table, the audit and `careless.py` | They pass `--allow-empty`, or expect the refusal. The recorded history checks both |
 | `Rules.LineEndsMarksCommentsAndBlankLinesAreOrdinary`, `Lines.APipeGivesEachLine*` | They asserted the bug with carriage returns |
-| `compact_test`, `expect_no_leak`, `Room.IsCountedFromTheFirstRecordThatAsksForIt` | They count the pages of remembered edits, still exactly |
+| `compact_test`, `expect_no_leak`, the fleet's check for leaks, `Room.IsCountedFromTheFirstRecordThatAsksForIt` | They count the pages of remembered edits, still exactly |
 | Two scenarios that resend past a paused relay | They also drop `HeadNews`, or the host would avoid the fault. The assertions are unchanged |
 | `ProtocolCodec.*`, `ProtocolLaterRelease.*`, `change_test`, `remote_test.py`, `full-lone-disk-blamed-on-writers` | They follow new kinds, tags, calls or words |
 | The simulator's `chaos`, and the recorded history | They draw more kinds of fault, so a seed gives another run. Some of chaos's kills hand over first, and its writers have the real client's window |
 | `history-agrees-with-a-model` | It no longer draws the revert of a first load, and requires that to be refused |
+| The planted bug `falls_silent_on_a_slow_disk` | A new scenario must catch it. The earlier scenario still runs |
 
 ## The promises
 
