@@ -55,3 +55,22 @@ such proof. So a history that meets a gap starts again, and readers ask the coor
 
 **Flushes.** The history is flushed every 2 s, and not with each batch, since it would compete with the log's own flushes. After a kill, the batches that were only written are
 taken in again by their hashes.
+
+## Figures
+
+These come from one run of `bench/backups/run build/release --rules 5000000` at 848fad86, on four cores of a busy machine, with the cluster that `gracetree up` makes.
+A writer made 50,000 changes a second during the backup. The aims for a backup and a restore are set for 43 million rules, and nobody has run that size yet.
+
+| Work | Result | Aim |
+|---|---|---|
+| A backup of 5 million rules | 0.96 s | 30 s for 43 million |
+| A change until it is in force, at p99: with no backup; during that one | 2.4 ms; 3.4 ms | 15 ms |
+| Verifying the backup | 0.76 s | |
+| Restoring it; loading the same number of rules from text | 2.38 s; 3.57 s | Twice the load |
+| The history's log, for each change; for 30 minutes at 50,000 a second | 17.9 bytes; 1.5 GiB | Within the default of 4 GiB |
+| One rule's history among 10 million changes to a million rules | 4.82 s | 5 s |
+| Listing the middle revision of those | 2.85 s | |
+| Reverting the last revision | 5.13 s | |
+
+The checkpoint that the history keeps, and any loaded files, take room besides the log. A query replays the history, so its time grows with the history's length.
+The delay of `--follow` has not been measured, and neither has what keeping the history costs a coordinator's commits.
