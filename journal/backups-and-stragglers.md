@@ -82,6 +82,9 @@ The hypervisor took 1, 89 and 193 s from those runs. With no fault at all, 0.7.0
 The calm p50 was 14.8, 15.0 and 28.0 ms against 14.5, 17.2 and 14.5, where the last run of the new code lost the most time. In the first two runs it sent 12 and 13% more messages, and the hosts used 9 and 11% more CPU time.
 No calm wait left out a host. During faults, up to 2.3% of waits left out a healthy host besides the faulty one.
 
+Three more runs at 100 hosts, at 9036c449, were meant to check the fix for restarted agents. The hypervisor took 913 to 2,366 s from each, which is a quarter to two fifths of the machine, so they settle nothing.
+The calm p50 of the wait was 66 to 282 ms, the worst waits were 0.5 to 2.2 s, and 3 to 15% of calm waits left a host out. Every answer was right. 0.7.0 was not run beside them.
+
 In the simulator's model of 107 one-core machines (`gracetree-sim setbacks --shared --fanout 0 --writers 2`), where the worst calm wait is 32 ms, single faults gave 82 to 87 ms.
 A relay paused together with its children's first backup gave 105 ms.
 
