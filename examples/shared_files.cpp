@@ -53,7 +53,9 @@ class CurrentVersion final : public cluster::Replica {
   // A busier replica would keep one processor for the agent's thread. If this throws, the agent tries again.
   void set(int number, const gracetree::Disposal& disposal) {
     gracetree::Processor self(domain_, "replica");
-    const gracetree::Status status = self.replace(slot_, self.make<int>(number), {.disposal = disposal});
+    gracetree::Change change;
+    change.disposal = disposal;
+    const gracetree::Status status = self.replace(slot_, self.make<int>(number), change);
     if (status != gracetree::Status::ok) throw std::runtime_error(std::string(to_string(status)));
   }
 
