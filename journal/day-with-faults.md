@@ -39,3 +39,35 @@ These are single runs on 32 quiet virtual cores. Cells are the worst time in ms 
 | Another table gets a burst of 50,000; a load | 34, 39; 22, 24 | 196, 225; 176, 202 |
 
 An earlier probe had found that a killed standby costs 25 ms. Here it cost as much as a killed root, probably because the restarts before it had left etcd's leader on that standby.
+
+## f3b705af in turn with 0.7.0
+
+Cells are each of three runs' worst healthy wait, in ms. The hypervisor kept the 6 hosts' cores waiting for at most 2.3 s in a run.
+
+| Event | 6 hosts | 0.7.0 | 107 machines | 0.7.0 |
+|---|---|---|---|---|
+| None: p50 | 5.8, 5.8, 5.4 | 5.6, 6.2, 5.7 | 31, 52, 34 | 34, 34, 37 |
+| None: p99 | 10.1, 11.0, 9.5 | 10.3, 11.0, 10.5 | 87, 159, 88 | 88, 93, 156 |
+| None: messages a second | 14,800, 14,700, 15,300 | 14,800, 13,900, 14,500 | | |
+| A leaf is paused | 58, 60, 59 | 1,376, 1,386, 1,376 | 166, 224, 121 | 1,396, 1,408, 1,409 |
+| A leaf is cut off | 58, 56, 57 | 1,372, 1,387, 1,368 | | |
+| A middle relay is paused | | | 149, 184, 146 | 1,431, 1,412, 1,417 |
+| A top relay is paused | 58, 61, 59 | 1,382, 1,392, 1,370 | 159, 150, 135 | 1,413, 1,414, 1,426 |
+| A top relay is cut off | 60, 58, 60 | 1,374, 1,366, 1,381 | | |
+| A reader stalls | 56, 59, 57 | 1,268, 1,243, 1,243 | 153, 131, 105 | 1,306, 1,299, 1,281 |
+| The coordinators restart | 57, 87, 78 | 509, 491, 516 | 163, 197, 204 | 791, 670, 694 |
+| Hosts restart | 20, 21, 21 | 161, 133, 164 | 171, 166, 158 | 608, 351, 334 |
+| A standby is killed | 40, 27, 28 | 493, 24, 514 | | |
+| The root is killed | 96, 127, 74 | 408, 416, 410 | 185, 219, 189 | 627, 541, 632 |
+| The root and a top relay are killed | 113, 116, 118 | 994, 1,023, 1,007 | | |
+| The root is paused | 523, 523, 573 | 509, 550, 555 | 669, 733, 655 | 721, 771, 700 |
+| The root is cut off | 521, 530, 520 | 528, 555, 566 | | |
+| The root's disk is slow | 833, 908, 910 | 1,808, 1,877, 1,854 | | |
+| A burst in another table | 26, 22, 18 | 38, 41, 37 | | |
+| A load in another table | 23, 20, 19 | 19, 23, 24 | | |
+| Calm waits that left out a healthy host | None | None | 0.5%, 13.7%, 2.6% | None |
+
+**What got worse.** The burst of 50,000 itself takes 0.14 s, where it took 0.07. That is the price of the other tables' shorter wait.
+
+**Does the new wait misfire where hosts lose time?** It leaves such hosts out, in 0.5 to 14% of calm waits. The hosts that were most often last had mostly lost 7 to 39% of their time, so they were really late.
+It gains little there: the p99 of a calm wait was 87 to 159 ms, against 95 to 276 until in force. One run's calm p50 was half again as long as 0.7.0's. A writer's host was the last in half of its changes, but I did not find the cause.

@@ -29,3 +29,33 @@ With 6 hosts, 83% of the time passes before any host has the change. Only 1.7 of
 A hundred hosts on 32 cores wait for each other's cores, and share one clock interrupt, one memory bus and one disk. So a local run cannot say which hosts are last
 in a fleet, or why. It also cannot say whether a healthy wait leaves out healthy hosts that lose time to other tenants. About 110 machines with one core each are the fewest
 that give the tree its third level with real links. Eight machines first rehearsed the scripts.
+
+## On 110 machines
+
+Three coordinators had four virtual cores each, and 107 hosts one. Round trips took 1.5 to 2 ms, so a host's time is known to about 0.8 ms. Eight hosts wrote 50,000 changes a second to 50,000 rules, and each host had one light reader.
+The releases took turns three times, and this is the run of each with the middle p50. The limit is `gracetree-bench-floor`, run between them: a flush on two disks and a wave down a tree of fanout 10, every 5 ms.
+
+| | 0.7.0 | f3b705af |
+|---|---|---|
+| **Until in force** | 34 / 93 (worst run 37 / 156) | 34 / 110 (worst run 53 / 276) |
+| **The limit** | 26 / 142, 25 / 96 and 29 / 116 | The same runs |
+| The first host has it | 16 / 27 | 17 / 27 |
+| Half have it | 19 / 31 | 20 / 32 |
+| 90% have it | 21 / 37 | 22 / 40 |
+| The last has it | 28 / 82 | 28 / 96 |
+
+This is the share of one core, in per cent, from perf and the scheduler's counts, in f3b705af's first run. The rest is waiting for a message or a timer. Release 0.7.0's coordinators and writers differed by at most 11 points.
+
+| Thread | Computing | Sending | On disk | Waiting for a core |
+|---|---|---|---|---|
+| etcd beside the root, all threads | 36 | 5 | 39 | 48 |
+| The root's loop | 17 | 8 | 0 | 12 |
+| A top relay's two threads | 17 | 4 | 0 | 38 |
+| A leaf's agent | 7 | 1 | 0 | 4 |
+| A writer's agent; its client | 17; 9 | 4; 2 | 0 | 28; 46 |
+
+**Up to the 90%, machines mostly wait.** Of 21 ms, 16 pass before any host has the change. The root commits 166 times a second, with flushes of 2.3 ms, so a change waits for its writer's turn to send, for the next batch, and for the commit.
+The floor's commit takes 4 ms of its 26, and its wave is slower than ours.
+
+**The last are last because other tenants took their core.** In the slowest 1% of changes, 90% of the hosts had the change after 29 ms and the last after 105. The middle host lost 0.2% of its time. One host lost 34 to 39%
+in each of the last five runs, and was last in 16 to 31% of the changes. So the fleet is within 1.3 times its limit at p50, and its tail is the machines'.
