@@ -1,5 +1,8 @@
 // Edits with RuleEdit::if_unchanged_since get exact verdicts, alike from both stores and after restores.
+#include <future>
+#include <latch>
 #include <list>
+#include <thread>
 
 #include "member.hpp"
 
@@ -140,9 +143,27 @@ TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
 
 TEST_F(IfUnchanged, RememberingNeedsNoProcessorBeyondTheReplicasOwn) {
   load(std::array{RuleLine{{1, host_match(1)}}});
-  std::list<Processor> readers;
-  EXPECT_THROW(for (;;) readers.emplace_back(host_.domain, "reader"), Error);
-  EXPECT_EQ(edit("replace 1 action 2"), Rejection::kNone);
+  // ThreadSanitizer follows at most 64 processors on a thread, so many threads take the places.
+  std::latch edited(1);
+  const auto hold_places = [&](std::promise<bool> is_full) {
+    std::list<Processor> readers;
+    try {
+      while (readers.size() < 32) readers.emplace_back(host_.domain, "reader");
+      is_full.set_value(false);
+    } catch (const Error&) {
+      is_full.set_value(true);
+    }
+    edited.wait();
+  };
+  std::vector<std::jthread> threads;
+  for (bool is_full = false; !is_full;) {
+    std::promise<bool> answer;
+    std::future<bool> answered = answer.get_future();
+    threads.emplace_back(hold_places, std::move(answer));
+    is_full = answered.get();
+  }
+  EXPECT_NO_THROW(EXPECT_EQ(edit("replace 1 action 2"), Rejection::kNone));
+  edited.count_down();
 }
 
 TEST_F(IfUnchanged, EditingTheSameRulesAgainForgetsNothing) {
