@@ -24,6 +24,35 @@ For three coordinators, it is a flush on two of three disks and a message to eve
 
 With 6 hosts, 83% of the time passes before any host has the change. Only 1.7 of those 4.6 ms overlap a flush, and etcd's leader spends 1.9 ms of CPU time on each commit. The slowest 1% overlap flushes for 4.8 ms, so they are late because of the disk.
 
+## 7458d7ee
+
+| | One host, 12 GB, 4,096 readers | Three coordinators, 6 hosts |
+|---|---|---|
+| **Until in force** | 1.36 / 6.1, 4.0 / 28 and 24 / 193 | 6.3 / 10.6 under perf, and 5.8 / 10.1 without |
+| **The limit** | 0.61 / 6.1, 0.56 / 2.8 and 0.86 / 10.4, each straight after | 0.96 / 1.46, from the machine above |
+| 0.7.0, in turn | 2.8 / 13, 2.4 / 11 and 2.7 / 11 | 5.7 / 10.5 without perf |
+| The first host has it; half | | 5.3 / 9.0; 5.5 / 9.2 |
+| 90% have it, which of six is the last | | 5.8 / 9.8 |
+
+The one-host runs came straight after floods of changes, and the hypervisor held them up for 4 to 15 s. Even 0.7.0 took twice its usual time. They must be repeated before they show anything.
+For the same reason there is no valid split of the threads' time at 12 GB. With 25,000 rules on a busy machine, 0.7.0's committing thread spent 65% of its time on disk, 16% computing and 8% sending.
+At 12 GB a verdict came as late as the change was in force, so the commit takes all the time, and the grace period none.
+
+With 6 hosts, these are the shares of one core, in per cent. The rest is waiting for a message or a timer.
+
+| Thread | Computing | Sending | On disk | Waiting for a core |
+|---|---|---|---|---|
+| etcd beside the root, all threads | 81 | 16 | 35 | 76 |
+| Another etcd | 45 | 6 | 28 | 41 |
+| The root's loop; its committing thread | 28; 7 | 21; 5 | 0 | 7; 7 |
+| A writer's agent | 27 | 22 | 0 | 5 |
+| A relay's two threads | 18 | 8 | 0 | 9 |
+
+**What stands in the way is the commit.** It is six times the limit, because etcd's leader spends 2.1 ms of CPU time on each of 470 commits a second, and 0.66 ms on the flush. Of the 5.2 ms before any host has a typical change, 2.1 overlap a flush.
+In the slowest 1%, 5.0 of 9.5 ms do, so slow flushes explain two thirds of the tail. The wave takes 0.5 ms, and no host is the last more often than 29% of the time.
+
+**The highest rate has fallen** since 0.7.0: by 7 to 12% with one client, and by over half with two. [performance.md](../docs/performance.md#beside-release-070) has the figures. The clients' new window is the likely cause, but that was not bisected.
+
 ## The question for separate machines
 
 A hundred hosts on 32 cores wait for each other's cores, and share one clock interrupt, one memory bus and one disk. So a local run cannot say which hosts are last
