@@ -34,8 +34,18 @@ With 6 hosts, 83% of the time passes before any host has the change. Only 1.7 of
 | The first host has it; half | | 5.3 / 9.0; 5.5 / 9.2 |
 | 90% have it, which of six is the last | | 5.8 / 9.8 |
 
-The one-host runs came straight after floods of changes, and the hypervisor held them up for 4 to 15 s. Even 0.7.0 took twice its usual time. They must be repeated before they show anything.
-For the same reason there is no valid split of the threads' time at 12 GB. With 25,000 rules on a busy machine, 0.7.0's committing thread spent 65% of its time on disk, 16% computing and 8% sending.
+The one-host runs came straight after floods of changes, and the hypervisor held them up for 4 to 15 s. Even 0.7.0 took twice its usual time. So they were repeated with no floods before them, with one phase of 5 s soon after the load and another 18 s later.
+
+| Run | The hypervisor's delay, s | 7458d7ee | Its floor | 0.7.0 | Its delay, s |
+|---|---|---|---|---|---|
+| 1 | 0.5 | 1.18 / 2.8, 1.25 / 3.3 | 0.54 / 1.9, 0.53 / 1.8 | 1.62 / 6.2, 1.44 / 3.5 | 1.3 |
+| 2 | 19 | 4.0 / 16, 2.3 / 11 | 0.97 / 8.9, 0.62 / 6.3 | 2.2 / 9.8, 3.8 / 15 | 10 |
+| 3 | 7 | 2.9 / 17, 1.62 / 6.7 | 0.47 / 1.8, 0.48 / 2.2 | 2.1 / 9.1, 2.6 / 36 | 9 |
+
+Both releases' times follow the hypervisor's delay. The calm run is 2.3 times its floor at p50, and 1.6 times at p99. The run of 24 / 193 did not come back, and is not explained.
+In two runs the new code's first phase was slower than its second, which was never so by as much for 0.7.0 at p50. So work that follows a load is still a suspect.
+
+There is no valid split of the threads' time at 12 GB, because the one profile at that size had a bug in its attribution. With 25,000 rules on a busy machine, 0.7.0's committing thread spent 65% of its time on disk, 16% computing and 8% sending.
 At 12 GB a verdict came as late as the change was in force, so the commit takes all the time, and the grace period none.
 
 With 6 hosts, these are the shares of one core, in per cent. The rest is waiting for a message or a timer.
