@@ -235,6 +235,7 @@ class Agent::Impl {
     host_.describe(status);
     if (coordinator_) coordinator_->describe(status, host_.awaits_checkpoint());
     if (history_) history_->describe(status);
+    if (stopping_) status.state = "stopping";  // A root still answers while it hands over.
     if (transport_.name_taken()) {
       status.detail =
           fmt::format("another machine is running as {}, and answers; stop one of the two", status.name);

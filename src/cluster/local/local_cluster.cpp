@@ -50,7 +50,8 @@ std::string not_ready(const Config& config, MemberIndex member) {
     const bool confirms_leave = status.state == "leaving" && folder && folder->left;
     // A host refuses writers until it has found the root again.
     const bool lacks_root = status.joined() && status.detail == kNoRootDetail;
-    if (status.state != "starting" && status.state != "catching-up" && !confirms_leave && !lacks_root)
+    if (status.state != "starting" && status.state != "stopping" && status.state != "catching-up" &&
+        !confirms_leave && !lacks_root)
       return {};
     return status.detail.empty() ? status.state : status.detail;
   } catch (const Error& error) {
