@@ -39,4 +39,4 @@ whose relay died during the takeover. So the new root's invitation now carries i
 and members missing since the takeover get 600 ms. A first version spared hosts below a missing relay instead, and left the
 worst case where it was. The worst of 90 drills is now 1.67 s.
 
-The simulated times are in [docs/cluster-protocol.md](../docs/cluster-protocol.md#the-simulator).
+The simulated times are in [docs/internals/cluster-protocol.md](../docs/internals/cluster-protocol.md#the-simulator).

@@ -12,7 +12,7 @@ all three. Both it and the C interface had to be layers, with no second tracker 
 
 The second is thirteen times faster to read, and that gap stands. It interrupts every running thread of the process,
 those outside any region included, which promise 3 forbids. A hot loop should use safe points, at 0.9 ns. These
-figures came from a loaded machine. docs/migrating.md has those of an idle one with a slower processor, where the gap is tenfold.
+figures came from a loaded machine. docs/reference/migrating.md has those of an idle one with a slower processor, where the gap is tenfold.
 
 A first timing, on a machine with far more runnable threads than cores, had liburcu qsbr's synchronize at 73 µs against
 our 1.6 µs. With cores to spare it is 1.9 µs, so that lead was the load's doing.

@@ -50,6 +50,6 @@ network, with the manual's two rules for its victim. A script that read the head
 | Python, and FlowSpec from a real `gobgpd` | `Remote.Python`, `Remote.FlowSpec` |
 | An installed example on DPDK, tested over veth pairs while rules change | The case `mitigating-by-the-manual` |
 | 10 million packets a second on a core | **Missed** on a busy machine; see above |
-| One page for the whole job, and a test that follows it | `docs/mitigating.md`, which that case types from an installed tree, though not from the `.deb` |
+| One page for the whole job, and a test that follows it | `docs/guide/mitigating.md`, which that case types from an installed tree, though not from the `.deb` |
 | The recorded history covers tables, expiry and remote clients under faults | The audit's `operators-*` |
 | The main job is no slower | Not timed apart from the rest of [its figures](../docs/performance.md#the-durable-main-job) |

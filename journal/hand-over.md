@@ -3,7 +3,7 @@
 **Problem.** In 0.7.0 every change of root waited for a timeout, even when the cause was certain. A clean stop left its links open and silent while etcd stopped. After a kill, a standby still waited 275 ms, and the agents looked for etcd's leader for 200 ms.
 A root whose flushes took 100 to 400 ms never moved, and three quarters of the changes were refused. No timeout could be shortened, because [that takes slow for dead](quicker-takeover.md).
 
-**Design.** A standby acts at once on positive evidence, and otherwise waits as before. [The manual](../docs/etcd.md#moving-the-root) has the behaviour.
+**Design.** A standby acts at once on positive evidence, and otherwise waits as before. [The manual](../docs/internals/etcd.md#moving-the-root) has the behaviour.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

@@ -1,4 +1,4 @@
-# Prometheus alert rules for `gracetree metrics`. docs/operating.md says what to do about each.
+# Prometheus alert rules for `gracetree metrics`. docs/guide/monitoring.md says what to do about each.
 groups:
   - name: gracetree
     rules:

@@ -1,4 +1,4 @@
-// The consumer's view of the stream that docs/checker.md specifies.
+// The consumer's view of the stream that docs/internals/checker.md specifies.
 #pragma once
 
 #include <atomic>

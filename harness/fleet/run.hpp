@@ -1,4 +1,4 @@
-// `gracetree run` with machine.hosts above 1. See docs/fleet.md.
+// `gracetree run` with machine.hosts above 1. See docs/internals/fleet.md.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -46,7 +46,7 @@ class CoreList {
   std::size_t size_ = 0;
 };
 
-// How a peer's readers share cores; see docs/workloads.md.
+// How a peer's readers share cores; see docs/reference/workloads.md.
 enum class ReaderMode : std::uint8_t { kPlain, kYield, kTuned };
 
 // Written by the launcher before any process starts.

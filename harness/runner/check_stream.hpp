@@ -1,4 +1,4 @@
-// The producer side of the external checker's stream; docs/checker.md has the format and the rules.
+// The producer side of the external checker's stream; docs/internals/checker.md has the format and the rules.
 //
 // One Session a host starts `gracetree-check`. Each process opens a Channel on the session's path. Each
 // thread takes a Stream from it, and one more for each depth of signal handler that reads.

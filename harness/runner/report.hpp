@@ -1,4 +1,4 @@
-// What a run found, on one host or many. docs/workloads.md defines each figure.
+// What a run found, on one host or many. docs/reference/workloads.md defines each figure.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// A workload file, parsed and checked. docs/workloads.md describes every key.
+// A workload file, parsed and checked. docs/reference/workloads.md describes every key.
 #pragma once
 
 #include <chrono>

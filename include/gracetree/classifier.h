@@ -1,5 +1,5 @@
 /* The classifier's C interface, for C99 or later. Each call follows the rules of its namesake in
- * <gracetree/classifier.hpp>. See docs/classifier.md.
+ * <gracetree/classifier.hpp>. See docs/reference/classifier.md.
  *
  *   gracetree_table* table = gracetree_table_open(domain);
  *   gracetree_lock(self);

@@ -1,5 +1,5 @@
 // An IPv4 and IPv6 packet classifier in a domain's heap, edited while readers classify.
-// See docs/classifier.md.
+// See docs/reference/classifier.md.
 //
 //   const Table table = Table::create_own(domain);
 //   Writer(table, self).apply({.operation = Operation::kInsert, .key = {.number = 10}, .action = 2});

@@ -1,4 +1,4 @@
-// One grace period across many hosts. See docs/cluster.md.
+// One grace period across many hosts. See docs/reference/cluster-api.md.
 //
 // Each member runs one Agent over its own replica of the application's data. Writers submit records through a
 // Client. Every replica applies them in log order, and frees what they replaced only once no reader on any

@@ -100,7 +100,7 @@ struct Config {
   /// A coordinator writes one after this many already, while that takes under 2% of its time. So a member
   /// that has lost its memory has little log to replay.
   std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
-  /// The most that each coordinator's disk keeps of earlier changes. Zero means 4 GiB. See docs/backups.md.
+  /// The most that each coordinator's disk keeps of earlier changes. Zero means 4 GiB.
   std::uint64_t history_bytes = 0;
 
   /// kHost keeps a fleet taking changes while hosts are away. It is not the default, since it narrows promise

@@ -1,4 +1,4 @@
-// Submitting a change that is too large for a record. See docs/recovery.md.
+// Submitting a change that is too large for a record. See docs/internals/recovery.md.
 //
 //   const LoadReceipt receipt = Loader(config, config.index_of("host0")).load("policy.bin");
 //

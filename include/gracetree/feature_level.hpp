@@ -1,4 +1,4 @@
-// Which release's records and stored formats a cluster may use. See docs/upgrading.md.
+// Which release's records and stored formats a cluster may use. See docs/guide/upgrading.md.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 # A newcomer's slips with the remote clients
 
-**Found by** following `docs/remote.md` on Debian 12.
+**Found by** following `docs/reference/remote.md` on Debian 12.
 
 | Slip | What happened | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # `host remove` took a revocation for the root's reply
 
-**Found by** following `docs/growing.md` on the Debian package. It happened in one removal of seven.
+**Found by** following `docs/guide/hosts.md` on the Debian package. It happened in one removal of seven.
 
 **Symptom.** The command printed a JSON parser's error and exited with 2. The host was removed, but its agent ran on and the cluster file still listed it.
 

@@ -33,4 +33,4 @@ A first form of the doubling counted every brief epoch, so repeated kills on a b
 
 **Cost** None.
 
-Narrower forms of both changes have [since eased it](starved-coordinators-find-no-root.md#since-eased).
+Narrower forms of both changes have [since eased it](starved-coordinators-find-no-root.md).

@@ -1,4 +1,4 @@
-"""A client of gracetree's remote API. See docs/remote.md.
+"""A client of gracetree's remote API. See docs/reference/remote.md.
 
     with gracetree.Client("host0:7500,host1:7500", "credentials", table="ddos") as rules:
         receipt = rules.change("insert 7 dst 2001:db8::7 proto udp sport 53 action 0 expires-in 10m")

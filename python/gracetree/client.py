@@ -40,7 +40,7 @@ def is_pipe(source: Any) -> bool:
 
 
 def was_split_inside_a_line(source: Any, lines: Sequence[str]) -> bool:
-    """Python ends a line at any carriage return. The rule is that of the commands, in docs/rules.md."""
+    """Python ends a line at any carriage return. The rule is that of the commands, in docs/reference/rule-syntax.md."""
     seen = getattr(source, "newlines", None) or ()
     ends = {seen} if isinstance(seen, str) else set(seen)
     ends |= {line[-1:] for line in lines} if not ends else set()

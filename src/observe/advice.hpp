@@ -1,4 +1,4 @@
-// What an operator can do where a cluster waits for a person. docs/runbook.md has the reasons.
+// What an operator can do where a cluster waits for a person. docs/guide/runbook.md has the reasons.
 #pragma once
 
 #include "observe/sample.hpp"

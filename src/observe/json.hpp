@@ -1,4 +1,4 @@
-// The JSON forms of samples, reports and segments. docs/operating.md lists their keys.
+// The JSON forms of samples, reports and segments. docs/reference/status.md lists their keys.
 #pragma once
 
 #include <span>

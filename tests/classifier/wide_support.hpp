@@ -76,7 +76,7 @@ class WideCrowd {
   Crowd crowd_;
 };
 
-// As docs/rules.md has it. It shares no code with the product.
+// As docs/reference/rule-syntax.md has it. It shares no code with the product.
 inline bool plainly_matches(const WideMatch& match, const WidePacket& packet) {
   const Packet& basic = packet.basic;
   const bool ipv6 = packet.family == Family::kIpv6;

@@ -1,5 +1,5 @@
-// The forwarder of docs/mitigating.md, with a line of hexadecimal on standard input for each IP packet. It
-// asks the table `ddos` and then `main` in the domain that it is given, and prints each packet's action.
+// The forwarder of docs/guide/mitigating.md, with a line of hexadecimal on standard input for each IP packet.
+// It asks the table `ddos` and then `main` in the domain that it is given, and prints each packet's action.
 #include <gracetree/classifier.hpp>
 #include <iostream>
 

@@ -1,4 +1,4 @@
-"""What a change and a load do to a table, written from docs/rules.md. The audit's judges and the cases' history share this model."""
+"""What a change and a load do to a table, written from docs/guide/rules.md. The audit's judges and the cases' history share this model."""
 from collections.abc import Callable, Iterable
 from enum import IntEnum
 from typing import Any, NamedTuple

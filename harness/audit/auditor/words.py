@@ -1,4 +1,4 @@
-"""Reads rules and edits in both of their forms, and matches packets, by docs/rules.md. It knows every term but ICMP's."""
+"""Reads rules and edits in both of their forms, and matches packets, by docs/reference/rule-syntax.md. It knows every term but ICMP's."""
 import re
 from collections.abc import Iterable, Iterator
 from datetime import datetime

@@ -1,4 +1,4 @@
-// Backing up a whole cluster, and restoring it into a new one. See docs/backups.md.
+// Backing up a whole cluster, and restoring it into a new one. See docs/guide/backups.md.
 //
 //   create_backup(config, config.index_of("host0"), "/backups/monday");
 //   restore_backup(new_config, new_config.index_of("host0"), "/backups/monday");

@@ -1,5 +1,5 @@
 /* Changing the rules of a running cluster from C99 or later. Each call follows the rules of its namesake in
- * <gracetree/classifier/cluster.hpp>. See docs/rules.md. */
+ * <gracetree/classifier/cluster.hpp>. See docs/guide/rules.md. */
 #ifndef GRACETREE_CLASSIFIER_CLUSTER_H
 #define GRACETREE_CLASSIFIER_CLUSTER_H
 

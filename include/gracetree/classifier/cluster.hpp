@@ -1,4 +1,4 @@
-// Changing the rules of a running cluster, and keeping its table in an agent. See docs/rules.md.
+// Changing the rules of a running cluster, and keeping its table in an agent. See docs/guide/rules.md.
 //
 //   RuleClient rules(config, config.index_of("host0"));
 //   rules.load(read_rule_file("policy.rules"));

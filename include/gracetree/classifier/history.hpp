@@ -1,4 +1,4 @@
-// Reading and undoing a table's earlier changes, from the coordinators' history. See docs/backups.md.
+// Reading and undoing a table's earlier changes, from the coordinators' history. See docs/guide/backups.md.
 //
 //   RuleHistory history(config, config.index_of("host0"));
 //   history.changes({.number = 7}, [](const PastChange& change) { ...; return true; });

@@ -1,4 +1,4 @@
-// Rules as text: rule files, and the lines of `gracetree rules apply`. See docs/rules.md.
+// Rules as text: rule files, and the lines of `gracetree rules apply`. See docs/reference/rule-syntax.md.
 #pragma once
 
 #include <filesystem>
@@ -42,7 +42,7 @@ struct RuleEdit {
   // The terms of a wide match, and notes. A replacement keeps the notes that these do not state.
   Details details{};
   // Refuses the whole change if a change after this revision has inserted, replaced or deleted a rule with
-  // the number, or was a load or a rollback. See docs/rules.md.
+  // the number, or was a load or a rollback. See docs/reference/rule-syntax.md.
   std::optional<std::uint64_t> if_unchanged_since{};
 
   bool operator==(const RuleEdit&) const = default;

@@ -85,7 +85,7 @@ class Table {
 
   // Adds a packet and its length to the counter of each answer that has `counter`; `lengths` is at least as
   // long as `answers`. Call it in the section of the lookup. It is async-signal-safe, never waits, and writes
-  // only to this core's own lines, unless the counter lacks them for now; see docs/mitigating.md.
+  // only to this core's own lines, unless the counter lacks them for now; see docs/guide/mitigating.md.
   void count(std::span<const Rule* const> answers, std::span<const std::uint32_t> lengths) const noexcept;
 
   // The rule with this key, or null. The time of these three does not depend on the size of the table.

@@ -1,4 +1,4 @@
-// Following the changes of a cluster's table, from any process of a host. See docs/mitigating.md.
+// Following the changes of a cluster's table, from any process of a host. See docs/guide/mitigating.md.
 //
 //   RuleWatch watch(config, host, listing.revision);
 //   while (const auto change = watch.next(1h)) ...

@@ -1,4 +1,4 @@
-// Groups the lines of `gracetree rules apply` into changes. docs/rules.md gives the form.
+// Groups the lines of `gracetree rules apply` into changes. docs/reference/rule-syntax.md gives the form.
 //
 // One line that cannot be read never lets part of a change through, and never alters the count of changes.
 #pragma once

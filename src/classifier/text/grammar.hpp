@@ -1,4 +1,4 @@
-// The two forms of a rule: ClassBench's columns, and words. docs/rules.md gives both.
+// The two forms of a rule: ClassBench's columns, and words. docs/reference/rule-syntax.md gives both.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// Input files: rule files, header traces and packet captures. docs/rules.md gives the formats.
+// Input files: rule files, header traces and packet captures. See docs/reference/rule-syntax.md.
 #pragma once
 
 #include <cstdio>

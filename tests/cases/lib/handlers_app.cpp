@@ -32,7 +32,8 @@ struct Table final : cluster::Replica {
     if (record.update.starts_with('!')) return {1, revision};
     return {0, revision = std::uint64_t(record.position)};
   }
-  // Builds the file's contents in a structure, as docs/api.md says. This stand-in then lets it go again.
+  // Builds the file's contents in a structure, as docs/reference/api.md says. This stand-in then lets it go
+  // again.
   cluster::Readiness stage(const cluster::StagedFile&, std::istream& contents,
                            std::stop_token stop) override {
     while (access(slow.c_str(), F_OK) == 0 && !stop.stop_requested()) usleep(10000);

@@ -1,4 +1,5 @@
-// The job of docs/mitigating.md on a running cluster of two hosts, with a killed root and a killed host.
+// The job of docs/guide/mitigating.md on a running cluster of two hosts, with a killed root and a killed
+// host.
 #include <fmt/format.h>
 
 #include <csignal>

@@ -25,7 +25,7 @@ machine = {{ hosts = {hosts}, processors = 64, writers = 2 }}
 table = {{ rules = "{rules}.rules", packets = "{rules}.trace" }}
 phase = [{{ duration = "{seconds}s", idle_fraction = 0.5, reads_per_second = 2_000_000, replaces_per_second = 50_000 }}]
 """
-ROTATION_SECONDS = 10  # between steps, as docs/security.md asks
+ROTATION_SECONDS = 10  # between steps, as docs/reference/security.md asks
 
 
 def replace_certificates(operator: Operator, site: Site, results: list[bool]) -> None:

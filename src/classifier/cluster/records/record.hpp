@@ -1,4 +1,4 @@
-// The classifier's log records and verdicts. docs/rules.md gives the layouts.
+// The classifier's log records and verdicts. docs/internals/formats.md gives the layouts.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-// The numbers, matches and notes that records and images are made of. docs/rules.md gives the layouts.
+// The numbers, matches and notes that make up records and images. See docs/internals/formats.md.
 #pragma once
 
 #include <array>

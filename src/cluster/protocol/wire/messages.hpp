@@ -1,4 +1,4 @@
-// Everything that hosts and coordinators say to each other. docs/cluster-protocol.md has the exchanges.
+// Everything that hosts and coordinators say to each other. See docs/internals/cluster-protocol.md.
 #pragma once
 
 #include "cluster/protocol/log/batch.hpp"
