@@ -80,7 +80,7 @@ install(CODE "set(bindir \"${CMAKE_INSTALL_BINDIR}\")
               include(\"${CMAKE_CURRENT_LIST_DIR}/InstallUnits.cmake\")")
 
 install(TARGETS gracetree_cli gracetree-remote gracetree-run gracetree-check)
-install(FILES packaging/alerts.yml src/remote/gracetree.proto DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
+install(FILES packaging/alerts.yml packaging/dashboard.json src/remote/gracetree.proto DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree)
 install(DIRECTORY harness/workloads python DESTINATION ${CMAKE_INSTALL_DATADIR}/gracetree PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE)
 

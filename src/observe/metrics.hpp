@@ -1,4 +1,4 @@
-// A sample as Prometheus metrics. packaging/alerts.yml depends on their names.
+// A sample as Prometheus metrics. The alerts and the dashboard in packaging/ depend on their names.
 #pragma once
 
 #include <prometheus/metric_family.h>
