@@ -1,6 +1,7 @@
 """The calls of the remote API."""
 import contextlib
 import itertools
+import json
 import os
 import queue
 import re
@@ -272,6 +273,12 @@ class Client:
     def delete_table(self, name: str) -> Receipt:
         return self._change_tables("delete_table", name)
 
+    def status(self) -> dict[str, Any]:
+        """What `gracetree status --json` prints on a server's host. It works without a root."""
+        request = message("StatusRequest", scope=self._link.scope, json=True)
+        status: dict[str, Any] = json.loads(self._ask_current("GetStatus", request).text)
+        return status
+
     def hosts(self) -> list[Host]:
         return [value_of(Host, host) for host in self._ask("ListHosts").hosts]
 
@@ -311,7 +318,8 @@ class Client:
             with self._link.uploading([request]):
                 return self._link.call(method, request)
         answer = self._link.ask(attempt, rounds=min(servers, 2))
-        self._link.bind(answer)
+        if hasattr(answer, "table_id"):
+            self._link.bind(answer)
         return answer
 
     def _apply(self, given: list[dict[str, Any]]) -> list[Receipt]:

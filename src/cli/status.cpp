@@ -5,6 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/health.hpp"
+#include "cli/rules_session.hpp"
 #include "cli/status_target.hpp"
 #include "observe/json.hpp"
 #include "observe/text.hpp"
@@ -14,6 +15,7 @@ namespace {
 
 struct StatusArguments {
   StatusTarget target{StatusTarget::Reach::every_block};
+  remote::Servers servers;
   bool json = false;
   bool check = false;
 };
@@ -29,10 +31,18 @@ void check(const StatusArguments& arguments) {
   if (!std::ranges::all_of(members, &Health::is_ready)) throw CLI::RuntimeError(kExitBroken);
 }
 
+void ask_server(const StatusArguments& arguments) {
+  constexpr std::chrono::seconds kTimeout{10};
+  const auto client = remote_api().connect(arguments.servers, kTimeout, {});
+  std::cout << or_broken([&] { return client->status(arguments.json); });
+}
+
 void status(const StatusArguments& arguments) {
   if (arguments.check) return check(arguments);
+  if (!arguments.servers.addresses.empty()) return ask_server(arguments);
   observe::Sample sample = arguments.target.sample();
-  if (!arguments.json) arguments.target.add_coordinators(sample);
+  if (!arguments.json && sample.cluster)
+    observe::add_coordinators(sample, arguments.target.cluster().config());
   std::cout << (arguments.json ? observe::json_text(sample) + '\n' : observe::readable_text(sample));
   if (!sample.failures.empty()) throw CLI::RuntimeError(kExitBadInput);
 }
@@ -46,6 +56,8 @@ const CommandRegistration registration([](CLI::App& app) {
       ->add_flag("--check", arguments->check,
                  "Only say whether this machine's members are ready, and exit with 1 if not")
       ->excludes("domains");
+  add_servers(*command, arguments->servers);
+  command->get_option("--server")->excludes("domains", "--check", "--directory", "--group-access");
   command->callback([arguments] { status(*arguments); });
 });
 

@@ -258,6 +258,11 @@ class GrpcClient final : public Client {
     return change_tables(&v1::SwitchRequest::mutable_delete_table, name);
   }
 
+  std::string status(bool json) override {
+    auto request = scoped<v1::StatusRequest>();
+    request.set_json(json);
+    return ask_current(&Stub::GetStatus, request, *request.mutable_scope()).text();
+  }
   std::vector<cluster::ListedHost> list_hosts() override {
     return value_of(ask(&Stub::ListHosts, link_.scope()));
   }
@@ -437,7 +442,7 @@ class GrpcClient final : public Client {
           return (connection.stub().*method)(&context, in, &out);
         },
         link_.servers() > 1 ? 2 : 1);
-    link_.bind_to_table_of(out);
+    if constexpr (requires { out.table_id(); }) link_.bind_to_table_of(out);
     return out;
   }
 

@@ -15,6 +15,8 @@ class Client : public service::Service {
  public:
   using Texts = std::map<std::string, std::string>;
 
+  // What `gracetree status` prints on the server's host.
+  virtual std::string status(bool json) = 0;
   virtual Texts settings() = 0;
   virtual void set_setting(std::string_view key, std::string_view value) = 0;
   virtual std::vector<cluster::ListedHost> list_hosts() = 0;

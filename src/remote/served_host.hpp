@@ -30,6 +30,7 @@ class ServedHost {
       : config_(config), host_(host), callers_(callers) {}
 
   [[nodiscard]] const cluster::Config& config() const { return config_; }
+  [[nodiscard]] cluster::MemberIndex index() const { return host_; }
 
   // The heap may have been raised since the server read its cluster file.
   std::uint64_t heap_bytes() const;

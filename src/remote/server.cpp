@@ -11,6 +11,9 @@
 #include "cluster/client/settings.hpp"
 #include "cluster/config/settings.hpp"
 #include "host/os/clock.hpp"
+#include "observe/json.hpp"
+#include "observe/sampler.hpp"
+#include "observe/text.hpp"
 #include "remote/apply.hpp"
 #include "remote/convert.hpp"
 #include "remote/loads.hpp"
@@ -337,6 +340,20 @@ class Server final : public v1::Rules::Service {
       if (outcome == cluster::SetOutcome::kUnknown) throw cluster::Error(cluster::kSettingIsUnknown);
       if (outcome == cluster::SetOutcome::kOtherVersion)
         throw Failure(StatusCode::ABORTED, "the settings are at another version; read them again");
+    });
+  }
+
+  grpc::Status GetStatus(ServerContext* context, const v1::StatusRequest* in, v1::Status* out) override {
+    return answer(context, [&](Call& call) {
+      admit(call, in->scope(), Need::kRead);
+      if (in->scope().only_if_current()) host_.require_current();
+      const cluster::Config& config = host_.config();
+      const observe::Sampler sampler;
+      observe::Sample sample;
+      if (sampler.add_cluster(sample, config, host_.index()))
+        sampler.add_domain(sample, config.members[host_.index()].domain);
+      if (!in->json()) observe::add_coordinators(sample, config);
+      out->set_text(in->json() ? observe::json_text(sample) + '\n' : observe::readable_text(sample));
     });
   }
 
