@@ -104,7 +104,7 @@ struct Config {
   std::uint64_t history_bytes = 0;
 
   /// kHost keeps a fleet taking changes while hosts are away. It is not the default, since it narrows promise
-  /// 1 to each host's memory. See docs/away.md.
+  /// 1 to each host's memory. See docs/guide/hosts.md.
   Reclaim reclaim = Reclaim::kCluster;
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for

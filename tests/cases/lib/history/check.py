@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from functools import cache
 
 from auditor.model import Change, Edit, Rejection
+from history import modules
 from history.model import Table, lines_of, mix, parse
 from history.record import APPLIED, NEVER, UNKNOWN
 
@@ -124,6 +125,7 @@ class History:
     def __init__(self, record):
         self.broken, self.counts = [], Counter()
         self.clients, self.requests, self.sections = {}, [], []
+        self.own_tables, self.own_requests, self.own_records = modules.joined("OWN_TABLES"), [], []
         self.seen = defaultdict(list)  # the other entries by kind, each with its client
         self.steps = [Step(0, {"main": EMPTY})]
         self.lives = {0: [0]}  # for each table's id, the step of each revision
@@ -154,7 +156,7 @@ class History:
                 client.table_id = entry["table_id"]
             elif kind == "send":
                 r = mine[entry["id"]] = Request(client, time, **fields)
-                self.requests.append(r)
+                (self.own_requests if r.table in self.own_tables else self.requests).append(r)
                 if r.op == "change" and r.lines:
                     self.by_tag[name, parse(r.lines[0]).stated["action"]] = r
                 elif r.is_write():
@@ -192,9 +194,11 @@ class History:
     def replay(self, entry):
         """Adds the entry's step. False if the model cannot follow the witness."""
         tables, listed = self.steps[-1].tables, dict(zip(entry["names"], entry["versions"]))
+        listed = {name: version for name, version in listed.items() if name not in self.own_tables}
         version_of = lambda table: table and [table.id, table.revision]
         changed = [name for name in tables.keys() | listed.keys() if version_of(tables.get(name)) != listed.get(name)]
-        if not changed and entry["interrupted"]:
+        if not changed and (entry["interrupted"] or self.own_tables):
+            self.own_records.append(entry)
             return True
         if not self.expect(len(changed) == 1, "a record changes one table", entry, tables):
             return False

@@ -1,7 +1,9 @@
 """client.py ROLE ID SEED [HOST]: one client of a run, on that host or else through the servers."""
 import random
 import sys
+from functools import partial
 
+from history import modules
 from history.caller import Caller, deck
 from history.command_client import command, tour, unlucky_command, watch
 from history.library_client import library
@@ -30,6 +32,7 @@ def main(role, id, seed, host=None):
         "python": lambda: python(calls),
         "unlucky-python": lambda: python(calls, is_unlucky=True),
         "guest": lambda: python(deck(stream=2, change=2, list=1, lookup=1, load=1), f"guest{id}"),
+        **{name: partial(play, host) for name, play in modules.merged("ROLES").items()},
     }[role]
     while True:
         step()

@@ -10,6 +10,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from auditor.faults import send
+from history import modules
 from history.record import SECOND
 from history.command_client import Command
 from rig.core import need, until
@@ -37,7 +38,9 @@ class Faults:
         self.host, self.coordinator = pick(run.hosts), pick(c.coordinators)
         self.dispensable = self.host if run.single else self.name  # A lone coordinator's disk is never lost.
         run.event("fault", kind=kind, name=self.name, host=self.host, coordinator=self.coordinator, root=self.root)
-        if kind.startswith("long-"):
+        if added := modules.merged("FAULTS").get(kind):
+            added(self)
+        elif kind.startswith("long-"):
             self.long(kind[5:])
         else:
             getattr(self, kind.replace("-", "_"))()

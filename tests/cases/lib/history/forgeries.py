@@ -1,6 +1,6 @@
 """Alters a sound record as a faulty product would have, to show that each check can fail."""
 from auditor.model import Rejection
-from history import reads
+from history import modules, reads
 from history.model import QUOTAS
 from history.record import APPLIED, NEVER, REFUSED, SECOND, UNKNOWN
 
@@ -204,6 +204,7 @@ def forgeries(record, h):
             lambda: f.without_faults(f.receipt(r := f.request("change", lambda r: streamed(r) and not r.client.patience), t=r.sent + 2 * SECOND))
         ],
         "an expiry comes within 1 s": [f.late_expiries],
+        **{check: forges for added in modules.each("forgeries") for check, forges in added(f).items()},
     }
 
 

@@ -13,6 +13,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from history import modules
 from history.caller import LASTING, PASSING
 from history.command_client import Command
 from history.record import FOLDER, Recorder
@@ -20,9 +21,11 @@ from rig.core import need, until
 from rig.network import Cluster, now
 from rig.volumes import Volume
 
-ON_EACH_HOST = "server", "reader", "reader", "writer", "side-writer", "admin", "commands"
-ON_FIRST_HOST = "operator", "unlucky", "watch"
-REMOTE = "commands", "operator", "unlucky", "watch", "python", "unlucky-python"
+ROLES = {
+    "ON_EACH_HOST": ("server", "reader", "reader", "writer", "side-writer", "admin", "commands"),
+    "ON_FIRST_HOST": ("operator", "unlucky", "watch"),
+    "REMOTE": ("commands", "operator", "unlucky", "watch", "python", "unlucky-python"),
+}
 LAST_TABLE = "the-last"
 
 
@@ -66,10 +69,14 @@ class Run:
         process.id = id
         return process
 
+    def roles_on(self, host):
+        places = ["REMOTE"] if not host else ["ON_EACH_HOST"] + ["ON_FIRST_HOST"] * (host == self.hosts[0])
+        return [role for place in places for role in ROLES[place] + modules.joined(place)]
+
     def tend(self):
         """Starts the clients that are missing, and any agent that has ended by itself."""
         for host in [None, *sorted(set(self.hosts) - self.down)]:
-            for slot, role in enumerate(ON_EACH_HOST + ON_FIRST_HOST * (host == self.hosts[0]) if host else REMOTE):
+            for slot, role in enumerate(self.roles_on(host)):
                 if (old := self.clients.get((host, role, slot))) and old.poll() is None:
                     continue
                 if old and old.returncode not in (-signal.SIGKILL, *{"reader": [3], "server": [0, -signal.SIGTERM]}.get(role, [])):
@@ -121,13 +128,15 @@ class Run:
         c.start(*c.members)
         need(c.ready(90), "the cluster did not start")
         need(c.cli("certificates", "client", "admin", "--admin", "--out", "admin").returncode == 0, "no credentials")
-        self.event("begin", hosts=self.hosts, **self.settings)
+        self.event("begin", hosts=self.hosts, modules=modules.names(), **self.settings)
         threading.Thread(target=self.note_lags, daemon=True).start()
         for name in self.mortals:
             c.copy_disk(name)
         for host in self.hosts:
             self.clients[host, "server", 0] = self.start_client("server", host)
         need(self.start_client("tour").wait() == 0, Path("clients.log").read_text()[-2000:])
+        for begin in modules.each("begin"):
+            begin(self)
 
     def await_witness(self):
         """No verdict waits for the witness. Once it has noted a last record, it has all that any client saw."""
@@ -159,6 +168,8 @@ class Run:
             for host, table in itertools.product(c.hosts, LASTING + PASSING):
                 (last := Command(host, table, timeout=10)).note("final")
                 last.ask("list")
+            for end in modules.each("end"):
+                end(self)
             self.await_witness()
         for volume in self.volumes.values():
             volume.remove()

@@ -29,7 +29,7 @@ def lists_and_lookups(h):
         h.expect(any(each and r.answer in answers_to(each, r.value) for each in h.tables_met(r)), "a lookup", r)
     for r in answered(h, "tables"):
         steps = h.window(r)
-        for name in set(r.answer).union(*(step.tables for step in steps)):
+        for name in set(r.answer).union(*(step.tables for step in steps)).difference(h.own_tables):
             tables, line = {step.tables.get(name) for step in steps}, r.answer.get(name)
             fits = lambda table: table and table.revision == line[0] and len(table.rules()) == line[1]
             h.expect(any(map(fits, tables)) if line else None in tables, "the list of tables", name, r)

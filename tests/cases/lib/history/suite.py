@@ -6,7 +6,7 @@ import re
 import time
 from functools import partial
 
-from history import bounds, faults, reads, verdicts
+from history import bounds, faults, modules, reads, verdicts
 from history.check import History
 from history.forgeries import NoMaterial, forgeries
 from history.load import Run
@@ -49,8 +49,10 @@ def count_caught(record, h, judge_of):
 
 def judge(label, with_bounds):
     gc.disable()  # It would scan the record again and again.
-    h, judge_of = History(record := read()), {}
-    for each in (*verdicts.JUDGES, *reads.JUDGES, *bounds.JUDGES * with_bounds) if h.is_whole else [verdicts.survival]:
+    record, judge_of = read(), {}
+    modules.use(record["events"][0]["modules"])
+    h, judges = History(record), (*verdicts.JUDGES, *reads.JUDGES, *bounds.JUDGES * with_bounds, *modules.joined("JUDGES"))
+    for each in judges if h.is_whole else [verdicts.survival]:
         before = set(h.counts)
         each(h)
         judge_of |= dict.fromkeys(h.counts.keys() - before, each)
@@ -59,19 +61,22 @@ def judge(label, with_bounds):
     if h.broken:
         show_broken(h)
         finish(1, f"BUG: {label}: {len(h.broken)} violations of: {'; '.join(dict(h.broken))}")
-    for name in "takes effect once", "a burst is of one revision", "a list":
+    for name in "takes effect once", "a burst is of one revision", "a list", *modules.joined("REQUIRED"):
         need(h.counts[name], f"the check `{name}` met no case")
     caught = count_caught(beginning(record, 10_000 if with_bounds else 1500), h, judge_of)
     finish(0, f"right: {label}: {h.counts.total()} checks held, and {caught} forgeries were caught")
 
 
-def main(single, short_faults, short_hosts=2, **short_settings):
-    """The short form deals each of `short_faults` once, and judges no bound on time. The long form draws from them all."""
+def main(single, short_faults, short_hosts=2, added=(), **short_settings):
+    """The short form deals each of `short_faults` once, and judges no bound on time. The long form draws from them all.
+    `added` names modules, as modules.py describes."""
+    modules.use(added)
     seed, seconds = int(os.environ.get("SEED", 1)), float(os.environ.get("HISTORY_SECONDS", 0))
     has_volumes = any(kind in faults.OF_VOLUMES for kind in short_faults)
     settings = {} if seconds else {"retired_limit_bytes": 2 * 10**7, "reclaim": "cluster", **short_settings}
     run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else short_hosts, has_volumes, **settings)
-    kinds = os.environ.get("FAULTS", "").split() or [*faults.COMMON, *faults.OF_THREE * (not single), *faults.OF_VOLUMES * 6 * has_volumes]
+    every_kind = [*faults.COMMON, *faults.OF_THREE * (not single), *faults.OF_VOLUMES * 6 * has_volumes, *modules.joined("FAULTS") * 6]
+    kinds = os.environ.get("FAULTS", "").split() or every_kind
 
     def drawn():
         end = time.monotonic() + seconds
