@@ -38,8 +38,11 @@ help: ## List these commands
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-13s %s\n", $$1, $$2 }' Makefile
 
 run: product ## Build, then run the main job, sized to this machine: through the agent and its log, and then with no disk
+	@printf '\n== 1 of 2: readers classify packets while rules are replaced. Each change is flushed to disk first.\n\n'
 	$(BUILD)/gracetree run --check inline harness/workloads/durable.toml
+	@printf '\n== 2 of 2: the same in shared memory alone, with no disk. At "night", 90%% of the readers are idle.\n\n'
 	$(BUILD)/gracetree run --check inline
+	@printf '\nBoth runs passed. To load and change rules yourself, go on with docs/guide/getting-started.md.\n'
 
 build: ## Build build/release/gracetree and build/release/gracetree-bench
 	$(call compile,peers,ON,OFF)

@@ -10,6 +10,7 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
   command.add_option("FILE", arguments.file, "Workload file; by default the main job, sized to this machine")
       ->check([](const std::string& file) { return file.empty() ? "the name is empty" : ""; });
   command.add_flag("--json", arguments.json, "Print the report as JSON");
+  command.add_flag("--details", arguments.details, "Print every measurement, in place of a summary");
   command
       .add_option_function<std::string>(
           "--check",
@@ -34,7 +35,8 @@ Workload prepare_run(RunArguments& arguments) {
 }
 
 int print_report(const RunReport& report, const RunArguments& arguments) {
-  std::cout << (arguments.json ? to_json(report) : to_text(report)) << std::flush;
+  const Detail detail = arguments.details ? Detail::kEverything : Detail::kSummary;
+  std::cout << (arguments.json ? to_json(report) : to_text(report, detail)) << std::flush;
   if (!std::cout) throw std::runtime_error("cannot write the report");
   return report.ok() ? 0 : 1;
 }

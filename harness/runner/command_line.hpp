@@ -14,6 +14,7 @@ struct RunArguments {
   std::optional<std::uint64_t> seed;
   std::optional<CheckLevel> check;
   bool json = false;
+  bool details = false;
   RunOptions options;
 };
 

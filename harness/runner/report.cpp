@@ -71,7 +71,9 @@ class Text {
 
   void extras(const std::map<std::string, double>& figures) {
     for (const auto& [key, value] : figures) {
-      const std::string shown = value >= 100 ? format_count(value) : fmt::format("{:.3g}", value);
+      const std::string shown = key.ends_with("_us") ? format_microseconds(value)
+                                : value >= 100       ? format_count(value)
+                                                     : fmt::format("{:.3g}", value);
       row(label_for(key), "{}", shown);
     }
   }
@@ -111,6 +113,44 @@ void describe_phase(Text& text, const PhaseReport& phase) {
   text.row("peak retired", "{}", format_size(phase.peak_retired_bytes));
   text.row("tracker CPU", "{:.3f} cores", phase.tracker_cpu_cores);
   text.extras(phase.extra);
+}
+
+void describe_checks(Text& text, const RunReport& report) {
+  text.line("\nChecks ({})", to_string(report.checker.level));
+  text.row("reads", "{} checked, {} violations, {} wrong answers",
+           format_count(static_cast<double>(report.checker.reads)), report.checker.violations,
+           report.checker.wrong_answers);
+  text.row("frees", "{} accepted, {} ran once, {} lost, {} repeated", report.frees.accepted,
+           report.frees.ran_once, report.frees.lost, report.frees.repeated);
+  text.row("idle wakeups", "{}", report.idle_wakeups);
+  text.row("leaked blocks", "{}", report.leaked_blocks);
+  text.row("peak memory", "{}", format_size(report.peak_memory_bytes));
+  text.extras(report.extra);
+}
+
+void summarise_phases(Text& text, const std::vector<PhaseReport>& phases) {
+  constexpr std::string_view kRow = "  {:<16} {:<15} {:<15} {}";
+  text.line("");
+  text.line(kRow, "Phase", "Lookups", "Rules replaced", "Time until the old version was freed");
+  for (const PhaseReport& phase : phases) {
+    const Percentiles& wait = phase.retire_to_free;
+    text.line(kRow, quoted(phase.name), format_count(phase.reads_per_second) + "/s",
+              format_count(phase.replaces_per_second) + "/s",
+              wait.count == 0 ? "-"
+                              : fmt::format("median {}, 99% within {}", format_microseconds(wait.p50),
+                                            format_microseconds(wait.p99)));
+    if (phase.replaces_refused > 0)
+      text.line(kRow, "", "", fmt::format("{} refused", phase.replaces_refused), "");
+  }
+}
+
+void summarise_checks(Text& text, const RunReport& report) {
+  text.line("\n{} lookups were checked: {} gave a wrong answer, and {} met a rule that was freed too early.",
+            format_count(static_cast<double>(report.checker.reads)), report.checker.wrong_answers,
+            report.checker.violations);
+  text.line("{} old versions were due to be freed, and {} were freed exactly once.", report.frees.accepted,
+            report.frees.ran_once);
+  text.line("The option --details prints every measurement.");
 }
 
 std::string describe_fault(const FaultReport& fault) {
@@ -182,24 +222,18 @@ std::string to_json(const RunReport& report) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-std::string to_text(const RunReport& report) {
+std::string to_text(const RunReport& report, Detail detail) {
   Text text;
   text.line("Workload {}, tracker {}, seed {}", quoted(report.name), report.tracker, report.seed);
-  for (const PhaseReport& phase : report.phases) describe_phase(text, phase);
+  if (detail == Detail::kSummary) summarise_phases(text, report.phases);
+  if (detail == Detail::kEverything) {
+    for (const PhaseReport& phase : report.phases) describe_phase(text, phase);
+  }
   text.list("Faults", report.faults, describe_fault);
   text.list("The tracker reported", report.reports, [](const TrackerReport& said) {
     return fmt::format("{:7.2f} s  {:<22}{}", said.at_s, said.kind, said.name);
   });
-  text.line("\nChecks ({})", to_string(report.checker.level));
-  text.row("reads", "{} checked, {} violations, {} wrong answers",
-           format_count(static_cast<double>(report.checker.reads)), report.checker.violations,
-           report.checker.wrong_answers);
-  text.row("frees", "{} accepted, {} ran once, {} lost, {} repeated", report.frees.accepted,
-           report.frees.ran_once, report.frees.lost, report.frees.repeated);
-  text.row("idle wakeups", "{}", report.idle_wakeups);
-  text.row("leaked blocks", "{}", report.leaked_blocks);
-  text.row("peak memory", "{}", format_size(report.peak_memory_bytes));
-  text.extras(report.extra);
+  detail == Detail::kSummary ? summarise_checks(text, report) : describe_checks(text, report);
   const auto failures = report.failures();
   text.list("FAILED", failures, [](const std::string& failure) { return failure; });
   if (failures.empty()) text.line("\nok: every promise held");

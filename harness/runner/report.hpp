@@ -89,6 +89,7 @@ struct RunReport {
 };
 
 std::string to_json(const RunReport& report);
-std::string to_text(const RunReport& report);
+enum class Detail : std::uint8_t { kSummary, kEverything };
+std::string to_text(const RunReport& report, Detail detail = Detail::kSummary);
 
 }  // namespace gracetree::workload
