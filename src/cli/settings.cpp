@@ -1,7 +1,9 @@
-// gracetree settings get|set: the cluster's settings, which the log keeps.
+// gracetree settings get|set|describe: the cluster's settings.
 #include "cluster/config/settings.hpp"
 
 #include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
 
 #include "cli/rules_session.hpp"
 
@@ -12,6 +14,7 @@ struct Arguments {
   ClusterOptions cluster;
   std::string key;
   std::string value;
+  bool json = false;
   remote::Servers servers;
 
   // Gives `work` a cluster::Client or a remote::Client.
@@ -46,6 +49,24 @@ void set(Arguments arguments) {
   fmt::print("{} = {}\n", arguments.key, cluster::spell_setting(arguments.key, value));
 }
 
+void describe(const Arguments& arguments) {
+  auto listed = nlohmann::ordered_json::array();
+  for (const auto& key : cluster::describe_keys()) {
+    listed.push_back({{"name", key.name},
+                      {"place", key.place},
+                      {"default", key.default_value},
+                      {"range", key.range},
+                      {"meaning", key.meaning}});
+    if (arguments.json) continue;
+    fmt::print("{} = {}  ({}{}{})\n    {}\n", key.name, key.default_value,
+               key.place == "log"    ? "change it with `settings set`"
+               : key.place == "file" ? "at the top of the cluster file"
+                                     : fmt::format("for each {}", key.place),
+               key.range.empty() ? "" : "; ", key.range, key.meaning);
+  }
+  if (arguments.json) fmt::print("{}\n", listed.dump());
+}
+
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* settings = app.add_subcommand("settings", "The running cluster's settings")->require_subcommand(1);
   const auto arguments = std::make_shared<Arguments>();
@@ -63,6 +84,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   arguments->cluster.add_to(*command);
   add_servers(*command, arguments->servers);
   command->callback([arguments] { set(*arguments); });
+  command = settings->add_subcommand("describe", "Explain every key of the cluster file, with its default");
+  command->add_flag("--json", arguments->json, "Print JSON");
+  command->callback([arguments] { describe(*arguments); });
 });
 
 }  // namespace

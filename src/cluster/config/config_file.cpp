@@ -205,6 +205,39 @@ void refuse_deep_keys(std::string_view text) {
 
 }  // namespace
 
+std::vector<KeyDescription> describe_keys() {
+  std::vector<KeyDescription> all;
+  std::string_view place;
+  const auto add = [&](const Key& key, const auto& value) {
+    const auto known = std::ranges::find_if(all, [&](const KeyDescription& each) {
+      return each.name == key.name && each.place == (place == "file" ? "log" : "coordinator");
+    });
+    if (known != all.end()) {
+      if (place == "host") known->place = "member";
+      return;
+    }
+    std::string range;
+    if (key.most != Key::kUnbounded) {
+      range = fmt::format("{} to {}", key.spell(key.least), key.spell(key.most));
+    } else if (key.least > 1) {
+      range = "at least " + key.spell(key.least);
+    }
+    all.push_back({key.name, place, spell(value), std::move(range), key.meaning});
+  };
+  const Config config{.state_directory = "state"};
+  const Member coordinator{.role = Role::kCoordinator};
+  const Member host;
+  place = "log";
+  for_each_logged_setting(config, add);
+  place = "file";
+  for_each_setting(config, add);
+  place = "coordinator";
+  for_each_member_key(coordinator, add);
+  place = "host";
+  for_each_member_key(host, add);
+  return all;
+}
+
 Config Config::load(const fs::path& file) { return load_config(file, Signposts::kOnlyFollow); }
 
 Config load_config(const fs::path& file, Signposts signposts) {

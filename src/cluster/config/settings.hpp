@@ -13,6 +13,18 @@ void assign(Config& config, const protocol::Settings& settings);
 std::string to_string(Reclaim reclaim);
 std::string spell_setting(std::string_view key, std::uint64_t value);
 
+struct KeyDescription {
+  std::string_view name;
+  /// "log" for a setting that the log keeps. Otherwise where it stands: "file", "member", "coordinator" or
+  /// "host".
+  std::string_view place;
+  std::string default_value;  ///< As the cluster file would have it.
+  std::string range;          ///< Empty if any value of its type will do.
+  std::string_view meaning;
+};
+/// Every key of the cluster file, but for `version` and `id`.
+std::vector<KeyDescription> describe_keys();
+
 // These throw Error, saying what is allowed.
 Reclaim parse_reclaim(std::string_view text);
 void require_setting(std::string_view key);
