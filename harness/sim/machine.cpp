@@ -351,6 +351,7 @@ void Machine::apply(Delivery batch) {
   world_.oracle.delivered(delivered_, batch);
   delivered_ = batch.point();
   in_force_ = std::max(in_force_, batch.freed_through());
+  writer_.note_batch(*batch.batch());
   applying_.push_back(std::move(batch));
   if (applying_.size() == 1) start_applying();
 }

@@ -83,7 +83,7 @@ void Writer::note_refusal(Refusal refusal, Time began) {
 }
 
 void Writer::feed(Host& host, Time clock) {
-  window_.note_others(world_.setup.writers > 1 ? world_.now() : protocol::kLongAgo, world_.now());
+  if (!queue_.empty()) window_.yield_to(rivals_, client_, world_.now());
   for (; !queue_.empty(); queue_.pop_front()) {
     const Time now = world_.now();
     const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;

@@ -23,6 +23,7 @@ class Writer {
   void write(Host& host, Time clock);
   /// Submits what waits, as far as the host has room.
   void feed(Host& host, Time clock);
+  void note_batch(const protocol::Batch& batch) { rivals_.note_batch(batch, world_.now()); }
   void accepted(Sequence first, std::uint32_t count, Position position);
   void applied(Position through);
   void freed(Position through);
@@ -62,6 +63,7 @@ class Writer {
   Position freed_;
   protocol::QueueDeadline queue_deadline_;
   protocol::ClientWindow window_;
+  protocol::Rivals rivals_;
   Position applied_;
   std::map<Position, std::uint64_t> unapplied_;  ///< The numbers of records that are in the log.
   std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.

@@ -74,10 +74,7 @@ void HostRole::apply(protocol::Delivery batch) {
     std::ranges::sort(dropped);
     withdraw_handlers([&](protocol::Position ticket) { return std::ranges::binary_search(dropped, ticket); });
   }
-  const auto is_foreign = [this](const protocol::Run& run) {
-    return run.origin != membership_.incarnation();
-  };
-  if (std::ranges::any_of(batch.batch()->runs, is_foreign)) gateway_.submissions().note_other_writer();
+  gateway_.submissions().note_batch(*batch.batch());
   emit(context_.note_delivery, batch.batch());
   applier_.apply(std::move(batch));
 }

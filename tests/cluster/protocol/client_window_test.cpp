@@ -36,7 +36,6 @@ class ProtocolClientWindow : public testing::Test {
   }
 
   std::vector<Client> clients{2};
-  bool alone = false;
   Duration commit_time = 2ms;
   std::uint64_t applied_each_step = 20;  // 200,000 records a second.
 
@@ -47,8 +46,10 @@ class ProtocolClientWindow : public testing::Test {
     Time taken_at;
   };
 
+  [[nodiscard]] std::uint64_t name_of(const Client& client) const { return &client - clients.data(); }
+
   void take(Client& client) {
-    client.window.note_others(alone ? kLongAgo : now_, now_);
+    client.window.yield_to(rivals_, name_of(client), now_);
     for (client.waiting += client.each_step; client.waiting > 0; --client.waiting) {
       if (client.window.room(now_) == 0) {
         client.window.note_held(now_);
@@ -64,6 +65,7 @@ class ProtocolClientWindow : public testing::Test {
     if (now_ < commit_ends_) return;
     for (const Record& record : std::exchange(committing_, std::exchange(gathered_, {}))) {
       record.client->window.note_logged(record.number, now_);
+      rivals_.note(name_of(*record.client), kWork, now_);
       unapplied_.push_back(record);
     }
     commit_ends_ = committing_.empty() ? now_ : now_ + commit_time;
@@ -80,6 +82,7 @@ class ProtocolClientWindow : public testing::Test {
 
   Time now_ = Time{} + 1h;
   Time commit_ends_;
+  Rivals rivals_;
   std::deque<Record> gathered_, committing_, unapplied_;
 };
 
@@ -113,11 +116,34 @@ TEST_F(ProtocolClientWindow, AFloodThatComesLaterGetsAnEqualShare) {
 }
 
 TEST_F(ProtocolClientWindow, AnOnlyWriterHasALongerQueueThatIsStillBounded) {
-  alone = true;
   clients[0].waiting = kEndless;
   run_for(5s);
-  EXPECT_GT(clients[0].longest, ClientWindow::kQueueTimeAlone);
-  EXPECT_LT(clients[0].longest, 2 * ClientWindow::kQueueTimeAlone);
+  EXPECT_GT(clients[0].longest, ClientWindow::kLongestQueue);
+  EXPECT_LT(clients[0].longest, 2 * ClientWindow::kLongestQueue);
+}
+
+TEST_F(ProtocolClientWindow, EqualFloodsHaveLongQueuesUntilALightWriterComes) {
+  clients.resize(3);
+  clients[0].waiting = clients[1].waiting = kEndless;
+  run_for(2s);
+  clients[0].longest = {};
+  run_for(1s);
+  EXPECT_GT(clients[0].longest, ClientWindow::kLongestQueue * 3 / 4);
+  clients[2].each_step = 1;
+  run_for(500ms);
+  clients[2].longest = {};
+  run_for(2s);
+  EXPECT_LT(clients[2].longest, 15ms);
+}
+
+TEST_F(ProtocolClientWindow, AFloodThatHasEndedDoesNotShortenAnothersQueue) {
+  clients[0].waiting = clients[1].waiting = kEndless;
+  run_for(2s);
+  clients[1].waiting = 0;
+  run_for(500ms);
+  clients[0].longest = {};
+  run_for(300ms);
+  EXPECT_GT(clients[0].longest, ClientWindow::kLongestQueue / 2);
 }
 
 TEST_F(ProtocolClientWindow, AUsualLoadIsNotHeldBackByAStalledReplica) {

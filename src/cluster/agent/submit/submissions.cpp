@@ -88,9 +88,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
-  if (std::exchange(last_client_, source->client_) != source->client_)
-    shared_at_ = std::max(shared_at_, last_client_at_);
-  last_client_at_ = now();
+  rivals_.note(source->client_, 0, now());  // The log will show its work, but names no caller of synchronize.
   if (source->waiting_.empty()) {
     round_robin_.push_back(source);
     const protocol::Time time = now();
@@ -164,7 +162,7 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   queue_time_.note(now - since, now);
   source->held_by_.reset();
   source->window_is_full_ = false;
-  source->window_.note_others(source->client_ == last_client_ ? shared_at_ : last_client_at_, now);
+  source->window_.yield_to(rivals_, source->client_, now);
   // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {
@@ -183,13 +181,15 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
   auto& bundle = source->waiting_.front();
   auto rest = std::string_view(bundle.bytes).substr(bundle.taken);
   std::size_t taken = 0;
+  std::uint64_t room = source->window_.room(now);
   Receipts refusals;
   do {
     auto after = rest;
     const Request request = Request::take_from(after);
+    const std::uint64_t work = work_of(request);
+    if (room == 0) room = source->window_.room(now);  // Refused records have used none.
     // A resent request may be in the log already.
-    if (work_of(request) > 0 && !bundle.header.resent && source->window_.room(now) == 0 &&
-        awaits_answers(host)) {
+    if (room == 0 && work > 0 && !bundle.header.resent && awaits_answers(host)) {
       source->window_.note_held(now);
       source->window_is_full_ = true;
       break;
@@ -201,6 +201,7 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
       source->held_by_ = outcome;
       break;
     }
+    room -= std::min(room, work);
     taken += record_bytes(request, rest.size() - after.size());
     rest = after;
     add_outcome(*source, bundle, outcome, refusals);

@@ -76,8 +76,7 @@ class Submissions {
   /// Gives the host as much as it has room for, and refuses what has waited too long.
   void poll();
   void accepted(protocol::Sequence first, std::uint32_t count, protocol::Position position);
-  /// A batch has come with records of another host.
-  void note_other_writer() { shared_at_ = now(); }
+  void note_batch(const protocol::Batch& batch) { rivals_.note_batch(batch, now()); }
   /// Answers the requests through this position.
   void applied(protocol::Position through);
   void freed(protocol::Position through);
@@ -144,9 +143,7 @@ class Submissions {
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
-  std::uint64_t last_client_ = 0;                       // The last to send requests,
-  protocol::Time last_client_at_ = protocol::kLongAgo;  // and when.
-  protocol::Time shared_at_ = protocol::kLongAgo;       // When any other client or host last wrote.
+  protocol::Rivals rivals_;
   protocol::QueueDeadline::Holdups holdups_;
   std::optional<FullLog> full_log_;
   protocol::RecentMax queue_time_;

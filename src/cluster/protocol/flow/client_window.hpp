@@ -3,13 +3,14 @@
 // The log has one order, so whatever a host has taken stands in front of every later change: in the outbox,
 // at the root and in each replica. A backlog must therefore wait before that, in its client's own queue.
 //
-// - A client may have as much unanswered as it gets answered in one horizon. That is two commits, which keep
-//   the store busy, and kQueueTime for the replica. So a backlog adds about that long to others' changes,
-//   however dear its records are to apply.
+// - A client may have as much unanswered as it gets answered in two commits, which keep the store busy, and a
+//   queue. A long queue makes large batches, and so the highest rate, but it delays the other writers.
+// - So the queue holds what the lightest other writer writes in kLongestQueue. Equal floods then have long
+//   queues, and a backlog beside a light writer has a short one.
+// - The queue lasts between kShortestQueue and kLongestQueue, however dear its records are to apply.
 // - Each client gets kLeastRate on top of its own rate. That starts a new one, and evens out rivals' shares.
 // - A client with no backlog has not caused a delay that it meets. Its horizon follows a slow store or a
-// stall
-//   at once, so that its usual load is never held back.
+//   stall at once, so that its usual load is never held back.
 // - A backlog may itself be what makes commits slow, so its horizon follows them only gradually.
 // - Nothing here decides what is accepted twice, lost or freed. See journal/fair-queues.md.
 #pragma once
@@ -18,32 +19,32 @@
 #include <deque>
 #include <optional>
 
-#include "cluster/protocol/poll_clock.hpp"
+#include "cluster/protocol/flow/rivals.hpp"
 
 namespace gracetree::protocol {
 
 /// Requests are named by their numbers, which rise in the order of the log.
 class ClientWindow {
  public:
-  static constexpr Duration kQueueTime = std::chrono::milliseconds(2);
-  /// With nobody else writing, a longer queue gives larger batches, and so the highest rate.
-  static constexpr Duration kQueueTimeAlone = std::chrono::milliseconds(30);
-  static constexpr Duration kAloneAfter = std::chrono::seconds(1);
+  static constexpr Duration kShortestQueue = std::chrono::milliseconds(2);
+  static constexpr Duration kLongestQueue = std::chrono::milliseconds(30);
   /// Work a second.
   static constexpr double kLeastRate = 2 << 20;
+
+  /// Sets the length of the queue. `self` is this client's name among the rivals.
+  void yield_to(const Rivals& rivals, std::uint64_t self, Time now) {
+    const double own = rate(now);
+    const double least = own * seconds(kShortestQueue) / seconds(kLongestQueue);
+    const double share = std::clamp(rivals.lightest(self, least, now), least, own) / own;
+    queue_time_ = std::chrono::round<Duration>(share * kLongestQueue);
+  }
 
   /// The work that the host may take now. The last record may pass it.
   [[nodiscard]] std::uint64_t room(Time now) const {
     const bool is_stalled = !parts_.empty() && !parts_.front().of_backlog;
     const Duration stall = is_stalled ? now - moved_at_ : Duration(0);
-    const double rate = parts_.empty() && now - moved_at_ > horizon() ? 0 : rate_;
-    const auto size = static_cast<std::uint64_t>((rate + kLeastRate) * seconds(horizon() + 2 * stall));
+    const auto size = static_cast<std::uint64_t>(rate(now) * seconds(horizon() + 2 * stall));
     return size - std::min(size, taken_ - answered_);
-  }
-
-  /// When another writer, on any host, last had a request.
-  void note_others(Time wrote_at, Time now) {
-    queue_time_ = now - wrote_at < kAloneAfter ? kQueueTime : kQueueTimeAlone;
   }
 
   /// A record has found no room.
@@ -122,6 +123,9 @@ class ClientWindow {
 
   static double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
   [[nodiscard]] Duration horizon() const { return 2 * commit_ + queue_time_; }
+  [[nodiscard]] double rate(Time now) const {
+    return (parts_.empty() && now - moved_at_ > horizon() ? 0 : rate_) + kLeastRate;
+  }
 
   std::deque<Part> parts_;      ///< Those that have no answer, oldest first.
   std::size_t logged_ = 0;      ///< How many of them are in the log.
@@ -131,7 +135,7 @@ class ClientWindow {
   Duration round_trip_{};       ///< From being taken until the answer.
   Duration commit_{};           ///< From being taken until coming back in a batch.
   Time moved_at_ = kLongAgo;    ///< The last answer, or when a request found none unanswered.
-  Duration queue_time_ = kQueueTime;
+  Duration queue_time_ = kShortestQueue;
   Time logged_at_ = kLongAgo;
   Time held_at_ = kLongAgo;
 };
