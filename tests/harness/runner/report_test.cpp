@@ -40,7 +40,7 @@ TEST(Report, RawCountersNeedTheOption) {
                                      .replaces_refused = 7,
                                      .retire_to_free = {.p50 = 1500, .p99 = 8000, .count = 1},
                                      .extra = {{"root_commit_us", 4400}}}}};
-  EXPECT_THAT(to_text(report), HasSubstr("median 1.50 ms, 99% within 8.00 ms"));
+  EXPECT_THAT(to_text(report), HasSubstr("median 1.50 ms, 99% within 8 ms"));
   EXPECT_THAT(to_text(report), HasSubstr("7 refused"));
   EXPECT_THAT(to_text(report), Not(testing::AnyOf(HasSubstr("root commit"), HasSubstr("\x1b"))));
   EXPECT_THAT(to_text(report, Detail::kEverything), testing::ContainsRegex("root commit +4.40 ms"));
