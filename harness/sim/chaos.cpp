@@ -13,7 +13,7 @@ class Chaos {
     const Duration span = events_.chance(0.3) ? events_.between(1ms, 300ms) : events_.between(300ms, 4s);
     if (events_.chance(0.3)) start_load(span);
     if (world_.setup.config.private_blocks) vary_reclaiming(span);
-    if (world_.setup.config.coordinators > 1 && events_.chance(0.15)) move_root(span);
+    if (!world_.setup.config.coordinators.is_lone() && events_.chance(0.15)) move_root(span);
     const std::uint64_t kind = events_.below(20);
     if (kind < 14) {
       strike_machine(pick(), kind, span);
@@ -24,7 +24,7 @@ class Chaos {
       undo(span, [this] { world_.store().full = false; });
     } else if (kind == 18) {
       Machine& checkpointer =
-          world_.machine(static_cast<Address>(events_.below(world_.setup.config.coordinators)));
+          world_.machine(static_cast<Address>(events_.below(world_.setup.config.coordinators.founders())));
       checkpointer.disk_full = true;
       undo(span, [&checkpointer] { checkpointer.disk_full = false; });
     } else if (events_.chance(0.3)) {
@@ -59,7 +59,9 @@ class Chaos {
   }
 
   void move_root(Duration span) {
-    const auto any = [this] { return static_cast<Address>(events_.below(world_.setup.config.coordinators)); };
+    const auto any = [this] {
+      return static_cast<Address>(events_.below(world_.setup.config.coordinators.founders()));
+    };
     Machine* root = world_.root();
     Machine& chosen = root != nullptr && events_.chance(0.7) ? *root : world_.machine(any());
     const std::uint64_t kind = events_.below(3);
@@ -112,7 +114,8 @@ class Chaos {
   void power_cycle(Machine& machine, Disk disk, Duration span) {
     // Checkpoints are on two disks, so the promise covers the loss of one.
     if (machine.is_coordinator() && disk != Disk::kKept) {
-      if (world_.setup.config.coordinators == 1 || (unlucky_disk_ && unlucky_disk_ != machine.address())) {
+      if (world_.setup.config.coordinators.is_lone() ||
+          (unlucky_disk_ && unlucky_disk_ != machine.address())) {
         disk = Disk::kKept;
       } else {
         unlucky_disk_ = machine.address();

@@ -35,7 +35,7 @@ void Machine::keep_checkpoint(const Replica& replica) {
 void Machine::tick_checkpointer() {
   Checkpointer& checkpointer = *checkpointer_;
   const CheckpointerNews own = checkpointer_news();
-  for (Address other = 0; other < world_.setup.config.coordinators; ++other) {
+  for (const Address other : world_.setup.config.coordinators.all()) {
     Machine& peer = world_.machine(other);
     if (reaches(peer)) peer.checkpointer_->policy.heard(address_, own, peer.clock());
   }
@@ -67,7 +67,7 @@ void Machine::tick_checkpointer() {
 
 std::optional<Replica> Machine::find_checkpoint(Position at_least) const {
   std::optional<Replica> found;
-  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
+  for (const Address source : world_.setup.config.coordinators.all()) {
     const Machine& peer = world_.machine(source);
     if (reaches(peer) && peer.disk_.checkpoint.point.batches > 0 &&
         peer.disk_.checkpoint.point.position >= (found ? found->point.position : at_least))
@@ -80,7 +80,7 @@ std::optional<Replica> Machine::find_checkpoint(Position at_least) const {
 void Machine::advance_readers(Position at_least) {
   if (stalled_ && reading_) return later(10ms, [this, at_least] { advance_readers(at_least); });
   std::optional<Replica> found;
-  for (Address source = 0; source < world_.setup.config.coordinators; ++source) {
+  for (const Address source : world_.setup.config.coordinators.all()) {
     Machine& peer = world_.machine(source);
     if (!reaches(peer)) continue;
     for (const Replica& each : {peer.disk_.checkpoint, peer.old_disk_.checkpoint}) {
@@ -112,7 +112,7 @@ void Machine::fetch_checkpoint(Position at_least) {
   if (reading_) return advance_readers(at_least);
   const std::optional<Replica> found = find_checkpoint(at_least);
   replica_.half_restored |= found.has_value();
-  for (Address source = 0; !found && source < world_.setup.config.coordinators; ++source) {
+  for (Address source = 0; !found && source < world_.setup.config.coordinators.founders(); ++source) {
     Machine& peer = world_.machine(source);
     if (reaches(peer)) peer.checkpointer_->policy.note_need(std::max(at_least, Position{1}));
   }

@@ -47,7 +47,7 @@ class Loads {
   std::vector<std::string> endings;  ///< What this host's loaders were told: "switched", or a cause.
 
  private:
-  [[nodiscard]] bool is_checkpointer() const { return self_ < world_.setup.config.coordinators; }
+  [[nodiscard]] bool is_checkpointer() const { return self_ < world_.setup.config.coordinators.founders(); }
   void poll_own(Host& host, const FileLedger& ledger, Incarnation incarnation, Session session);
   /// Each returns whether it is done, and otherwise starts or goes on.
   bool fetch(const FileId& file);

@@ -19,7 +19,7 @@ Machine::Machine(World& world, Address address)
     : world_(world),
       address_(address),
       name_(is_coordinator() ? "coordinator" + std::to_string(address)
-                             : "host" + std::to_string(address - world.setup.config.coordinators)),
+                             : "host" + std::to_string(address - world.setup.config.coordinators.founders())),
       clock_offset_(world.events.between(0s, 1000h)),
       loads_(world, address),
       writer_(world) {

@@ -67,9 +67,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Address address() const { return address_; }
-  [[nodiscard]] bool is_coordinator() const { return address_ < world_.setup.config.coordinators; }
+  [[nodiscard]] bool is_coordinator() const { return address_ < world_.setup.config.coordinators.founders(); }
   [[nodiscard]] bool writes() const {
-    return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.writers;
+    return !is_coordinator() && address_ - world_.setup.config.coordinators.founders() < world_.setup.writers;
   }
   [[nodiscard]] bool running() const { return host_ && !paused_; }
   [[nodiscard]] bool reaches(const Machine& peer) const {
@@ -169,7 +169,7 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   void note(std::string_view text) override { world_.trace(name_, text); }
 
   [[nodiscard]] bool is_relay() const {
-    return !is_coordinator() && address_ - world_.setup.config.coordinators < world_.setup.relays;
+    return !is_coordinator() && address_ - world_.setup.config.coordinators.founders() < world_.setup.relays;
   }
   [[nodiscard]] bool takes_records() const {
     return state_ == HostState::kMember && !must_resend_ && unheard_withdrawals_ == 0;

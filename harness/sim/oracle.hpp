@@ -28,7 +28,7 @@ class Oracle {
 
   explicit Oracle(const Config& config)
       : retired_limit_(config.retired_limit),
-        coordinators_(config.coordinators),
+        coordinators_(config.coordinators.founders()),
         by_host_(config.reclaims_by_host) {}
 
   void committed(const Delivery& batch);

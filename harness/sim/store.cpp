@@ -21,7 +21,7 @@ bool Store::linked(Address a, Address b) const {
 }
 
 bool Store::has_majority(Address member) const {
-  const std::uint32_t count = world_.setup.config.coordinators;
+  const std::uint32_t count = world_.setup.config.coordinators.founders();
   std::uint32_t votes = 0;
   for (Address other = 0; other < count; ++other) votes += linked(member, other) ? 1 : 0;
   return 2 * votes > count;
@@ -30,7 +30,7 @@ bool Store::has_majority(Address member) const {
 void Store::reconsider() {
   if (!leaderless_ && has_majority(leader_)) return;
   leaderless_ = true;
-  const std::uint32_t count = world_.setup.config.coordinators;
+  const std::uint32_t count = world_.setup.config.coordinators.founders();
   const std::uint64_t first = world_.events.below(count);
   for (Address i = 0; i < count && leaderless_; ++i) {
     leader_ = static_cast<Address>((first + i) % count);
@@ -83,7 +83,7 @@ Duration Store::charge(const StoreRequest& request) {
   for (const auto& [key, value] : request.puts) bytes += static_cast<std::int64_t>(value->size());
   if (bytes == 0) return 0us;
   const Duration cost = setup.commit_cost + setup.store_kilobyte_cost * bytes / 1000;
-  for (Address member = 0; setup.store_shares_core && member < setup.config.coordinators; ++member)
+  for (Address member = 0; setup.store_shares_core && member < setup.config.coordinators.founders(); ++member)
     world_.machine(member).occupy(member == leader_ ? cost : cost / 2);
   busy_until_ = std::max(busy_until_, world_.now()) + cost;
   return busy_until_ - world_.now();

@@ -16,7 +16,7 @@ class Store {
   void reconsider();
   /// The leader then heeds no summons, so a scenario can keep it apart from the root.
   void move_leader() {
-    leader_ = (leader_ + 1) % world_.setup.config.coordinators;
+    leader_ = (leader_ + 1) % world_.setup.config.coordinators.founders();
     heeds_summons = false;
   }
   /// As the agent's Summoner. An election fails now and then, as when another member's log is longer.

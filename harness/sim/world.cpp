@@ -19,9 +19,10 @@ World::World(const Setup& chosen)
       oracle(chosen.config),
       geography_(chosen.sites, chosen.weather.farthest_site, chosen.weather.coordinators_apart),
       store_(std::make_unique<Store>(*this)) {
-  const Address count = setup.config.coordinators + setup.hosts;
+  const Address count = setup.config.coordinators.founders() + setup.hosts;
   if (setup.hosts >= SharedLedgers::kFewestHosts) ledgers.emplace();
-  for (Address host = setup.config.coordinators; host < count; ++host) setup.config.hosts.push_back(host);
+  for (Address host = setup.config.coordinators.founders(); host < count; ++host)
+    setup.config.hosts.push_back(host);
   cut_off_.resize(count);
   last_arrival_.resize(count);
   for (Address address = 0; address < count; ++address)
@@ -43,7 +44,7 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
 Machine* World::root() {
   Machine* best = nullptr;
   Epoch epoch;
-  for (Address address = 0; address < setup.config.coordinators; ++address) {
+  for (const Address address : setup.config.coordinators.all()) {
     Machine& candidate = machine(address);
     if (!candidate.running()) continue;
     const ClusterStatus status = candidate.cluster_status();
@@ -56,7 +57,7 @@ Machine* World::root() {
 }
 
 bool World::all_joined() const {
-  return std::all_of(machines_.begin() + setup.config.coordinators, machines_.end(),
+  return std::all_of(machines_.begin() + setup.config.coordinators.founders(), machines_.end(),
                      [](const auto& each) { return each->state() == HostState::kMember; });
 }
 
@@ -103,8 +104,8 @@ bool World::passes(Address from, Address to, bool for_store) const {
 
 Duration World::distance(Address from, Address to) const {
   const auto place = [this](Address address) {
-    return address < setup.config.coordinators ? geography_.of_coordinator(address)
-                                               : geography_.of_site(site_of(address));
+    return address < setup.config.coordinators.founders() ? geography_.of_coordinator(address)
+                                                          : geography_.of_site(site_of(address));
   };
   const bool crosses_sites = setup.weather.farthest_site == 0us && site_of(from) != site_of(to);
   return crosses_sites ? setup.weather.between_sites : Geography::between(place(from), place(to));
@@ -112,13 +113,13 @@ Duration World::distance(Address from, Address to) const {
 
 Duration World::store_trip(Address from, Address leader) const {
   std::vector<Duration> voters;
-  for (Address voter = 0; voter < setup.config.coordinators; ++voter) {
+  for (const Address voter : setup.config.coordinators.all()) {
     if (voter == leader || (machines_[voter]->running() && passes(leader, voter, true)))
       voters.push_back(distance(leader, voter));
   }
   std::ranges::sort(voters);
   return 2 * (distance(from, leader) +
-              voters[std::min<std::size_t>(setup.config.coordinators / 2, voters.size() - 1)]);
+              voters[std::min<std::size_t>(setup.config.coordinators.founders() / 2, voters.size() - 1)]);
 }
 
 Time World::connect(Address from, Address to, Time departure, Duration one_way) {

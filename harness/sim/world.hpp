@@ -85,9 +85,9 @@ class World {
 
   [[nodiscard]] Address size() const { return static_cast<Address>(machines_.size()); }
   Machine& machine(Address address) { return *machines_[address]; }
-  Machine& host(std::uint32_t index) { return machine(setup.config.coordinators + index); }
+  Machine& host(std::uint32_t index) { return machine(setup.config.coordinators.founders() + index); }
   [[nodiscard]] std::uint32_t site_of(Address address) const {
-    const Address first = setup.config.coordinators;
+    const Address first = setup.config.coordinators.founders();
     return setup.sites == 0 || address < first ? 0 : (address - first) % setup.sites;
   }
   /// One way, on top of the weather's latency and jitter.

@@ -67,9 +67,8 @@ json parse_reply(const Requests::Reply& reply) {
 }  // namespace
 
 protocol::Config Context::protocol_config() const {
-  protocol::Config out{.cluster_id = config.id,
-                       .coordinators = static_cast<std::uint32_t>(config.coordinator_count()),
-                       .fanout = config.tree_fanout()};
+  protocol::Config out{
+      .cluster_id = config.id, .coordinators = coordinators(), .fanout = config.tree_fanout()};
   for (const Member& each : directory().hosts()) out.hosts.push_back(each.id);
   out.application = application;
   out.private_blocks = private_blocks;
@@ -119,7 +118,7 @@ class Agent::Impl {
         domain.counters().heap_bytes >= config_.heap_bytes + kBarredHandlersBytes)
       verdicts_.expect_handlers();
     // open_etcd_store() sets the allocator otherwise.
-    if (!context_.is_coordinator() || config_.coordinator_count() == 1) map_large_records();
+    if (!context_.is_coordinator() || context_.coordinators().is_lone()) map_large_records();
     if (context_.is_coordinator()) coordinator_.emplace(context_, [this] { return describe_with_disk(); });
     context_.current_ledger = [this] { return host_.current_ledger(); };
     context_.host = [this] { return host_.member(); };
@@ -299,9 +298,9 @@ class Agent::Impl {
 
   /// Asks every coordinator. Answers with the first reply, which only a root gives, or else with null.
   void ask_root(Service service, const std::string& request, const GiveResult& answer) {
-    const auto coordinators = config_.coordinator_count();
-    const auto awaited = std::make_shared<std::size_t>(coordinators);
-    for (MemberIndex to = 0; to < coordinators; ++to) {
+    const auto coordinators = context_.coordinators();
+    const auto awaited = std::make_shared<std::size_t>(coordinators.all().size());
+    for (const MemberId to : coordinators.all()) {
       requests_.call(to, service, request, kRootTimeout, [awaited, answer](const Requests::Reply& reply) {
         if (*awaited == 0) return;
         *awaited = reply ? 0 : *awaited - 1;

@@ -83,6 +83,8 @@ struct Context {
   /// What other members know this one by. `self` is only its place in this cluster file.
   [[nodiscard]] MemberId id() const { return transport.own_id(); }
   [[nodiscard]] Directory& directory() const { return transport.directory(); }
+  /// As this member knows them now. Any thread may ask.
+  [[nodiscard]] protocol::Coordinators coordinators() const { return directory().coordinators(); }
   [[nodiscard]] bool is_coordinator() const { return member().role == Role::kCoordinator; }
   [[nodiscard]] protocol::Config protocol_config() const;
 };

@@ -35,7 +35,7 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
     : Networked(context),
       local_status_(std::move(local_status)),
       coordinator_(
-          protocol::Coordinator::create(context.protocol_config(), context.self, random_id(), *this, now())),
+          protocol::Coordinator::create(context.protocol_config(), context.id(), random_id(), *this, now())),
       fencer_(context, *coordinator_),
       store_(open_store(context)),
       sightings_file_(context.config.directory_of(context.self), boot_),
@@ -79,7 +79,7 @@ void CoordinatorRole::tick() {
   // Scrapers now see another root's counts, and would take these for new reports if they came back.
   if (!status_.is_root && status_.root) report_counts_.clear();
   // With several hosts, what is in force follows from their reports, which must not wait for a flush.
-  context_.loop.share(context_.config.coordinator_count() == 1 && status_.members.size() == 1);
+  context_.loop.share(context_.coordinators().is_lone() && status_.members.size() == 1);
   summary_.reset();
   if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);

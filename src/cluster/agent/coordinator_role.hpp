@@ -35,7 +35,7 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void summon_store_leader(protocol::Summons how) override;
   /// Until etcd serves, the disk may be of a history that was given up.
   [[nodiscard]] protocol::LogPoint checkpoint() const override {
-    const bool is_known = context_.stored_head || context_.config.coordinator_count() == 1;
+    const bool is_known = context_.stored_head || context_.coordinators().is_lone();
     return is_known ? context_.checkpoint : protocol::LogPoint{};
   }
   [[nodiscard]] const protocol::Ledger* checkpointer_ledger() const override {

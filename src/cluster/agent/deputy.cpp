@@ -39,12 +39,13 @@ void Deputy::answer(std::string_view request, const Requests::Respond& respond) 
 
 void Deputies::ask(const protocol::Ledger& ledger, protocol::Position at_least, LogTime now,
                    Finished finished) {
-  const std::size_t coordinators = context_.config.coordinator_count();
-  const std::size_t all = coordinators + ledger.members().size();
+  const std::vector<MemberId> voters = context_.coordinators().voters();
+  const std::size_t all = voters.size() + ledger.members().size();
   if (all == 1) return finished(std::nullopt);
-  chosen_ = (chosen_ + (chosen_ % all == context_.id() ? 1 : 0)) % all;
-  const auto member = static_cast<MemberId>(
-      chosen_ < coordinators ? chosen_ : ledger.members()[chosen_ - coordinators].identity.address);
+  chosen_ %= all;
+  if (chosen_ < voters.size() && voters[chosen_] == context_.id()) chosen_ = (chosen_ + 1) % all;
+  const MemberId member =
+      chosen_ < voters.size() ? voters[chosen_] : ledger.members()[chosen_ - voters.size()].identity.address;
   context_.requests.call(member, Service::kProposal,
                          pack(at_least.value, std::int64_t{now.time_since_epoch().count()}), kAnswerTimeout,
                          [this, finished = std::move(finished)](const Requests::Reply& reply) {

@@ -62,8 +62,7 @@ void Upgrader::ask_hosts() {
 }
 
 void Upgrader::ask_coordinators(const Survey& hosts) {
-  std::vector<MemberId> coordinators;
-  for (MemberId id = 0; id < context_.config.coordinator_count(); ++id) coordinators.push_back(id);
+  const std::vector<MemberId> coordinators = context_.coordinators().all();
   surveyor_.ask(Survey::kMembers, coordinators, hosts, [this, asked_at = now()](const Survey& all) {
     asking_ = false;
     const protocol::Ledger* ledger = coordinator_->ledger();
@@ -73,7 +72,7 @@ void Upgrader::ask_coordinators(const Survey& hosts) {
       if (answer.newest_level >= kNewestFeatureLevel && answer.incarnation)
         roll[id] = {{static_cast<std::uint64_t>(*answer.incarnation)}, {answer.session}};
     }
-    const auto raise = protocol::raise_after(roll, *ledger, context_.config.coordinator_count());
+    const auto raise = protocol::raise_after(roll, *ledger, context_.coordinators());
     if (!raise) return;
     context_.log.info("every member runs this release, so it proposes feature level {}",
                       to_string(raise->level));

@@ -17,7 +17,7 @@ constexpr std::uint8_t kMostHops = 16;
 std::optional<MemberId> parent_host(const Context& context) {
   const protocol::Host* host = context.host ? context.host() : nullptr;
   const auto parent = host != nullptr ? host->status().parent : std::nullopt;
-  return parent && *parent >= context.config.coordinator_count() ? parent : std::nullopt;
+  return parent && !context.coordinators().is_one(*parent) ? parent : std::nullopt;
 }
 
 void ask(Context& context, std::uint8_t hops, MemberIndex coordinator, std::string_view question,
@@ -38,7 +38,7 @@ void show(Context& context, std::uint8_t hops, const FileId& file) {
                           [](const Requests::Reply&) {});
   };
   if (const auto parent = parent_host(context)) return tell(*parent);
-  for (MemberId coordinator = 0; coordinator < context.config.coordinator_count(); ++coordinator)
+  for (const auto coordinators = context.coordinators(); const MemberId coordinator : coordinators.all())
     tell(coordinator);
 }
 
@@ -58,7 +58,7 @@ void serve_detours(Context& context, FileFetcher& fetcher) {
     const auto hops = take<std::uint8_t>(request);
     if (take<Errand>(request) == Errand::kAsk) {
       const auto coordinator = take<MemberIndex>(request);
-      if (coordinator >= context.config.coordinator_count()) throw Malformed("no such coordinator");
+      if (!context.coordinators().is_one(coordinator)) throw Malformed("no such coordinator");
       return ask(context, hops, coordinator, request, std::move(respond));
     }
     const FileId file = take_id(request);

@@ -88,17 +88,17 @@ class FileFetcher::Download {
  private:
   [[nodiscard]] bool has_new_detour() const { return !detour_ && owner_.detour_of(id_); }
 
-  /// A coordinator waits only for those before it in the cluster file, so no two wait for each other.
+  /// A coordinator waits only for those with lower ids, so no two wait for each other.
   void try_coordinators() {
-    const auto coordinators = static_cast<MemberIndex>(context_.config.coordinator_count());
+    const auto coordinators = context_.coordinators();
     const auto origin = owner_.origin_of(id_);
-    if (origin && *origin < coordinators && try_source(*origin, 0ms)) return;
-    for (MemberIndex before = context_.self; before-- > 0;) {
-      if (try_source(before, kCoordinatorWait)) return;
+    if (origin && coordinators.is_one(*origin) && try_source(*origin, 0ms)) return;
+    for (auto before = coordinators.all().rbegin(); before != coordinators.all().rend(); ++before) {
+      if (*before < context_.id() && try_source(*before, kCoordinatorWait)) return;
     }
-    if (origin && *origin >= coordinators && try_source(*origin, 0ms)) return;
-    for (MemberIndex after = context_.self + 1; after < coordinators; ++after) {
-      if (try_source(after, 0ms)) return;
+    if (origin && !coordinators.is_one(*origin) && try_source(*origin, 0ms)) return;
+    for (const MemberId after : coordinators.all()) {
+      if (after > context_.id() && try_source(after, 0ms)) return;
     }
     // A host may have the only sound copy of a chunk.
     try_next_host();
@@ -110,14 +110,14 @@ class FileFetcher::Download {
   }
 
   void try_trees() {
-    const auto coordinators = context_.config.coordinator_count();
     is_cut_off_ = true;
     for (const MemberIndex coordinator : owner_.coordinators_to_ask()) {
       if (try_tree(coordinator)) return;
     }
     // Not at once: the news of a load may have reached this host just before the coordinators.
     if (Clock::now() - began_ < kCoordinatorsHeadStart) return;
-    if (const MemberId parent = owner_.parent_; parent >= coordinators && try_source(parent, kHostWait))
+    if (const MemberId parent = owner_.parent_;
+        !context_.coordinators().is_one(parent) && try_source(parent, kHostWait))
       return;
     if (const auto origin = owner_.origin_of(id_); origin && try_source(*origin, 0ms)) return;
     if (is_cut_off_) try_next_host();  // The parent's disk may hang.
@@ -159,7 +159,7 @@ class FileFetcher::Download {
     if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
     // Every other copy of a new load comes through its origin's link, so no source can be quicker.
-    is_only_source_ = source >= context_.config.coordinator_count() && source == owner_.origin_of(id_) &&
+    is_only_source_ = !context_.coordinators().is_one(source) && source == owner_.origin_of(id_) &&
                       context_.is_coordinator();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
@@ -564,9 +564,8 @@ void FileFetcher::note_silence(MemberIndex coordinator, bool silent) {
 }
 
 std::vector<MemberIndex> FileFetcher::coordinators_to_ask() {
-  std::vector<MemberIndex> order(context_.config.coordinator_count());
-  for (std::size_t turn = 0; turn < order.size(); ++turn)
-    order[turn] = static_cast<MemberIndex>((context_.id() + turn) % order.size());
+  std::vector<MemberId> order = context_.coordinators().voters();
+  std::rotate(order.begin(), order.begin() + context_.id() % std::ssize(order), order.end());
   const std::lock_guard lock(mutex_);
   std::stable_partition(order.begin(), order.end(), [this, now = Clock::now()](MemberIndex each) {
     return asked_last_until_[each] <= now;

@@ -50,7 +50,7 @@ std::string FileServer::choose_source(std::string_view question) {
   const auto now = Clock::now();
   std::erase_if(trees_, [&](const auto& each) { return now - each.second.asked > kTreeKept; });
   if (!store_.has_copy(id) && !fetcher_.is_fetching(id)) return {};
-  Tree& tree = trees_.try_emplace({id, site}, Tree{SourceTree(context_.self)}).first->second;
+  Tree& tree = trees_.try_emplace({id, site}, Tree{SourceTree(context_.id())}).first->second;
   tree.asked = now;
   const auto source = tree.sources.assign(host, failed != host ? std::optional(failed) : std::nullopt);
   return pack(source.member, std::uint32_t{source.depth});

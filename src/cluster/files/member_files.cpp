@@ -55,7 +55,7 @@ void MemberFiles::relay_offer(std::string_view question, const Requests::Respond
     fetcher.fetch(file);
     respond(reply);
   };
-  for (MemberIndex coordinator = 0; coordinator < context_.config.coordinator_count(); ++coordinator)
+  for (const auto coordinators = context_.coordinators(); const MemberId coordinator : coordinators.all())
     context_.requests.call(coordinator, Service::kFiles, question, kFileQuestionTimeout, take_first);
 }
 

@@ -105,11 +105,11 @@ void Server::send_checkpoint(Answer& answer, protocol::Position at_least) {
   protocol::Position applied;
   for (auto moved_at = Clock::now(); stop_.sleep(kOfferPoll);) {
     answer.keep_alive();
-    for (MemberIndex other = 0; other < context_.config.coordinator_count(); ++other) {
-      if (other != context_.self) ask_about_files(context_, other, question);
+    for (const auto coordinators = context_.coordinators(); const MemberId other : coordinators.all()) {
+      if (other != context_.id()) ask_about_files(context_, other, question);
     }
     const auto state = CheckpointerState::from(
-        context_.requests.call_and_wait(context_.self, Service::kFiles, question, kFileQuestionTimeout));
+        context_.requests.call_and_wait(context_.id(), Service::kFiles, question, kFileQuestionTimeout));
     if (state && !state->news.follows) throw Error("it does not follow the log yet");
     if (state && state->failing) throw Error("its replica or its disk fails; see `gracetree status`");
     if (state && (std::exchange(applied, state->applied) != state->applied || applied >= at_least))

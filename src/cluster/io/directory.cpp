@@ -22,7 +22,12 @@ void Directory::note_hearsay(const Member& member) {
 // Nobody could be asked for a coordinator's address again.
 void Directory::forget_hearsay(MemberId id) {
   const std::lock_guard lock(mutex_);
-  if (id >= coordinators_) hearsay_.erase(id);
+  if (!coordinators_.is_one(id)) hearsay_.erase(id);
+}
+
+protocol::Coordinators Directory::coordinators() const {
+  const std::lock_guard lock(mutex_);
+  return coordinators_;
 }
 
 std::optional<Member> Directory::first_of(std::initializer_list<const Members*> sources, MemberId id) const {
@@ -42,7 +47,7 @@ std::optional<Member> Directory::find(MemberId id) const {
 std::vector<Member> Directory::homes(MemberId id) const {
   const auto first = find(id);
   if (!first) return {};
-  const auto last = first_of({id < coordinators_ ? &hearsay_ : &logged_.others}, id);
+  const auto last = first_of({coordinators().is_one(id) ? &hearsay_ : &logged_.others}, id);
   if (!last || last->name != first->name || last->port == 0 ||
       (last->address == first->address && last->port == first->port))
     return {*first};

@@ -13,6 +13,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/protocol/coordinators.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
@@ -35,6 +36,7 @@ class Directory {
   void note_hearsay(const Member& member);
   void forget_hearsay(MemberId id);
 
+  [[nodiscard]] protocol::Coordinators coordinators() const;
   [[nodiscard]] std::optional<Member> find(MemberId id) const;
   /// Where to look for the member: where `find` says, and then where it last joined, if that is elsewhere.
   /// A coordinator never joins, so its second home is where it was last heard of.
@@ -51,8 +53,8 @@ class Directory {
   [[nodiscard]] std::optional<Member> first_of(std::initializer_list<const Members*> sources,
                                                MemberId id) const;
 
-  const MemberId coordinators_;
   mutable std::mutex mutex_;  // Guards the rest.
+  protocol::Coordinators coordinators_;
   Members file_;
   Logged logged_;
   Members hearsay_;

@@ -113,7 +113,8 @@ void Children::send_batch(Child& child, const LogPoint& point, const Frame& fram
 // bundles. The root's own checkpointer takes them on the root's thread, so they are short.
 Time Children::next_send(const Child& child) const {
   constexpr std::uint64_t kBundleBatches = 16;
-  const bool bundled = child.address < config_.coordinators && child.sent_batches < log_.head().batches &&
+  const bool bundled = config_.coordinators.is_one(child.address) &&
+                       child.sent_batches < log_.head().batches &&
                        log_.head().batches - child.sent_batches < kBundleBatches &&
                        log_.head().offset - child.sent_offset < config_.window_bytes / 4;
   return bundled ? child.spoke_at + config_.heartbeat / 2 : kLongAgo;
@@ -143,7 +144,7 @@ void Children::stream(Time now) {
   for (Child& child : children_) {
     send_held(child, now);
     if (now < next_send(child)) continue;
-    const bool is_sliced = !child.has_claim() && child.address >= config_.coordinators;
+    const bool is_sliced = !child.has_claim() && !config_.coordinators.is_one(child.address);
     const std::uint64_t end = is_sliced ? child.sent_batches + kSliceBatches : UINT64_MAX;
     while (child.sent_batches < end && can_stream(child)) {
       const LogCache::Entry entry = log_.after(child.sent_batches);

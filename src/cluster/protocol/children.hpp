@@ -92,7 +92,7 @@ class Children {
   [[nodiscard]] Progress progress() const;
   /// Whether it is neither a member nor a checkpointer.
   [[nodiscard]] bool is_guest(const Child& child, const Ledger& ledger) const {
-    return child.address >= config_.coordinators && ledger.find(child.incarnation) == nullptr;
+    return !config_.coordinators.is_one(child.address) && ledger.find(child.incarnation) == nullptr;
   }
   [[nodiscard]] std::size_t count_guests(const Ledger& ledger, Address except) const;
   void append_findings(Findings& all) const;

@@ -32,7 +32,7 @@ void Config::validate() const {
   const auto need = [](bool condition, const char* rule) {
     if (!condition) throw std::invalid_argument(rule);
   };
-  need(coordinators >= 1, "a cluster needs a coordinator");
+  need(!coordinators.voters().empty(), "a cluster needs a coordinator");
   need(application.size() <= kMaxTextBytes, "the application's name is too long");
   need(fanout >= 2, "fanout must be at least 2");
   need(max_waves >= 1, "max_waves must be at least 1");

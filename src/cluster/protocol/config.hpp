@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/protocol/types.hpp"
+#include "cluster/protocol/coordinators.hpp"
 
 namespace gracetree::protocol {
 
@@ -26,8 +26,7 @@ struct Config {
   std::uint64_t cluster_id = 0;
   /// Names the kind of replica. The log keeps the first name that a host joins with, and refuses every other.
   std::string application;
-  /// Their addresses are 0, 1, ...
-  std::uint32_t coordinators = 3;
+  Coordinators coordinators = 3;
   /// The hosts that this machine knows of without the log. It may ask the root through them.
   std::vector<Address> hosts;
 
@@ -111,7 +110,7 @@ struct Config {
   void adopt(const Settings& settings);
   /// How long a heartbeat may wait for a wakeup that comes anyway. Standbys take a late one for a lost root.
   [[nodiscard]] Duration heartbeat_slack() const {
-    return coordinators == 1 ? std::min(heartbeat, link_timeout / 5) : Duration(0);
+    return coordinators.is_lone() ? std::min(heartbeat, link_timeout / 5) : Duration(0);
   }
   /// A child waits a little longer, since its parent's heartbeat will wake it.
   [[nodiscard]] Duration child_slack() const { return heartbeat_slack() * 9 / 8; }

@@ -26,7 +26,7 @@ TEST(ProtocolTrimming, ALoggedCheckpointIsNotTrimmedToOnceItsOtherCopiesAreLost)
   ASSERT_GT(logged_checkpoints(world), 0U);
   const Machine* root = world.root();
   const Position trimmed = root->cluster_status().trimmed_through;
-  for (Address standby = 0; standby < world.setup.config.coordinators; ++standby) {
+  for (const Address standby : world.setup.config.coordinators.all()) {
     if (standby == root->address()) continue;
     world.machine(standby).crash();
     world.machine(standby).disk_full = true;
@@ -36,7 +36,7 @@ TEST(ProtocolTrimming, ALoggedCheckpointIsNotTrimmedToOnceItsOtherCopiesAreLost)
   world.host(5).resume();
   world.run_for(10s);
   EXPECT_EQ(world.root()->cluster_status().trimmed_through, trimmed);
-  world.machine((root->address() + 1) % world.setup.config.coordinators).disk_full = false;
+  world.machine((root->address() + 1) % world.setup.config.coordinators.founders()).disk_full = false;
   EXPECT_TRUE(world.run_until([&] { return world.root()->cluster_status().trimmed_through > trimmed; }, 10s));
 }
 

@@ -27,7 +27,7 @@ class ProtocolHandOver : public testing::Test {
   Machine& root() { return *world.root(); }
   Epoch epoch() { return root().cluster_status().epoch; }
   Machine& after_root(Address steps) {
-    return world.machine((root().address() + steps) % world.setup.config.coordinators);
+    return world.machine((root().address() + steps) % world.setup.config.coordinators.founders());
   }
 
   /// Runs for `span`, and returns the longest time in which nothing more was freed.
@@ -44,7 +44,7 @@ class ProtocolHandOver : public testing::Test {
   }
 
   void restart_each_in_turn() {
-    for (Address each = 0; each < world.setup.config.coordinators; ++each) {
+    for (const Address each : world.setup.config.coordinators.all()) {
       world.machine(each).restart_cleanly(500ms);
       EXPECT_LT(longest_gap(2s), 100ms) << each;
       EXPECT_EQ(world.store().leader(), root().address());

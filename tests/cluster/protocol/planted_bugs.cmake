@@ -154,7 +154,7 @@ remove_guard(takes_a_predecessors_records flow/intake.cpp "|| is_superseded(inca
 # Where the root runs bears only on time, so each of those rules has a scenario.
 remove_guard(takes_a_reset_for_death coordinator/vacancy_watch.cpp "++failures_ == 1" "false"
   ProtocolHandOver.OneBrokenConnectionToEachStandbyDoesNotUnseatTheRoot)
-remove_guard(believes_one_standby coordinator/vacancy_watch.cpp "2 * witnesses > config_.coordinators" "true"
+remove_guard(believes_one_standby coordinator/vacancy_watch.cpp "witnesses >= config_.coordinators.majority()" "true"
   ProtocolHandOver.AStandbyThatAloneIsRefusedDoesNotUnseatTheRoot)
 remove_guard(heeds_a_resigned_root coordinator/vacancy_watch.cpp "resigned_ = true;" ""
   ProtocolHandOver.TheLateWordsOfARootThatHasResignedDoNotPutOffItsSuccessor)
@@ -162,11 +162,11 @@ remove_guard(heeds_a_resigned_roots_write coordinator/coordinator.cpp "vacancy_.
   ProtocolHandOver.TheLateWriteOfARootThatHasResignedDoesNotPutOffItsSuccessor)
 remove_guard(stands_only_once coordinator/vacancy_watch.cpp ": Summons::kIfLeaderless" ": Summons::kByTransfer"
   ProtocolHandOver.TheSecondStandbyStandsIfTheFirstLosesTheStoresElection)
-remove_guard(hands_over_to_anyone coordinator/placement.cpp "answers_[standby].can_succeed &&" ""
+remove_guard(hands_over_to_anyone coordinator/placement.cpp "answer_of(standby).can_succeed &&" ""
   ProtocolHandOver.AStandbyWhoseStoreDoesNotServeIsPassedOver)
-remove_guard(hands_over_to_a_slow_disk coordinator/placement.cpp "!is_slow(answers_[each].flushes)" "true"
+remove_guard(hands_over_to_a_slow_disk coordinator/placement.cpp "!is_slow(answer_of(each).flushes)" "true"
   ProtocolHandOver.ASlowStandbyIsTheLastChoice)
-remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "2 * (quick.size() + (is_far_quicker(own) ? 1 : 0)) > config_.coordinators" "!quick.empty()"
+remove_guard(moves_for_one_quick_disk coordinator/placement.cpp "quick.size() + (is_far_quicker(own) ? 1 : 0) >= config_.coordinators.majority()" "!quick.empty()"
   ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)
 remove_guard(moves_for_a_small_gain coordinator/placement.cpp "other->most * kFarQuicker" "other->most"
   ProtocolHandOver.TheRootStaysUnlessAMajorityOfDisksIsFarQuicker)

@@ -140,7 +140,7 @@ TEST(ProtocolScenario, ACheckpointerHoldsNoLogForChildren) {
   world.run_for(10s);
   const std::uint64_t written = world.oracle.head().offset;
   EXPECT_GT(world.host(0).host_status().cached_bytes, written / 2);
-  for (Address checkpointer = 0; checkpointer < world.setup.config.coordinators; ++checkpointer)
+  for (const Address checkpointer : world.setup.config.coordinators.all())
     EXPECT_LT(world.machine(checkpointer).host_status().cached_bytes, written / 100);
 }
 

@@ -14,7 +14,7 @@ class ProtocolSlowStore : public testing::TestWithParam<int> {
   static Duration commit() { return GetParam() * 1ms; }
   static void slow_down(World& world) {
     world.setup.commit_time = commit();
-    world.store().allowance = world.setup.config.coordinators == 1 ? 0s : 3 * commit();
+    world.store().allowance = world.setup.config.coordinators.is_lone() ? 0s : 3 * commit();
   }
   static void recover(World& world) {
     world.setup.commit_time = 2ms;

@@ -150,7 +150,7 @@ TEST(ProtocolScenario, HostsLeaveARootThatStillReachesThemOnceItIsReplaced) {
   const Address old_root = world.root()->address();
   if (world.store().leader() == old_root) world.store().move_leader();
   world.run_for(2s);
-  for (Address other = 0; other < world.setup.config.coordinators; ++other) {
+  for (const Address other : world.setup.config.coordinators.all()) {
     if (other != old_root) world.cut_link(old_root, other);
   }
   world.run_for(100ms);

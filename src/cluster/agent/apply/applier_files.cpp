@@ -342,7 +342,7 @@ void Applier::recover(Finished finished) {
         holding_.point = {};
       }
       if (!newest || (newest->point.position <= resume_.point().position && resume_.restoring == 0)) return;
-      if (context_.config.coordinator_count() > 1) unconfirmed.note_restore(newest->point);
+      if (!context_.coordinators().is_lone()) unconfirmed.note_restore(newest->point);
       restore(*newest);
       const std::lock_guard lock(mutex_);
       marks_.applied = newest->point.position;

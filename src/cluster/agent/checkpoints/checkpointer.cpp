@@ -18,9 +18,7 @@ Checkpointer::Checkpointer(Context& context, ResumeState& resume, MemberFiles& f
       files_(files),
       applier_(applier),
       inventory_(context, resume, files, applier),
-      policy_(context.protocol_config(), context.self),
-      asking_(context.config.coordinator_count()),
-      newest_of_(asking_.size()) {
+      policy_(context.protocol_config(), context.id()) {
   files.checkpointer_state = std::bind_front(&Checkpointer::state, this);
   files.on_written = std::bind_front(&Checkpointer::ask_others, this);
 }
@@ -39,7 +37,7 @@ CheckpointerState Checkpointer::state(protocol::Position needed) {
 }
 
 bool Checkpointer::is_disk_known() {
-  disk_known_ = disk_known_ || context_.config.coordinator_count() == 1 ||
+  disk_known_ = disk_known_ || context_.coordinators().is_lone() ||
                 (context_.stored_head && !has_abandoned_log(context_.config.directory_of(context_.self)));
   return disk_known_;
 }
@@ -94,8 +92,9 @@ void Checkpointer::collect() {
 }
 
 void Checkpointer::ask_others() {
-  for (MemberIndex other = 0; other < asking_.size(); ++other) {
-    if (other == context_.self || asking_[other]) continue;
+  const auto coordinators = context_.coordinators();
+  for (const MemberId other : coordinators.all()) {
+    if (other == context_.id() || asking_[other]) continue;
     asking_[other] = true;
     context_.requests.call(other, Service::kFiles, pack(FileQuestion::kCheckpointerState, std::uint64_t{0}),
                            kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
@@ -114,8 +113,9 @@ void Checkpointer::hear(MemberIndex other, const protocol::CheckpointerNews& new
 }
 
 void Checkpointer::tell_others() {
-  for (MemberIndex other = 0; other < asking_.size(); ++other) {
-    if (other == context_.self) continue;
+  const auto coordinators = context_.coordinators();
+  for (const MemberId other : coordinators.all()) {
+    if (other == context_.id()) continue;
     context_.requests.call(other, Service::kFiles, pack(FileQuestion::kWritten), kFileQuestionTimeout,
                            [](const Requests::Reply&) {});
   }

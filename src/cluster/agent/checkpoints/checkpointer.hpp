@@ -2,8 +2,8 @@
 // as protocol::CheckpointPolicy says, and tells the root what it has flushed.
 //
 // - It lists a file only while all of it is flushed and no chunk has failed since.
-// - It lists only a checkpoint that is complete (inventory.hpp), so the log keeps a switch until two
-//   coordinators hold the state from before it.
+// - It lists only a checkpoint that is complete (inventory.hpp), so the log keeps a switch until a
+//   majority holds the state from before it.
 // - It lets no file from before its start be removed until it knows what the stored log and its own
 //   checkpoints pin. A later file may go once no ledger from then on pins it.
 #pragma once
@@ -26,8 +26,8 @@ class Checkpointer {
   void hurry(protocol::Host& host, const protocol::Ledger& ledger);
 
   [[nodiscard]] const Inventory& inventory() const { return inventory_; }
-  /// Whether the disk has lacked nothing at some time since this agent started. A later load is on two other
-  /// disks for as long as this one lacks it.
+  /// Whether the disk has lacked nothing at some time since this agent started. A later load is on enough
+  /// other disks for as long as this one lacks it.
   [[nodiscard]] bool has_caught_up() const { return caught_up_ || inventory_.lack().empty(); }
 
  private:
@@ -49,8 +49,8 @@ class Checkpointer {
   Inventory inventory_;
   protocol::CheckpointPolicy policy_;
   std::vector<Pin> pins_;
-  std::vector<bool> asking_;  // For each coordinator, as is the next.
-  std::vector<std::optional<CheckpointFile>> newest_of_;
+  std::map<MemberId, bool> asking_;  // For each coordinator, as is the next.
+  std::map<MemberId, std::optional<CheckpointFile>> newest_of_;
   protocol::StoredFiles reported_;
   std::uint64_t looked_at_ = 0;  // The replica's offset in the log at the last tick.
   bool has_news_ = false;        // Of a checkpoint, since then.
@@ -61,7 +61,7 @@ class Checkpointer {
   bool caught_up_ = false;
 
   StopFlag stop_;
-  Workers copier_{4};  // A copy for each peer and for the log, and a thread that is ending.
+  Workers copier_{7};  // A copy for each peer and for the log, and a thread that is ending.
 };
 
 }  // namespace gracetree::cluster

@@ -91,10 +91,10 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
   const auto ask = [&](MemberIndex member) {
     asked[member] = ask_about_files(context_, member, pack(FileQuestion::kCheckpointerState, needed));
   };
-  const auto coordinators = context_.config.coordinator_count();
-  for (MemberIndex checkpointer = 0; checkpointer < coordinators; ++checkpointer) ask(checkpointer);
+  const auto coordinators = context_.coordinators();
+  for (const MemberId checkpointer : coordinators.all()) ask(checkpointer);
   const bool is_cut_off = !coordinator_answered_.exchange(false);
-  if (const MemberId parent = files_.parent; is_cut_off && parent >= coordinators) ask(parent);
+  if (const MemberId parent = files_.parent; is_cut_off && !coordinators.is_one(parent)) ask(parent);
   std::optional<std::pair<CheckpointOffer, MemberIndex>> best;
   std::tuple<bool, bool, protocol::Position> best_rank;
   for (const auto began = Clock::now(); !asked.empty() && !stop_.raised();) {
@@ -105,7 +105,7 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
       const auto& [checkpointer, reply] = each;
       if (reply.wait_for(0s) != std::future_status::ready) return false;
       const auto state = CheckpointerState::from(reply.get());
-      if (state && checkpointer < coordinators) coordinator_answered_ = true;
+      if (state && coordinators.is_one(checkpointer)) coordinator_answered_ = true;
       if (!state || !state->offer || state->offer->checkpoint.point.position < at_least) return true;
       const std::tuple rank(state->news.follows, state->offer->with_image,
                             state->offer->checkpoint.point.position);
@@ -136,7 +136,7 @@ CheckpointFile Checkpoints::find(protocol::Position at_least) {
   if (context_.is_coordinator()) newest_whole();
   auto offer = best_offer(at_least);
   if (const auto next = !offer && context_.is_coordinator() ? next_to_mend(at_least) : std::nullopt)
-    offer.emplace(CheckpointOffer{*next}, context_.self);
+    offer.emplace(CheckpointOffer{*next}, context_.id());
   if (!offer)
     throw Error(fmt::format("no coordinator offers a checkpoint from position {} on", at_least.value));
   const CheckpointFile checkpoint = offer->first.checkpoint;

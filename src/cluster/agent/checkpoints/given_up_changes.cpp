@@ -40,9 +40,10 @@ GivenUpChanges::GivenUpChanges(Context& context, const fs::path& folder, Checkpo
 }
 
 void GivenUpChanges::ask() {
-  unanswered_ = context_.config.coordinator_count();
+  const auto coordinators = context_.coordinators();
+  unanswered_ = coordinators.all().size();
   const auto question = log_question(points_).dump();
-  for (MemberIndex to = 0; to < context_.config.coordinator_count(); ++to) {
+  for (const MemberId to : coordinators.all()) {
     context_.requests.call(
         to, Service::kHasLogged, question, kRootTimeout, [this](const Requests::Reply& reply) {
           if (!then_) return;

@@ -13,17 +13,16 @@ bool contains(const auto& all, const auto& one) { return std::ranges::find(all, 
 }  // namespace
 
 Inventory::Inventory(Context& context, ResumeState& resume, MemberFiles& files, Applier& applier)
-    : context_(context),
-      files_(files),
-      applier_(applier),
-      known_(resume),
-      states_(context.config.coordinator_count()) {}
+    : context_(context), files_(files), applier_(applier), known_(resume) {}
 
 void Inventory::tick(bool follows) {
   follows_ = follows;
   if (const protocol::Ledger* ledger = latest_ledger()) most_batches_ = ledger->point().batches;
   note_known();
-  states_[context_.self] = state({});
+  const auto coordinators = context_.coordinators();
+  for (const MemberId each : coordinators.voters()) states_.try_emplace(each);
+  std::erase_if(states_, [&](const auto& each) { return !coordinators.votes(each.first); });
+  states_[context_.id()] = state({});
   if (follows) {
     for (const LastLoad& own : applier_.last_loads()) replace_lost_image(own);
   }
@@ -142,15 +141,16 @@ CheckpointerState Inventory::state(protocol::Position needed) const {
 }
 
 bool Inventory::all_answer(const std::function<bool(const CheckpointerState&)>& holds) const {
-  return std::ranges::all_of(states_,
-                             [&](const auto& each) { return each && each->settled && holds(*each); });
+  return !states_.empty() && std::ranges::all_of(states_, [&](const auto& each) {
+    return each.second && each.second->settled && holds(*each.second);
+  });
 }
 
 // The replica's own image may be unlike any other, so that no member can send it.
 void Inventory::replace_lost_image(const LastLoad& own) {
   if (!own.image || files_.store.may_be_whole(*own.image)) return;
   std::optional<LastLoad> other;
-  for (const auto& state : states_) {
+  for (const auto& [coordinator, state] : states_) {
     if (!state) continue;
     const LastLoad theirs = state->last_loads.of(own.part);
     if (theirs.position != own.position || !theirs.image) continue;
@@ -181,7 +181,7 @@ void Inventory::watch_image(Part part, ImageWatch& watch) {
   const auto has_none = [&](const CheckpointerState& state) {
     return !contains(state.images, load) && (state.applied >= load || ledger->trimmed().position >= load);
   };
-  const auto has_one = [&](const auto& state) { return state && contains(state->images, load); };
+  const auto has_one = [&](const auto& each) { return each.second && contains(each.second->images, load); };
   if (std::ranges::any_of(states_, has_one)) watch.given_up = {};
   const bool is_lost = ledger != nullptr && load != protocol::Position{} && all_answer(has_none);
   if (std::exchange(watch.arrivals, arrivals) != arrivals || !is_lost) watch.hoped_at = Clock::now();

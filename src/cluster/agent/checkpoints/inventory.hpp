@@ -20,9 +20,7 @@ class Inventory {
   /// To be called a few times a second. `follows`: the replica is known to be of the cluster's history.
   void tick(bool follows);
   /// Empty if that coordinator did not answer.
-  void heard(MemberIndex other, std::optional<CheckpointerState> state) {
-    states_.at(other) = std::move(state);
-  }
+  void heard(MemberIndex other, std::optional<CheckpointerState> state) { states_[other] = std::move(state); }
 
   /// Null while the ledger is behind one that this agent has had.
   [[nodiscard]] const protocol::Ledger* latest_ledger() const;
@@ -70,7 +68,7 @@ class Inventory {
   MemberFiles& files_;
   Applier& applier_;
   KnownCheckpoints known_;
-  std::vector<std::optional<CheckpointerState>> states_;  // Of each coordinator, this one too.
+  std::map<MemberId, std::optional<CheckpointerState>> states_;  // Of each coordinator, this one too.
   bool follows_ = false;
   std::uint64_t most_batches_ = 0;  // Of any ledger so far.
   std::map<Part, ImageWatch> watches_;

@@ -47,7 +47,7 @@ void RosterFollower::tell_heap(const protocol::Ledger* ledger) {
   const std::uint64_t own = context_.config.heap_bytes;
   if (ledger->roster().heap_of(context_.id()) == own) return;
   const auto request = to_frame(protocol::Requests{.controls = {protocol::Resize{context_.id(), own}}});
-  for (MemberId to = 0; to < context_.config.coordinator_count(); ++to)
+  for (const auto coordinators = context_.coordinators(); const MemberId to : coordinators.all())
     context_.transport.send(to, Channel::kProtocol, *request);
 }
 

@@ -74,8 +74,7 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
   }
   if (missing.empty()) return listed;
   require_whole_log(coordinator);
-  if (context.config.coordinator_count() == 1) throw Error("a cluster with one coordinator has one host");
-  if (context.config.coordinator_count() + roster.hosts().size() + missing.size() > kMaxMembers)
+  if (context.coordinators().all().size() + roster.hosts().size() + missing.size() > kMaxMembers)
     throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
   if (known.through + missing.size() > kMaxMemberId)
     throw Error("the cluster file's ids leave none for a new host");

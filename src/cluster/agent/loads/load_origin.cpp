@@ -201,7 +201,8 @@ void LoadOrigin::find_image(const LoadPointer& load) {
         {.outcome = LoadOutcome::kRefused, .reason = std::string(kNoLoadToRollBack)});
   load->acted_at = now();
   load->obstacle = "no coordinator that answers has the state from before the last load";
-  load->questions = context_.config.coordinator_count();
+  const auto coordinators = context_.coordinators();
+  load->questions = coordinators.all().size();
   const auto answered = [this, load, last](const Requests::Reply& reply) {
     --load->questions;
     const auto state = CheckpointerState::from(reply);
@@ -215,7 +216,7 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     load->advanced_at = now();
     context_.poll_soon();
   };
-  for (MemberIndex checkpointer = 0; checkpointer < context_.config.coordinator_count(); ++checkpointer) {
+  for (const MemberId checkpointer : coordinators.all()) {
     context_.requests.call(checkpointer, Service::kFiles, question_of_state(), kFileQuestionTimeout,
                            [this, checkpointer, answered](const Requests::Reply& reply) {
                              if (reply || !follows_a_host(context_)) return answered(reply);
@@ -227,13 +228,14 @@ void LoadOrigin::find_image(const LoadPointer& load) {
 void LoadOrigin::show_detour_if_cut_off(const LoadPointer& load) {
   if (load->questions > 0 || now() - load->acted_at < kRepeatAfter || !follows_a_host(context_)) return;
   load->acted_at = now();
-  load->questions = context_.config.coordinator_count();
+  const auto coordinators = context_.coordinators();
+  load->questions = coordinators.all().size();
   const auto answered = [this, load, reached = std::make_shared<bool>()](const Requests::Reply& reply) {
     *reached = *reached || reply;
     --load->questions;
     if (load->questions == 0 && !*reached) show_detour(context_, *load->file);
   };
-  for (MemberIndex coordinator = 0; coordinator < context_.config.coordinator_count(); ++coordinator)
+  for (const MemberId coordinator : coordinators.all())
     context_.requests.call(coordinator, Service::kFiles, question_of_state(), kFileQuestionTimeout, answered);
 }
 

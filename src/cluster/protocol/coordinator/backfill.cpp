@@ -72,7 +72,7 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
   };
   // SQLite ends a read at a damaged key of its index, with no error.
   bool damaged =
-      values.empty() && root_.config.coordinators == 1 && expects_after(wanted_after_ + batches.size());
+      values.empty() && root_.config.coordinators.is_lone() && expects_after(wanted_after_ + batches.size());
   try {
     for (const Frame& value : values) {
       read_bytes_ += value->size() + kBatchOverheadBytes;
@@ -83,7 +83,7 @@ void Backfill::receive(const std::vector<Frame>& values, Time now) {
       if (batch->point.batches <= root_.log.head().batches) batches.push_back(std::move(batch));
     }
   } catch (const Malformed&) {
-    if (root_.config.coordinators > 1) throw;  // Another root may have a sound copy.
+    if (!root_.config.coordinators.is_lone()) throw;  // Another root may have a sound copy.
     damaged = true;
   }
   keep_sound(batches, now);

@@ -33,7 +33,6 @@ class CoordinatorMachine final : public Coordinator {
         probing_(config_),
         seekers_(config_),
         sightings_(nonce),
-        recalled_at_(config.coordinators, kLongAgo),
         vacancy_(config_, self, driver),
         successors_(config_, self),
         quiet_since_(now) {}
@@ -48,9 +47,9 @@ class CoordinatorMachine final : public Coordinator {
       return false;
     }
     if (auto* lead = std::get_if<Lead>(&message)) {
-      if (from < config_.coordinators && from != self_) receive_lead(from, std::move(*lead), now);
+      if (config_.coordinators.is_one(from) && from != self_) receive_lead(from, std::move(*lead), now);
     } else if (const auto* recall = std::get_if<Recall>(&message)) {
-      if (from < config_.coordinators) share_sightings(from, *recall, now);
+      if (config_.coordinators.is_one(from)) share_sightings(from, *recall, now);
     } else if (const auto* tunnel = std::get_if<Tunnel>(&message)) {
       return !root_ || open(*tunnel, now);
     } else if (root_) {
@@ -99,7 +98,7 @@ class CoordinatorMachine final : public Coordinator {
     PollClock clock(now);
     store_.allow(driver_.store_allowance() + driver_.allowance(self_), now);
     if (leading()) {
-      const bool waits_alone = root_ && config_.coordinators == 1 && store_.error().empty();
+      const bool waits_alone = root_ && config_.coordinators.is_lone() && store_.error().empty();
       const Duration timeout = config_.store_timeout + (waits_alone ? kLoneAllowance : store_.allowance());
       if (clock.due(std::max(store_.answered_at(), claimed_at_) + timeout)) {
         step_down("the store does not answer", now);
@@ -274,8 +273,9 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void ask_for_sightings(Address standby, Time now) {
-    if (now - recalled_at_[standby] < config_.link_timeout) return;
-    recalled_at_[standby] = now;
+    Time& recalled_at = recalled_at_.try_emplace(standby, kLongAgo).first->second;
+    if (now - recalled_at < config_.link_timeout) return;
+    recalled_at = now;
     driver_.send(standby, to_frame(Recall{.question = sightings_.ask(now)}));
   }
 
@@ -329,9 +329,9 @@ class CoordinatorMachine final : public Coordinator {
 
   /// Standbys try one after another, starting with the one after the last root.
   [[nodiscard]] Duration patience() const {
-    const std::uint32_t count = config_.coordinators;
-    if (count == 1) return unusable_.empty() ? Duration(0) : config_.link_timeout;
-    const std::uint32_t rank = leader_ ? (self_ + count - *leader_ - 1) % count : self_;
+    if (config_.coordinators.is_lone()) return unusable_.empty() ? Duration(0) : config_.link_timeout;
+    const std::vector<Address> order = config_.coordinators.round_from(leader_ ? *leader_ + 1 : 0);
+    const auto rank = std::ranges::find(order, self_) - order.begin();
     // A slow store may tell the others of a claim long before it tells the claimant.
     return config_.link_timeout + turn() * rank + driver_.allowance(leader_.value_or(self_)) +
            (awaits_claimant_ ? store_.allowance() : Duration(0));
@@ -360,7 +360,7 @@ class CoordinatorMachine final : public Coordinator {
     if (retiring_) return;
     if (const auto& vacant = vacancy_.vacant()) return fill_vacancy(*vacant, clock);
     const Duration doubt_after = 2 * config_.heartbeat + driver_.allowance(leader_.value_or(self_)) / 2;
-    if (config_.coordinators > 1 && !clock.due(quiet_since_ + doubt_after)) return;
+    if (!config_.coordinators.is_lone() && !clock.due(quiet_since_ + doubt_after)) return;
     const bool head_is_fresh = store_.seen_at() >= quiet_since_;
     if (!store_.writing() && head_is_fresh && clock.due(quiet_since_ + patience())) {
       store_.claim(self_, nonce_, clock.now());
@@ -422,7 +422,7 @@ class CoordinatorMachine final : public Coordinator {
       root_->poll(clock);
     }
     store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat, true);
-    if (config_.coordinators == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
+    if (config_.coordinators.is_lone() || !clock.every(announced_at_, config_.heartbeat)) return;
     const StoreState state = driver_.store_state();
     if (root_ && !handing_over_) review_placement(state, clock);
     const bool confirmed =
@@ -431,7 +431,7 @@ class CoordinatorMachine final : public Coordinator {
     if (!confirmed && !is_slow(state.flushes)) return;
     const bool sure = confirmed && (!root_ || root_->connected(now));
     const Frame frame = to_frame(Lead{store_.head().epoch, sure ? Lead::Kind::kSure : Lead::Kind::kUnsure});
-    for (Address other = 0; other < config_.coordinators; ++other) {
+    for (const Address other : config_.coordinators.all()) {
       if (other != self_) driver_.send(other, frame);
     }
   }
@@ -474,7 +474,7 @@ class CoordinatorMachine final : public Coordinator {
     const Vacancy vacancy{begun.successor, static_cast<std::uint64_t>(begun.slow_flush.count())};
     const Frame frame =
         to_frame(Lead{.epoch = store_.head().epoch, .kind = Lead::Kind::kAnswer, .vacancy = vacancy});
-    for (Address other = 0; other < config_.coordinators; ++other) {
+    for (const Address other : config_.coordinators.all()) {
       if (other != self_) driver_.send(other, frame);
     }
     step_down("it has handed over to " + driver_.name_of(begun.successor) +
@@ -509,7 +509,7 @@ class CoordinatorMachine final : public Coordinator {
   Crowd crowd_;
   std::minstd_rand random_{self_ + 1};
   Sightings sightings_;
-  std::vector<Time> recalled_at_;  ///< When it last asked each standby for its sightings.
+  std::map<Address, Time> recalled_at_;  ///< When it last asked each standby for its sightings.
   std::string unusable_;
 
   VacancyWatch vacancy_;
@@ -543,7 +543,7 @@ class CoordinatorMachine final : public Coordinator {
 std::unique_ptr<Coordinator> Coordinator::create(const Config& config, Address self, std::uint64_t nonce,
                                                  CoordinatorDriver& driver, Time now) {
   config.validate();
-  if (self >= config.coordinators) throw std::invalid_argument("that address is not a coordinator's");
+  if (!config.coordinators.is_one(self)) throw std::invalid_argument("that address is not a coordinator's");
   return std::make_unique<CoordinatorMachine>(config, self, nonce, driver, now);
 }
 

@@ -2,8 +2,9 @@
 
 namespace gracetree::protocol {
 
-std::optional<Raise> raise_after(const RollCall& roll, const Ledger& ledger, std::size_t coordinators) {
-  for (Address coordinator = 0; coordinator < coordinators; ++coordinator) {
+std::optional<Raise> raise_after(const RollCall& roll, const Ledger& ledger,
+                                 const Coordinators& coordinators) {
+  for (const Address coordinator : coordinators.all()) {
     if (!roll.contains(coordinator)) return std::nullopt;
   }
   for (const Member& member : ledger.members()) {

@@ -18,7 +18,8 @@ namespace gracetree::protocol {
 using RollCall = std::map<Address, std::pair<Incarnation, Session>>;
 
 /// What to propose, if every coordinator and the session of every member in the ledger are among them.
-std::optional<Raise> raise_after(const RollCall& roll, const Ledger& ledger, std::size_t coordinators);
+std::optional<Raise> raise_after(const RollCall& roll, const Ledger& ledger,
+                                 const Coordinators& coordinators);
 
 /// Call it last, on a batch that follows `ledger`. The first batch of a log gets Config::first_feature_level.
 void set_feature_level(BatchBody& batch, const Ledger& ledger, const Config& config);

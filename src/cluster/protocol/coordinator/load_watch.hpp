@@ -1,6 +1,7 @@
 // Decides how the staged load ends.
 //
-// - A Switch waits until two coordinators have flushed the file. That alone is needed for safety.
+// - A Switch waits until a majority of the coordinators has flushed the file. That alone is needed for
+// safety.
 // - It waits until as many have built the file, since they write the checkpoints and the image for a
 //   rollback. A coordinator that is short of memory aborts the load, while that can still be done.
 // - It also waits for the members to be ready, so that frees are not held while they build. That is a hint: a

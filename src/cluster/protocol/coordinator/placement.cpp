@@ -19,24 +19,20 @@ void Successors::note_answer(Address from, const Lead& answer, Time now) {
     answers_[from].flushes = {microseconds(said->least_us), microseconds(said->most_us)};
 }
 
-void Successors::note_unreachable(Address peer) {
-  if (peer < answers_.size()) answers_[peer] = {};
-}
+void Successors::note_unreachable(Address peer) { answers_.erase(peer); }
 
 bool Successors::is_ready(Address standby, Time now) const {
-  return standby < answers_.size() && standby != self_ && answers_[standby].can_succeed &&
-         is_fresh(answers_[standby], now);
+  return config_.coordinators.votes(standby) && standby != self_ && answer_of(standby).can_succeed &&
+         is_fresh(answer_of(standby), now);
 }
 
 // Coordinators are mostly restarted in order, so the one before this one has already had its turn.
 std::vector<Address> Successors::ready(Time now) const {
-  std::vector<Address> found;
-  for (Address step = 1; step < config_.coordinators; ++step) {
-    const Address standby = (self_ + config_.coordinators - step) % config_.coordinators;
-    if (is_ready(standby, now)) found.push_back(standby);
-  }
+  std::vector<Address> found = config_.coordinators.round_from(self_);
+  std::ranges::reverse(found);
+  std::erase_if(found, [&](Address standby) { return !is_ready(standby, now); });
   std::stable_partition(found.begin(), found.end(),
-                        [this](Address each) { return !is_slow(answers_[each].flushes); });
+                        [this](Address each) { return !is_slow(answer_of(each).flushes); });
   return found;
 }
 
@@ -48,16 +44,15 @@ std::optional<Address> Successors::choose(Time now) const {
 // Unless a majority is quick, every commit waits for a slow disk, wherever the root and the leader are.
 std::vector<Successors::SlowDisk> Successors::slow_disks(const FlushTimes& own, Time now) const {
   std::vector<SlowDisk> found;
-  for (Address step = 0; step < config_.coordinators; ++step) {
-    const Address suspect = (self_ + step) % config_.coordinators;
-    const std::optional<FlushTimes> flushes = step == 0 ? own : answers_[suspect].flushes;
-    if (!flushes || !is_slow(flushes) || (step != 0 && !is_fresh(answers_[suspect], now))) continue;
+  for (const Address suspect : config_.coordinators.round_from(self_)) {
+    const std::optional<FlushTimes> flushes = suspect == self_ ? own : answer_of(suspect).flushes;
+    if (!flushes || !is_slow(flushes) || (suspect != self_ && !is_fresh(answer_of(suspect), now))) continue;
     const auto is_far_quicker = [&](const std::optional<FlushTimes>& other) {
       return other && other->most * kFarQuicker <= flushes->least;
     };
     std::vector<Address> quick = ready(now);
-    std::erase_if(quick, [&](Address each) { return !is_far_quicker(answers_[each].flushes); });
-    if (2 * (quick.size() + (is_far_quicker(own) ? 1 : 0)) > config_.coordinators)
+    std::erase_if(quick, [&](Address each) { return !is_far_quicker(answer_of(each).flushes); });
+    if (quick.size() + (is_far_quicker(own) ? 1 : 0) >= config_.coordinators.majority())
       found.push_back({suspect, flushes->least, quick.front()});
   }
   return found;

@@ -20,8 +20,7 @@ class Successors {
     Address quick_standby = 0;  ///< The first choice among those that are far quicker.
   };
 
-  Successors(const Config& config, Address self)
-      : config_(config), self_(self), answers_(config.coordinators) {}
+  Successors(const Config& config, Address self) : config_(config), self_(self) {}
 
   void note_answer(Address from, const Lead& answer, Time now);
   void note_unreachable(Address peer);
@@ -42,12 +41,15 @@ class Successors {
   [[nodiscard]] bool is_fresh(const Answer& answer, Time now) const {
     return now - answer.at < 3 * config_.heartbeat;
   }
+  [[nodiscard]] Answer answer_of(Address standby) const {
+    return answers_.contains(standby) ? answers_.at(standby) : Answer{};
+  }
   /// Those that are ready, in the order of preference.
   [[nodiscard]] std::vector<Address> ready(Time now) const;
 
   const Config& config_;
   const Address self_;
-  std::vector<Answer> answers_;
+  std::map<Address, Answer> answers_;
 };
 
 /// A commit through a member of the store that does not lead takes one more round trip, and the loss of

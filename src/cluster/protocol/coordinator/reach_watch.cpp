@@ -3,7 +3,7 @@
 namespace gracetree::protocol {
 
 void Seekers::note(Address from, const Attach& attach, Time now) {
-  if (from >= config_.coordinators && attach.hears_you) asked_[from] = {attach.incarnation, now};
+  if (!config_.coordinators.is_one(from) && attach.hears_you) asked_[from] = {attach.incarnation, now};
 }
 
 std::vector<Incarnation> Seekers::current(Time now) const {
@@ -21,7 +21,7 @@ void ReachWatch::poll(const MemberSet& cover, const std::map<Address, LostCopy>&
     return member != nullptr && !cover.contains(member->slot) && !refused.contains(member->identity.address);
   };
   std::ptrdiff_t most = 0;
-  for (const Answer& answer : standbys_) {
+  for (const auto& [standby, answer] : standbys_) {
     if (now - answer.at < root_.config.link_timeout)
       most = std::max(most, std::ranges::count_if(answer.seekers, is_unreached));
   }

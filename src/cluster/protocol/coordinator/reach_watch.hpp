@@ -26,7 +26,7 @@ class Seekers {
 /// The root's side.
 class ReachWatch {
  public:
-  explicit ReachWatch(const RootState& root) : root_(root), standbys_(root.config.coordinators) {}
+  explicit ReachWatch(const RootState& root) : root_(root) {}
 
   void note_answer(Address standby, std::vector<Incarnation> seekers, Time now) {
     standbys_[standby] = {std::move(seekers), now};
@@ -47,7 +47,7 @@ class ReachWatch {
   };
 
   const RootState& root_;
-  std::vector<Answer> standbys_;
+  std::map<Address, Answer> standbys_;
   std::optional<Time> outdone_since_;
 };
 

@@ -44,7 +44,8 @@ std::optional<Refuse> Reception::objection(Address from, const Attach& attach, T
     return Refuse{.reason = Reason::kFenced, .uncommitted = ledger.accepts(breach)};
   }
   if (std::optional<Refuse> refuse = check_history(from, attach, now)) return refuse;
-  if (from < root_.config.coordinators || ledger.find(attach.incarnation) != nullptr) return std::nullopt;
+  if (root_.config.coordinators.is_one(from) || ledger.find(attach.incarnation) != nullptr)
+    return std::nullopt;
   if (std::optional<Refuse> refuse = check_name(from, attach, now)) return refuse;
   return place_guest(from, attach, now);
 }
@@ -138,7 +139,7 @@ bool Reception::can_skip_damage(Address from, Incarnation incarnation, std::uint
   const std::uint64_t cached_after = root_.log.base().batches;
   if (!root_.damaged_after || batches > *root_.damaged_after || *root_.damaged_after >= cached_after)
     return false;
-  if (from < root_.config.coordinators || root_.ledger.find(incarnation) != nullptr) return false;
+  if (root_.config.coordinators.is_one(from) || root_.ledger.find(incarnation) != nullptr) return false;
   return std::ranges::any_of(root_.children.all(), [&](const Child& child) {
     return root_.is_checkpointer(child) && !child.unverified && child.report.batches >= cached_after;
   });

@@ -32,8 +32,8 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       waves_(ledger, now),
       history_{(store.head().nonce + store.head().epoch.value * 0x9e3779b97f4a7c15) | 1},
       complete_(ledger.freed_through()),
-      contact_at_(now),
-      answered_at_(config.coordinators, now) {
+      contact_at_(now) {
+  for (const Address standby : config.coordinators.all()) answered_at_[standby] = now;
   config.adopt(ledger.effective_settings());
   for (const Breach& breach : ledger.breaches()) watch_.note_breach(breach);
 }
@@ -58,7 +58,8 @@ void Root::receive(Address from, Message message, Time now) {
     children.receive(from, *detach, now);
   } else if (const auto* farewell = std::get_if<Farewell>(&message)) {
     stragglers_.receive(*farewell, now);
-  } else if (auto* answer = std::get_if<Lead>(&message); answer != nullptr && from < config.coordinators) {
+  } else if (auto* answer = std::get_if<Lead>(&message);
+             answer != nullptr && config.coordinators.lists(from)) {
     reach_.note_answer(from, std::move(answer->seekers), now);
     contact_ = from;
     contact_at_ = answered_at_[from] = now;
@@ -199,7 +200,7 @@ void Root::poll_members(PollClock& clock, const MemberSet& cover) {
   const bool cut_off = !connected(clock.now()) && clock.now() - contact_at_ <= config.unavailable_after;
   const std::optional<Duration> outdone = reach_.outdone_for(clock.now());
   if (!cut_off && (!outdone || *outdone > 2 * config.unavailable_after))
-    watch_.name_silent(store.confirmed_at(), config.coordinators == 1 ? clock.now() : contact_at_);
+    watch_.name_silent(store.confirmed_at(), config.coordinators.is_lone() ? clock.now() : contact_at_);
   if (children.take_findings_changed()) {
     Findings all;
     children.append_findings(all);
@@ -283,8 +284,8 @@ bool Root::batch_due(PollClock& clock) {
 }
 
 bool Root::standby_missing(Time now) const {
-  for (Address other = 0; other < config.coordinators; ++other) {
-    if (other != store.head().owner && now - answered_at_[other] >= 2 * config.heartbeat) return true;
+  for (const Address other : config.coordinators.voters()) {
+    if (other != store.head().owner && now - answered_at_.at(other) >= 2 * config.heartbeat) return true;
   }
   return false;
 }

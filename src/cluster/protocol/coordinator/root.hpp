@@ -51,7 +51,8 @@ class Root : private RootState {
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
   [[nodiscard]] bool connected(Time now) const {
-    return config.coordinators == 1 || now - contact_at_ < 4 * config.heartbeat + driver.allowance(contact_);
+    return config.coordinators.is_lone() ||
+           now - contact_at_ < 4 * config.heartbeat + driver.allowance(contact_);
   }
   [[nodiscard]] bool any_missing() const { return watch_.any_missing(); }
   [[nodiscard]] std::optional<Duration> outdone_for(Time now) const { return reach_.outdone_for(now); }
@@ -110,7 +111,7 @@ class Root : private RootState {
 
   Address contact_ = 0;  ///< The standby that answered last.
   Time contact_at_;
-  std::vector<Time> answered_at_;  ///< By coordinator.
+  std::map<Address, Time> answered_at_;  ///< By coordinator.
   Time invited_at_ = kLongAgo;
   Time trim_checked_at_ = kLongAgo;
 };

@@ -16,14 +16,17 @@ struct RootState {
   std::optional<std::uint64_t>
       damaged_after;  ///< The batches before the last stored one that failed its hash.
 
-  [[nodiscard]] bool is_checkpointer(const Child& child) const { return child.address < config.coordinators; }
+  [[nodiscard]] bool is_checkpointer(const Child& child) const {
+    return config.coordinators.is_one(child.address);
+  }
   /// How many coordinators must have flushed a file before the log relies on it.
-  [[nodiscard]] std::size_t copies_needed() const { return std::min<std::size_t>(2, config.coordinators); }
-  /// What the checkpointers that follow this log have on their disks.
+  [[nodiscard]] std::size_t copies_needed() const { return config.coordinators.majority(); }
+  /// What the voters that follow this log have on their disks.
   [[nodiscard]] std::vector<const StoredFiles*> stored_files() const {
     std::vector<const StoredFiles*> all;
     for (const Child& child : children.all()) {
-      if (is_checkpointer(child) && !child.unverified) all.push_back(&child.report.stored_files);
+      if (config.coordinators.votes(child.address) && !child.unverified)
+        all.push_back(&child.report.stored_files);
     }
     return all;
   }

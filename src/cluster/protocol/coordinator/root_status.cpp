@@ -31,8 +31,8 @@ void Root::describe(ClusterStatus& status, Time now) const {
   worst.queue = std::max(worst.queue, now - intake_.oldest_arrival().value_or(now));
   worst.commit = std::max(worst.commit, store.writing_for(now));
   if (const Member* last = ledger.find(waves_.usually_last(now))) status.last_host = last->identity.name;
-  for (Address other = 0; other < config.coordinators; ++other) {
-    if (other != store.head().owner && now - answered_at_[other] > config.name_after)
+  for (const Address other : config.coordinators.voters()) {
+    if (other != store.head().owner && now - answered_at_.at(other) > config.name_after)
       status.silent_coordinators.push_back(other);
   }
   for (const auto& [address, copy] : losses_.losses().copies) status.lost_copies.push_back(copy);

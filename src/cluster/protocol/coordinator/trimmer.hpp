@@ -1,11 +1,12 @@
 // Decides which checkpoints to log, and how far to trim the log.
 //
-// - A checkpoint is logged once two coordinators have flushed it, so it survives the loss of any one disk.
+// - A checkpoint is logged once a majority has flushed it, so it survives the loss of any minority of the
+// disks.
 // - The log is trimmed only to such a checkpoint, and only to one that every member has passed, so a member
 //   that reads never needs a restore. It need not be the newest, which readers with long sections never
 //   reach.
 // - If blocks are reclaimed by host, the members that are behind hold the log only within a budget.
-// - Two coordinators must list that checkpoint or a later one just then, since disks may have been replaced.
+// - A majority must list that checkpoint or a later one just then, since disks may have been replaced.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"

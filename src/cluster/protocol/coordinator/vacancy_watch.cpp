@@ -4,7 +4,7 @@ namespace gracetree::protocol {
 
 void VacancyWatch::note_root(Address root, Epoch epoch) {
   // Another standby's word may overtake the last messages of the root that it is about.
-  if (std::exchange(epoch_, epoch) != epoch) std::ranges::fill(found_gone_at_, kLongAgo);
+  if (std::exchange(epoch_, epoch) != epoch) found_gone_at_.clear();
   found_gone_at_[self_] = kLongAgo;
   root_ = root;
   resigned_ = false;
@@ -18,7 +18,7 @@ void VacancyWatch::note_unreachable(Time now) {
   if (now - found_gone_at_[self_] < config_.heartbeat / 4) return;
   found_gone_at_[self_] = now;
   const Frame word = to_frame(Lead{.epoch = epoch_, .kind = Lead::Kind::kAnswer, .vacancy = Vacancy{}});
-  for (Address other = 0; other < config_.coordinators; ++other) {
+  for (const Address other : config_.coordinators.all()) {
     if (other != self_ && other != root_) network_.send(other, word);
   }
   count_witnesses(now);
@@ -27,7 +27,7 @@ void VacancyWatch::note_unreachable(Time now) {
 void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Time now) {
   if (epoch != epoch_ || resigned_) return;
   if (vacancy.successor) {
-    if (*vacancy.successor >= config_.coordinators) return;
+    if (!config_.coordinators.votes(*vacancy.successor)) return;
     resigned_ = true;
     // A leader whose disk is slow would be slow to give way too.
     declare(from, *vacancy.successor, vacancy.flush_us != 0 ? Summons::kByElection : Summons::kByTransfer,
@@ -39,16 +39,20 @@ void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Ti
 }
 
 void VacancyWatch::count_witnesses(Time now) {
-  const auto is_fresh = [&](Time found_at) { return now - found_at < config_.link_timeout; };
-  const auto witnesses = static_cast<std::uint32_t>(std::ranges::count_if(found_gone_at_, is_fresh));
-  if (root_ && !vacant_ && is_fresh(found_gone_at_[self_]) && 2 * witnesses > config_.coordinators)
-    declare(*root_, (*root_ + 1) % config_.coordinators, Summons::kByElection, now);
+  const auto is_witness = [&](Address each) {
+    return found_gone_at_.contains(each) && now - found_gone_at_.at(each) < config_.link_timeout;
+  };
+  const std::size_t witnesses = std::ranges::count_if(config_.coordinators.voters(), is_witness);
+  if (root_ && !vacant_ && is_witness(self_) && witnesses >= config_.coordinators.majority())
+    declare(*root_, *root_ + 1, Summons::kByElection, now);
 }
 
 void VacancyWatch::declare(Address root, Address first, Summons summons, Time now) {
   std::uint32_t rank = 0;
-  for (Address each = first; each != self_; each = (each + 1) % config_.coordinators)
+  for (const Address each : config_.coordinators.round_from(first)) {
+    if (each == self_) break;
     rank += each != root ? 1 : 0;
+  }
   vacant_ = Vacant{now, rank, rank == 0 ? summons : Summons::kIfLeaderless};
 }
 

@@ -23,7 +23,7 @@ class VacancyWatch {
   };
 
   VacancyWatch(const Config& config, Address self, Network& network)
-      : config_(config), self_(self), network_(network), found_gone_at_(config.coordinators, kLongAgo) {}
+      : config_(config), self_(self), network_(network) {}
 
   /// That coordinator has shown that it is at work as the root.
   void note_root(Address root, Epoch epoch);
@@ -47,8 +47,8 @@ class VacancyWatch {
   std::optional<Address> root_;
   Epoch epoch_;
   bool resigned_ = false;
-  unsigned failures_ = 0;            ///< Of connections to the root, since it was last heard.
-  std::vector<Time> found_gone_at_;  ///< By coordinator.
+  unsigned failures_ = 0;                  ///< Of connections to the root, since it was last heard.
+  std::map<Address, Time> found_gone_at_;  ///< By coordinator.
   std::optional<Vacant> vacant_;
 };
 

@@ -27,11 +27,10 @@ bool is_newer(const CheckpointFile& checkpoint, const std::optional<CheckpointFi
 
 }  // namespace
 
-CheckpointPolicy::CheckpointPolicy(const Config& config, Address self)
-    : config_(config), self_(self), peers_(config.coordinators) {}
+CheckpointPolicy::CheckpointPolicy(const Config& config, Address self) : config_(config), self_(self) {}
 
 void CheckpointPolicy::heard(Address checkpointer, const CheckpointerNews& news, Time now) {
-  if (checkpointer != self_) peers_.at(checkpointer) = {news, now};
+  if (checkpointer != self_) peers_[checkpointer] = {news, now};
 }
 
 bool CheckpointPolicy::counts(const Peer& peer, Time now) const {
@@ -66,9 +65,8 @@ std::optional<CheckpointPolicy::Copy> CheckpointPolicy::to_copy(const Checkpoint
     if (std::ranges::any_of(running_, overlaps)) return;
     if (is_newer(checkpoint, best ? best->checkpoint : own.newest)) best = {checkpoint, from};
   };
-  for (Address checkpointer = 0; checkpointer < peers_.size(); ++checkpointer) {
-    if (counts(peers_[checkpointer], now) && peers_[checkpointer].news.newest)
-      consider(*peers_[checkpointer].news.newest, checkpointer);
+  for (const auto& [checkpointer, peer] : peers_) {
+    if (counts(peer, now) && peer.news.newest) consider(*peer.news.newest, checkpointer);
   }
   if (!ledger.files().checkpoints().empty()) consider(ledger.files().checkpoints().back(), std::nullopt);
   return best;
@@ -105,9 +103,9 @@ bool CheckpointPolicy::should_write(const CheckpointerNews& own, const Ledger& l
   bool any_resting = resting(now);
   bool any_writing = false;
   int rank = 0;
-  for (Address checkpointer = 0; checkpointer < peers_.size(); ++checkpointer) {
-    const CheckpointerNews& news = peers_[checkpointer].news;
-    if (!counts(peers_[checkpointer], now)) continue;
+  for (const auto& [checkpointer, peer] : peers_) {
+    const CheckpointerNews& news = peer.news;
+    if (!counts(peer, now)) continue;
     any_resting = any_resting || news.resting;
     any_writing = any_writing || news.writing;
     if (std::tie(news.is_root, checkpointer) < std::tie(own.is_root, self_)) ++rank;

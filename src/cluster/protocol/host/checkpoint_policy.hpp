@@ -1,7 +1,7 @@
 // Decides when one coordinator writes a checkpoint, and which of another's it copies.
 //
 // One writes and the others copy, so that hosts all want the same file and a busy root writes none. No choice
-// here bears on safety: the root logs only a checkpoint that two coordinators have flushed.
+// here bears on safety: the root logs only a checkpoint that a majority has flushed.
 //
 // A copy that is too slow for the log becomes overdue, and other work goes on beside it. It is not given up,
 // since every other source may be as slow.
@@ -70,7 +70,7 @@ class CheckpointPolicy {
 
   Config config_;
   const Address self_;
-  std::vector<Peer> peers_;
+  std::map<Address, Peer> peers_;
   std::vector<RunningCopy> running_;
   std::map<FileId, Time> failed_;
   Position needed_;

@@ -408,7 +408,7 @@ std::unique_ptr<Host> Host::create(const Config& config, const HostStart& start,
       self.location.size() > kMaxTextBytes || self.handler_kinds.size() > kMaxHandlerKinds) {
     throw std::invalid_argument("a host's name, address, evidence or list of handler kinds is too long");
   }
-  if (self.address >= config.coordinators &&
+  if (!config.coordinators.is_one(self.address) &&
       (self.incarnation == Incarnation{} || self.session == Session{})) {
     throw std::invalid_argument("a host needs an incarnation and a session");
   }

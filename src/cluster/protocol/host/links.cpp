@@ -29,8 +29,7 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
 void HostMachine::pass_to_root(Address asker, Attach attach) {
   if (!finder_.rooted()) return;
   attach.asker = asker;
-  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
-    finder_.send(coordinator, attach);
+  for (const Address coordinator : config_.coordinators.all()) finder_.send(coordinator, attach);
 }
 
 void HostMachine::handle(Address from, const Attach& attach, Time now) {
@@ -70,7 +69,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
     offered = driver_.open_ledger(welcome.ledger->bytes);
     if (offered->point().batches < log_.head().batches) return;
   }
-  const bool keeps_root = finder_.rooted() && from >= config_.coordinators;
+  const bool keeps_root = finder_.rooted() && !config_.coordinators.is_one(from);
   const bool parent_failed = !finder_.parent() || finder_.prefers(from);
   if (!finder_.receive(from, welcome, now)) return;
   problem_.clear();
@@ -85,7 +84,7 @@ void HostMachine::handle(Address from, const Welcome& welcome, Time now) {
 }
 
 void HostMachine::handle(Address from, const Refuse& refuse, Time now) {
-  if (refuse.asker != 0 && from < config_.coordinators) return finder_.send(refuse.asker, refuse);
+  if (refuse.asker != 0 && config_.coordinators.is_one(from)) return finder_.send(refuse.asker, refuse);
   const bool about_log = refuse.reason >= Reason::kNeedCheckpoint && refuse.reason <= Reason::kLogDiffers;
   if ((about_log && refuse.have != log_.head().position) || !finder_.receive(from, refuse, now)) return;
   const std::vector<Control> removals = prove_gone(refuse.namesakes);
@@ -168,7 +167,8 @@ void HostMachine::handle(Address from, const Heartbeat& heartbeat, Time now) {
 }
 
 void HostMachine::handle(Address from, const Grant& grant, Time now) {
-  if (from >= config_.coordinators || grant.origin != self_.incarnation || grant.session != self_.session)
+  if (!config_.coordinators.is_one(from) || grant.origin != self_.incarnation ||
+      grant.session != self_.session)
     return;
   const auto has = [this](const LogPoint& point) {
     return log_.reaches(point.batches) && log_.point(point.batches) == point;
@@ -194,7 +194,7 @@ void HostMachine::handle(Address from, Tunnel tunnel, Time now) {
 
 void HostMachine::handle(Address from, const Invite& invite, Time now) {
   if (invite.avoid.empty()) return finder_.invited(from, invite.epoch > epoch_, now);
-  if (from >= config_.coordinators || !ledger_) return;
+  if (!config_.coordinators.is_one(from) || !ledger_) return;
   avoided_ = invite.avoid;
   avoided_until_ = now + 5 * config_.unavailable_after;
   take_seat(*ledger_, now);

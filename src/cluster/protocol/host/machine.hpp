@@ -62,7 +62,7 @@ class HostMachine final : public Host {
   void restored(std::optional<LogPoint> point) override { feed_.restored(point); }
 
  private:
-  [[nodiscard]] bool is_checkpointer() const { return self_.address < config_.coordinators; }
+  [[nodiscard]] bool is_checkpointer() const { return config_.coordinators.is_one(self_.address); }
   /// The cache is for children, and a checkpointer takes none.
   [[nodiscard]] std::uint64_t cache_bytes() const { return is_checkpointer() ? 0 : config_.cache_bytes; }
   [[nodiscard]] bool finished() const {

@@ -29,7 +29,7 @@ ParentFinder::ParentFinder(const Config& config, Network& network, const Identit
       proxies_(config, self.address) {}
 
 std::size_t ParentFinder::rank(Address address) const {
-  if (address < config_.coordinators) return ancestors_.size();
+  if (config_.coordinators.is_one(address)) return ancestors_.size();
   const auto found = std::find(ancestors_.begin(), ancestors_.end(), address);
   if (found != ancestors_.end()) return static_cast<std::size_t>(found - ancestors_.begin());
   return is_backup(address) ? 1 : ancestors_.size() + 1;
@@ -85,7 +85,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
   const bool succeeds = from == successor_ || from == preferred_ ||
-                        (is_under_root() && from < config_.coordinators && now > doubted_at());
+                        (is_under_root() && config_.coordinators.is_one(from) && now > doubted_at());
   const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
   const bool is_detour = seated_ && is_stranger(from);
   const bool is_early = better && is_detour && !weigh_detour(from, now);
@@ -113,7 +113,7 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
   unanswered_since_.erase(from);
   refused_at_[from] = now;
   if (refuse.link != link_) return false;
-  if (from < config_.coordinators && refuse.rest_us != 0)
+  if (config_.coordinators.is_one(from) && refuse.rest_us != 0)
     rest_ = Duration(std::min(refuse.rest_us, kLongestRestUs));
   if (from == parent_ && refuse.reason == Reason::kLogDiffers) {
     lose_parent(now);
@@ -127,7 +127,7 @@ bool ParentFinder::receive(Address from, const Refuse& refuse, Time now) {
 }
 
 void ParentFinder::note_for_proxies(Address from, const Refuse& refuse, Time now) {
-  if (from >= config_.coordinators) {
+  if (!config_.coordinators.is_one(from)) {
     // After a redirection the next proxy gets its turn, in case this one cannot be the parent.
     if (refuse.asker != 0 ? refuse.reason != Reason::kRedirect
                           : seated_ && refuse.reason == Reason::kNotCached)
@@ -135,7 +135,7 @@ void ParentFinder::note_for_proxies(Address from, const Refuse& refuse, Time now
     if (refuse.reason == Reason::kNeedCheckpoint) failed_redirects_ = 0;
   } else if (refuse.reason != Reason::kNotRoot) {
     proxies_.stand_down();
-  } else if (refuse.redirect < config_.coordinators) {
+  } else if (config_.coordinators.is_one(refuse.redirect)) {
     proxies_.note_no_root(now);
   } else if (!seated_) {
     proxies_.suggest(refuse.redirect);
@@ -143,7 +143,7 @@ void ParentFinder::note_for_proxies(Address from, const Refuse& refuse, Time now
 }
 
 void ParentFinder::redirect_search(Address from, const Refuse& refuse, Time now) {
-  if (from < config_.coordinators && refuse.reason != Reason::kNotRoot) root_hint_ = from;
+  if (config_.coordinators.is_one(from) && refuse.reason != Reason::kNotRoot) root_hint_ = from;
   if (seated_) {
     if (rank(from) == reach_ && reach_ < ancestors_.size()) restart_search(now, reach_ + 1);
   } else if (refuse.reason == Reason::kRedirect && !redirect_) {
@@ -186,7 +186,7 @@ void ParentFinder::receive(Address from, const Dismiss& dismiss, Time now) {
 }
 
 void ParentFinder::invited(Address from, bool newer, Time now) {
-  if (from >= config_.coordinators || !parent_) return;
+  if (!config_.coordinators.is_one(from) || !parent_) return;
   const bool parent_in_doubt = is_under_root() || now > doubted_at();
   if (newer && parent_in_doubt && *parent_ != from) successor_ = from;
   invited_ = !rooted() || successor_ == from;
@@ -209,7 +209,7 @@ void ParentFinder::unreachable(Address peer, Time now) {
 
 std::vector<Address> ParentFinder::standbys() const {
   std::vector<Address> others;
-  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator) {
+  for (const Address coordinator : config_.coordinators.all()) {
     if (coordinator != parent_) others.push_back(coordinator);
   }
   return others;
@@ -225,7 +225,7 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
     end = reach_ + 1;
   } else if (rooted()) {
     if (successor_ && std::exchange(invited_, false)) return {*successor_};
-    if (is_under_root() && config_.coordinators > 1 && clock.due(doubted_at()) &&
+    if (is_under_root() && !config_.coordinators.is_lone() && clock.due(doubted_at()) &&
         clock.every(asked_standbys_at_, config_.heartbeat))
       return standbys();
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
@@ -243,9 +243,7 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   for (std::size_t i = 0; i < std::min(end, top); ++i) {
     if (ancestors_[i] != parent_) candidates.push_back(ancestors_[i]);
   }
-  for (Address coordinator = 0; end > top && coordinator < config_.coordinators; ++coordinator) {
-    candidates.push_back(coordinator);
-  }
+  if (end > top) std::ranges::copy(config_.coordinators.all(), std::back_inserter(candidates));
   return candidates;
 }
 
@@ -276,10 +274,7 @@ std::vector<Address> ParentFinder::guest_candidates(PollClock& clock) {
   // The hint lasts one round unless the root answers again.
   asked_alone_ = std::exchange(root_hint_, std::nullopt);
   if (asked_alone_) return {*asked_alone_};
-  std::vector<Address> candidates;
-  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
-    candidates.push_back(coordinator);
-  return candidates;
+  return config_.coordinators.all();
 }
 
 void ParentFinder::note_unanswered(Address peer, Time now) {
@@ -304,8 +299,7 @@ void ParentFinder::ask(Address peer, Attach attach) {
 }
 
 void ParentFinder::ask_coordinators(const LogPoint& have) {
-  for (Address coordinator = 0; coordinator < config_.coordinators; ++coordinator)
-    ask(coordinator, {.have = have});
+  for (const Address coordinator : config_.coordinators.all()) ask(coordinator, {.have = have});
   if (++announcements_ <= kDirectAnnouncements) return;
   if (const std::optional<Address> proxy = proxies_.next())
     ask(*proxy, {.have = have, .asker = self_.address});
@@ -326,7 +320,7 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     const auto refused = refused_at_.find(peer);
     attach.hears_you = refused != refused_at_.end() && clock.now() - refused->second < config_.link_timeout;
     ask(peer, attach);
-    if (peer < config_.coordinators && !parent_) proxies_.note_root_asked(clock.now());
+    if (config_.coordinators.is_one(peer) && !parent_) proxies_.note_root_asked(clock.now());
   }
   if (parent_ || redirect_) return;
   if (const std::optional<Address> proxy = proxies_.poll(clock, rest_ + allowance(self_.address), !seated_)) {

@@ -88,7 +88,7 @@ class ParentFinder {
   }
   /// When a parent that stays silent has missed two heartbeats.
   [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat + allowance(parent_); }
-  [[nodiscard]] bool is_under_root() const { return parent_ && *parent_ < config_.coordinators; }
+  [[nodiscard]] bool is_under_root() const { return parent_ && config_.coordinators.is_one(*parent_); }
   [[nodiscard]] std::vector<Address> standbys() const;
   void lose_parent(Time now);
   void restart_search(Time now, std::size_t reach);

@@ -121,7 +121,7 @@ void ParentSender::poll_probe(PollClock& clock, Outbox& outbox, const Ledger& le
 // If the root has died, its successor answers this as it takes over, long before the tree could carry word.
 void ParentSender::probe_standbys(const Probe& probe, Time now) {
   if (!direct_ && now - direct_failed_at_ > config_.store_timeout) return;
-  for (Address standby = 0; standby < config_.coordinators; ++standby) {
+  for (const Address standby : config_.coordinators.all()) {
     if (standby != granter_) finder_.send(standby, Requests{.probes = {probe}, .direct = true});
   }
 }

@@ -10,7 +10,7 @@ ReplicaFeed::ReplicaFeed(const Config& config, HostDriver& driver, const HostSta
       driver_(driver),
       taken_(start.cached.batches > 0 ? start.cached : start.applied),
       applied_(start.applied),
-      has_readers_(start.identity.address >= config.coordinators),
+      has_readers_(!config.coordinators.is_one(start.identity.address)),
       uncounted_through_(start.applied.position),
       restore_(start.half_restored || start.cached.batches > 0 ? Restore::kWanted : Restore::kNone),
       cache_(start.cached.batches > 0 ? Cache::kUntried : Cache::kNone),

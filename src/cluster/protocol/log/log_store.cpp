@@ -88,7 +88,7 @@ void LogStore::read(KeyRange range, Time now) {
 void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
   ensure(!write_, "one write is pending at a time");
   StoreRequest request;
-  if (config_.coordinators > 1) request.erase = pieces_of(head_.point.batches + 1);
+  if (!config_.coordinators.is_lone()) request.erase = pieces_of(head_.point.batches + 1);
   write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
          head_.losses, head_.feature_level},
         std::move(request), now);
@@ -99,7 +99,7 @@ void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
 
 // A lone coordinator's store has no heartbeats that a long write could hold up.
 std::uint64_t LogStore::most_bytes(std::uint64_t usual_bytes) const {
-  return config_.coordinators == 1 ? UINT64_MAX : 2 * std::max(usual_bytes, config_.batch_bytes);
+  return config_.coordinators.is_lone() ? UINT64_MAX : 2 * std::max(usual_bytes, config_.batch_bytes);
 }
 
 std::pair<std::string, Frame> LogStore::next_value(const Batch& batch, std::uint64_t usual_bytes, Time now) {
@@ -147,7 +147,7 @@ void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t u
   }
   if (can_erase(ledger)) {
     head.erased = ledger.trimmed().batches;
-    if (config_.coordinators > 1) head.erased = std::min(head.erased, head_.erased + kErasePerWrite);
+    if (!config_.coordinators.is_lone()) head.erased = std::min(head.erased, head_.erased + kErasePerWrite);
     request.erase = batches_between(head_.erased, head.erased);
   }
   if (batch != nullptr) request.puts.push_back(next_value(*batch, usual_bytes, now));
