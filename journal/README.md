@@ -8,6 +8,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 
 - [What the slowest frees wait for, and the hypervisor's ticks](beats.md)
 - [The concurrent map](concurrent-map.md)
+- [Stacks of stalled readers](stacks-of-stalled-readers.md)
 - [Closures during an exit](closures-at-exit.md)
 - [The last to report climbs](climb.md)
 - [How `<gracetree/rcu.hpp>` and the C interface sit on the tracker](compat-layers.md)
@@ -175,3 +176,4 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Following the manual as a new customer](following-the-manual.md)
 - [A shorter CI, with every check kept](shorter-ci.md)
 - [The tests that changed between 0.7.0 and 0.8.0](checked-tests-of-0-8.md)
+- [The map under the external checker](map-under-the-checker.md)

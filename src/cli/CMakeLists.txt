@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED)
+find_library(LIBDW dw REQUIRED)
 find_library(CIVETWEB civetweb REQUIRED)
 find_library(CIVETWEB_CPP civetweb-cpp REQUIRED)
 
@@ -14,7 +15,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
 add_library(gracetree_commands OBJECT ${sources})
 gracetree_configure(gracetree_commands)
-target_link_libraries(gracetree_commands PUBLIC CLI11::CLI11 gracetree_service gracetree_observe ${CIVETWEB} ${CIVETWEB_CPP})
+target_link_libraries(gracetree_commands PUBLIC CLI11::CLI11 gracetree_service gracetree_observe ${CIVETWEB} ${CIVETWEB_CPP}
+                                                ${LIBDW})
 
 # remote/api.hpp says why there are two.
 add_executable(gracetree_cli remote/absent.cpp)

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/command.hpp"
+#include "cli/stall_stacks.hpp"
 #include "cli/stop_signals.hpp"
 #include "gracetree/domain.hpp"
 #include "host/segment/segment.hpp"
@@ -16,6 +17,10 @@ struct WatchArguments {
   Options options;
   bool json = false;
   bool wait = false;
+  // Shows where a stalled reader is. It is off because it pauses that reader, which can fail one of its
+  // system calls with EINTR. Turn it on to find the cause of stalls; see
+  // journal/stacks-of-stalled-readers.md.
+  bool stacks = false;
 };
 
 bool exists(const WatchArguments& arguments) {
@@ -32,11 +37,24 @@ void watch(const WatchArguments& arguments) {
   Options options = arguments.options;
   options.create = false;  // or its limits would be this command's, and not the application's
   options.log_reports = false;
-  options.on_report = [json = arguments.json](const Report& report) {
-    std::cout << (json ? observe::json_text(report) : to_string(report)) << std::endl;
+  std::mutex printing;
+  const auto print = [&](const std::string& text) {
+    const std::lock_guard lock(printing);
+    std::cout << text << std::endl;
+  };
+  StallStacks stacks;
+  options.on_report = [&](const Report& report) {
+    print(arguments.json ? observe::json_text(report) : to_string(report));
+    if (arguments.stacks) stacks.add(report);
   };
   const Domain domain = Domain::open(arguments.domain, options);
-  stop.wait();
+  if (!arguments.stacks) {
+    stop.wait();
+    return;
+  }
+  while (stop.wait_for(std::chrono::milliseconds{50}) == 0) {
+    for (const std::string& text : stacks.take(domain, arguments.json)) print(text);
+  }
 }
 
 const CommandRegistration registration([](CLI::App& app) {
@@ -51,6 +69,8 @@ const CommandRegistration registration([](CLI::App& app) {
   command->add_flag("!--no-frees", arguments->options.runs_frees, "Leave heap frees to the other processes");
   command->add_flag("--group-access", arguments->options.group_access, "Trust a segment that a group shares");
   command->add_flag("--wait", arguments->wait, "Wait for the domain to be created");
+  command->add_flag("--stacks", arguments->stacks,
+                    "Pause each stalled reader for a moment, and print its stack");
   command->add_flag("--json", arguments->json, "Print each report as one line of JSON");
   command->callback([arguments] { watch(*arguments); });
 });
