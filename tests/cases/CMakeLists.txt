@@ -5,7 +5,7 @@ list(REMOVE_ITEM programs ${urcu_programs})
 
 add_library(case_programs OBJECT EXCLUDE_FROM_ALL ${programs})
 target_include_directories(case_programs PRIVATE lib ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/examples
-                                                 ${PROJECT_SOURCE_DIR}/src)
+                                                 ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(case_programs PRIVATE _GNU_SOURCE)
 
 add_library(case_urcu_programs OBJECT EXCLUDE_FROM_ALL ${urcu_programs})
