@@ -42,7 +42,8 @@ and the store is read only to fill what a restarted coordinator has missed.
 | One switch that replaces every table | It is atomic. But a replica has no way to judge its room, or to build it beside the applier |
 | **One load for each table** | Chosen. The log judges the room as usual. A load of an image that has a revision, into a table at revision 0, takes that revision |
 
-Several loads are not atomic. So an empty table marks the cluster while they go on, and its name tells the next run which state was being restored.
+Several loads are not atomic. So a mark in the log says that they are going on, and tells the next run which state was being restored. The first mark was an empty table, which had to
+make way for the last of 256 tables.
 
 **Old values.** Storing each rule's old value with its change would make the history several times larger, and put work on the applier. A query replays instead, and reads the
 rules of the wanted numbers before and after each record that names them. Every other record takes the replica's short path.

@@ -1,4 +1,4 @@
-# A killed restore of 256 named tables can look whole (open)
+# A killed restore of 256 named tables can look whole
 
 **Found by** a reader of the code.
 
@@ -7,6 +7,6 @@ the cluster has no table `unfinished-restore-…`, and a second restore is refus
 
 **Cause.** The marker of an unfinished restore is a table, so it must make way for the last one.
 
-**Fix.** None was built. The marker should be a state of the log, and not a table.
+**Fix.** The mark is a state of the log, which checkpoints keep, and `tables list` shows it.
 
-**Test.** `tests/cases/store/killed-restore-of-256-tables-looks-whole`, which is expected to fail.
+**Test.** `tests/cases/store/killed-restore-of-256-tables-looks-whole`.

@@ -69,7 +69,11 @@ CLI::Option* add_quota(CLI::App& command, TableSettings& settings) {
 
 void list(const Arguments& arguments) {
   auto all = nlohmann::ordered_json::array();
-  for (const TableInfo& table : tables_of(arguments)) {
+  const std::vector<TableInfo> tables = tables_of(arguments);
+  const bool unfinished = !tables.empty() && tables.front().unfinished_restore;
+  if (unfinished && !arguments.json)
+    fmt::print("A restore is unfinished. If it is not running, run `gracetree restore` again.\n");
+  for (const TableInfo& table : tables) {
     all.push_back({{"name", table.name},
                    {"rules", table.rules},
                    {"revision", table.revision},
@@ -81,7 +85,8 @@ void list(const Arguments& arguments) {
       fmt::print("{:<15} {} rules at revision {}{}\n", table.name, table.rules, table.revision,
                  use_of_quota(table));
   }
-  if (arguments.json) fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}}.dump());
+  if (arguments.json)
+    fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}, {"unfinished_restore", unfinished}}.dump());
 }
 
 const CommandRegistration registration([](CLI::App& app) {

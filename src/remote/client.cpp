@@ -188,6 +188,7 @@ class GrpcClient final : public Client {
     for (const auto& table : out.tables()) {
       all.push_back({table.name(), table.id(), table.revision(), table.rules(), table.used_bytes(),
                      table.size_bytes()});
+      all.back().unfinished_restore = table.unfinished_restore();
       if (table.has_quota_bytes()) all.back().quota_bytes = table.quota_bytes();
     }
     return all;

@@ -310,6 +310,7 @@ class Server final : public v1::Rules::Service {
         table.set_rules(info.rules);
         table.set_used_bytes(info.used_bytes);
         table.set_size_bytes(info.size_bytes);
+        table.set_unfinished_restore(info.unfinished_restore);
         if (info.quota_bytes) table.set_quota_bytes(*info.quota_bytes);
       }
     });

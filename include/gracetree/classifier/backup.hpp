@@ -50,7 +50,7 @@ struct RestoreOptions {
 
 // Fills a running cluster that has had no change, through a host on this machine. Throws InputError, having
 // changed nothing, if the backup is not whole, does not fit, or the cluster has data. After a cluster::Error
-// or a kill, the cluster has a table named `unfinished-restore-...`, and the same call goes on from there.
+// or a kill, TableInfo::unfinished_restore is set, and the same call goes on from there.
 BackupContents restore_backup(const cluster::Config& config, cluster::MemberIndex host,
                               const std::filesystem::path& folder, const RestoreOptions& options = {});
 

@@ -126,6 +126,7 @@ struct TableInfo {
   std::uint64_t used_bytes = 0;  // of the room
   std::uint64_t size_bytes = 0;  // what its quota limits
   std::optional<std::uint64_t> quota_bytes{};
+  bool unfinished_restore = false;  // A restore of the cluster has begun and has not ended.
 };
 
 // A member's tables as it has them now: `main`, and then the others by name. It needs no processor.

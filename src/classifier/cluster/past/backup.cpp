@@ -1,5 +1,5 @@
-// A restore is a load of each table, so the log judges its room as it does any other's. An empty table marks
-// the cluster from before the first load until after the last, and names the state that is being restored.
+// A restore is a load of each table, so the log judges its room as it does any other's. The log has a
+// RestoreMark from before the first load until after the last.
 #include "gracetree/classifier/backup.hpp"
 
 #include <fmt/format.h>
@@ -9,6 +9,7 @@
 #include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/past/backup_reader.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
+#include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/details/details.hpp"
 #include "cluster/config/settings.hpp"
@@ -36,8 +37,7 @@ class Restore {
   // Cheap, so that a cluster with data is refused before the backup is read.
   void refuse_data() {
     const std::vector<TableInfo> tables = current_tables();
-    const auto is_marker = [](const TableInfo& table) { return table.name.starts_with(kMarker); };
-    if ((tables.size() > 1 || tables.front().revision != 0) && std::ranges::none_of(tables, is_marker))
+    if ((tables.size() > 1 || tables.front().revision != 0) && !tables.front().unfinished_restore)
       throw InputError(kHasData);
     if (cluster::applied_feature_level(main_.table().domain()) < cluster::FeatureLevel::k0_8)
       throw InputError(std::string(cluster::describe(cluster::Outcome::kNeedsUpgrade)));
@@ -45,12 +45,12 @@ class Restore {
 
   void run(const BackedUpState& state) {
     const std::vector<TableInfo> wanted = list_tables(state.tables->domain());
-    const std::string marker = fmt::format("{}{:016x}", kMarker, state.cluster ^ state.point.hash);
+    const std::uint64_t mark = (state.cluster ^ state.point.hash) | 1;
     const std::vector<TableInfo> found = current_tables();
     const auto has = [&](std::string_view name) {
       return std::ranges::count(found, name, &TableInfo::name) != 0;
     };
-    refuse_other_data(found, wanted, marker);
+    refuse_other_data(found, wanted, mark);
     std::set<std::string> restored;
     for (const TableInfo& table : found) {
       if (table.revision == 0) continue;
@@ -60,35 +60,37 @@ class Restore {
     refuse_shortage(wanted);
     const protocol::Settings settings = fitted(state.settings);
 
-    if (!has(marker)) require_applied(main_.create_table(marker), "begin the restore");
+    log(RestoreMark::Step::kBegin, mark);
     set(settings);
     for (const TableInfo& table : wanted) {
-      // The marker must make way for the last table that a cluster can have.
-      if (&table == &wanted.back() && wanted.size() > kMaxNamedTables) finish(marker);
       if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
       if (table.quota_bytes)
         require_applied(main_.set_table(table.name, {table.quota_bytes}),
                         "set the quota of table " + table.name);
       if (table.revision != 0 && !restored.contains(table.name)) load(table, state.tables->replica());
     }
-    if (wanted.size() <= kMaxNamedTables) finish(marker);
+    log(RestoreMark::Step::kEnd, mark);
   }
 
  private:
-  static constexpr std::string_view kMarker = "unfinished-restore-";
   static constexpr const char* kHasData =
       "the cluster already has data; restore into a new one, made by `gracetree up` or `gracetree init`";
+  static constexpr const char* kOtherRestore =
+      "the cluster already has data, from an unfinished restore of another backup or time; run that one "
+      "again, "
+      "or restore into a new cluster";
 
   std::vector<TableInfo> current_tables() {
     require_applied(main_.catch_up(), "learn the cluster's tables");
     return list_tables(main_.table().domain());
   }
 
-  static void refuse_other_data(std::span<const TableInfo> found, std::span<const TableInfo> wanted,
-                                std::string_view marker) {
-    const bool goes_on = std::ranges::count(found, marker, &TableInfo::name) != 0;
+  void refuse_other_data(std::span<const TableInfo> found, std::span<const TableInfo> wanted,
+                         std::uint64_t mark) const {
+    const bool goes_on = SharedState::of(main_.table()).restore_mark == mark;
+    if (found.front().unfinished_restore && !goes_on) throw InputError(kOtherRestore);
     for (const TableInfo& table : found) {
-      if (table.name == marker || (table.name == kMainTableName && table.revision == 0)) continue;
+      if (table.name == kMainTableName && table.revision == 0) continue;
       const auto own = std::ranges::find(wanted, table.name, &TableInfo::name);
       if (!goes_on || own == wanted.end() || (table.revision != 0 && table.revision != own->revision))
         throw InputError(kHasData);
@@ -169,7 +171,12 @@ class Restore {
         "restore table " + table.name);
   }
 
-  void finish(std::string_view marker) { require_applied(main_.delete_table(marker), "finish the restore"); }
+  void log(RestoreMark::Step step, std::uint64_t mark) {
+    const ChangeReceipt receipt = RuleClient::interpret(main_.cluster().submit(
+        {.update = RestoreMark::encode(step, mark), .needs = cluster::FeatureLevel::k0_8}));
+    if (receipt.rejection == Rejection::kOvertaken) throw InputError(kOtherRestore);
+    require_applied(receipt, step == RestoreMark::Step::kBegin ? "begin the restore" : "finish the restore");
+  }
 
   const cluster::Config& config_;
   const cluster::MemberIndex host_;

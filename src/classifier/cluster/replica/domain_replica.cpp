@@ -1,6 +1,7 @@
 // The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
 #include "classifier/cluster/replica/expiry_lookout.hpp"
 #include "classifier/cluster/replica/inspectable_replica.hpp"
+#include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
 #include "classifier/counters/tallies.hpp"
@@ -35,7 +36,7 @@ class DomainReplica final : public InspectableReplica {
       Decoded& decoded = *next++;
       decoded.position = record.position;
       decoded.first = edits_.size();
-      decoded.is_change = !record.legacy && record.staged == nullptr &&
+      decoded.is_change = !record.legacy && record.staged == nullptr && !RestoreMark::takes(record.update) &&
                           decode_change(record.update, decoded.conditions, edits_);
       decoded.end = edits_.size();
       if (!decoded.is_change)
@@ -70,8 +71,18 @@ class DomainReplica final : public InspectableReplica {
   // All the tables retire through one processor.
   void release(Position through) override { tables_.main().release(through); }
 
-  void snapshot(std::ostream& out) override { tables_.snapshot(out); }
-  std::function<void(std::ostream&)> freeze() override { return tables_.freeze(); }
+  void snapshot(std::ostream& out) override {
+    RestoreMark::write(out, restore_mark_.state());
+    tables_.snapshot(out);
+  }
+  std::function<void(std::ostream&)> freeze() override {
+    std::function<void(std::ostream&)> tables = tables_.freeze();
+    if (!tables) return {};
+    return [mark = restore_mark_.state(), tables = std::move(tables)](std::ostream& out) {
+      RestoreMark::write(out, mark);
+      tables(out);
+    };
+  }
   void snapshot_part(cluster::Part part, std::ostream& out) override {
     if (TableReplica* table = tables_.find(part)) return table->snapshot(out);
     write_image(out, {}, {}, 1);
@@ -79,6 +90,7 @@ class DomainReplica final : public InspectableReplica {
   bool has_part(cluster::Part part) const override { return tables_.share(part) != nullptr; }
   void restore(std::istream& in) override {
     proposal_due_ = LogTime{};
+    restore_mark_.restore(in);
     tables_.restore(in);
   }
   bool has_private_blocks() const override { return true; }
@@ -86,6 +98,7 @@ class DomainReplica final : public InspectableReplica {
   // attempts, so the tables that one attempt has replaced make room for the next.
   void advance_to(std::istream& in, Position position) override {
     proposal_due_ = LogTime{};
+    restore_mark_.restore(in);
     tables_.restore(in, Position{static_cast<std::uint64_t>(position) - 1});
   }
 
@@ -209,6 +222,7 @@ class DomainReplica final : public InspectableReplica {
     TableReplica& table = *run_.table;
     if (!decoded.is_change) [[unlikely]] {
       if (record.staged != nullptr) return table.decide_switch(record);
+      if (!record.legacy && RestoreMark::takes(record.update)) return restore_mark_.decide(record);
       return record.legacy ? table.decide_legacy(record)
                            : rejected(Rejection::kMalformed, table.totals().revision);
     }
@@ -253,6 +267,7 @@ class DomainReplica final : public InspectableReplica {
   }
 
   mutable TableSet tables_;
+  RestoreMark restore_mark_{SharedState::of(tables_.domain()).restore_mark};
 
   std::atomic<LogTime> proposal_due_{};
   TableId last_asked_ = kMainTable;

@@ -133,6 +133,7 @@ struct SharedState {
   std::array<StoredHeldSpans<BlockSizes::kMost>, 2> held_spans;  // of each copy in `sizes`
   StoredLastEdits last_edits;
   StoredLimits limits;
+  std::atomic<std::uint64_t> restore_mark;  // only of `main`; see RestoreMark
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

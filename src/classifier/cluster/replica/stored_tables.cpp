@@ -78,6 +78,7 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   tables.push_back({std::string(kMainTableName), kMainTable, totals.revision, totals.rules,
                     shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint(),
                     size_of(totals), shared != nullptr ? shared->limits.quota.get() : std::nullopt});
+  tables.front().unfinished_restore = shared != nullptr && shared->restore_mark != 0;
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
   for (const TableSlot& slot : directory->slots) {
@@ -89,6 +90,7 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
     tables.push_back({std::string(name.view()), id, own.revision, own.rules,
                       own.revision != 0 ? SharedState::of(block).footprint(own) : 0, size_of(own),
                       SharedState::of(block).limits.quota.get()});
+    tables.back().unfinished_restore = tables.front().unfinished_restore;
   }
   // As in TableDirectory::slot_named(), the later of two namesakes counts.
   std::sort(tables.begin() + 1, tables.end(), [](const TableInfo& a, const TableInfo& b) {
