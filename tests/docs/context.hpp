@@ -43,6 +43,10 @@ bool receive(std::vector<Packet>&);
 void transmit(const std::vector<Packet>&, const std::vector<const Rule*>&);
 }  // namespace classifier_page
 
+namespace library_page {
+using namespace classifier_page;
+}  // namespace library_page
+
 namespace map_page {
 struct FlowKey {
   std::uint64_t addresses, ports;
