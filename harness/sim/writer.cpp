@@ -2,18 +2,11 @@
 
 namespace gracetree::sim {
 
-namespace {
-
-/// What a request takes in the agent's queue, besides its update.
-constexpr std::uint64_t kRequestOverhead = 20;
-
-}  // namespace
-
 void Writer::reset() {
   client_ = world_.events.draw() | 1;
   last_number_ = 0;
   queue_.clear();
-  queue_deadline_ = {};
+  flood_ = {};
   unanswered_.clear();
   in_log_.clear();
   agent_died();
@@ -22,6 +15,7 @@ void Writer::reset() {
 void Writer::agent_died() {
   waiting_.clear();
   window_ = {};
+  deadline_ = {};
   applied_ = {};
   unapplied_.clear();
 }
@@ -70,9 +64,10 @@ void Writer::submit(Host& host, const Request& request, Time clock) {
     confirm(request, admission.position);
     freed(freed_);
   } else {
-    unanswered_[request.number] = request;
+    Request& taken = unanswered_[request.number] = request;
+    taken.taken_at = world_.now();
     window_.note_taken(request.number, update.size() + protocol::kWorkPerRecord, request.began, world_.now());
-    waiting_.emplace(admission.sequence, request);
+    waiting_.emplace(admission.sequence, taken);
   }
 }
 
@@ -82,19 +77,24 @@ void Writer::note_refusal(Refusal refusal, Time began) {
   tally.slowest_answer = std::max(tally.slowest_answer, world_.now() - began);
 }
 
+Duration Writer::longest_wait() const {
+  if (flood_.goes_on()) return protocol::QueueDeadline::kLeastWait;
+  const Time now = world_.now();
+  if (!unapplied_.empty()) return deadline_.longest_wait(unapplied_.begin()->second.taken_at, now);
+  return deadline_.longest_wait(unanswered_.empty() ? now : unanswered_.begin()->second.taken_at, now);
+}
+
 void Writer::feed(Host& host, Time clock) {
   if (!queue_.empty()) window_.yield_to(rivals_, client_, world_.now());
   for (; !queue_.empty(); queue_.pop_front()) {
     const Time now = world_.now();
-    const std::uint64_t bytes = world_.setup.update_bytes + kRequestOverhead;
-    if (now - queue_.front() > queue_deadline_.longest_wait(queue_.size() * bytes, queue_.front(), now,
-                                                            window_.has_short_queues(now))) {
-      queue_deadline_.note_refusal(now);
+    if (now - queue_.front() > longest_wait()) {
+      flood_.note_refusal(now);
       note_refusal(Refusal::kBusy, queue_.front());
     } else if (window_.room(now) == 0) {
       return window_.note_held(now);
     } else if (host.has_room(clock)) {
-      queue_deadline_.note_taken(bytes, queue_.front(), queue_.size() == 1, now);
+      if (queue_.size() == 1) flood_.note_drained();
       const bool has_handler = world_.events.chance(world_.setup.handler_share);
       submit(host,
              {Kind::kRecord, queue_.front(), world_.oracle.head().position, ++last_number_, has_handler},
@@ -112,7 +112,7 @@ void Writer::write(Host& host, Time clock) {
   if (!world_.writing) return feed(host, clock);
   owed_ +=
       setup.records_per_second / setup.writers * std::chrono::duration<double>(setup.writer_period).count();
-  if (queue_.empty()) queue_deadline_.note_first(events.now());
+  if (queue_.empty()) flood_.note_first(events.now());
   for (; owed_ >= 1; --owed_) queue_.push_back(events.now());
   feed(host, clock);
   for (const Kind kind : {Kind::kSynchronize, Kind::kExpedited}) {
@@ -143,7 +143,7 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
     confirm(request, own);
     if (request.kind != Kind::kRecord) continue;
     window_.note_logged(request.number, world_.now());
-    unapplied_.emplace(own, request.number);
+    unapplied_.emplace(own, request);
   }
   applied(applied_);
   if (position <= freed_) freed(freed_);
@@ -151,8 +151,11 @@ void Writer::accepted(Sequence first, std::uint32_t count, Position position) {
 
 void Writer::applied(Position through) {
   applied_ = through;
-  for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin()))
-    window_.note_answered(unapplied_.begin()->second, world_.now());
+  for (; !unapplied_.empty() && unapplied_.begin()->first <= through; unapplied_.erase(unapplied_.begin())) {
+    const Request& request = unapplied_.begin()->second;
+    window_.note_answered(request.number, world_.now());
+    deadline_.note_answered(request.taken_at, world_.now());
+  }
 }
 
 void Writer::freed(Position through) {

@@ -49,8 +49,10 @@ class Writer {
     bool has_handler = false;
     bool resent = false;
     bool crossed = false;  ///< To another incarnation.
+    Time taken_at;
   };
 
+  [[nodiscard]] Duration longest_wait() const;
   [[nodiscard]] Oracle::RecordId id_of(const Request& request) const;
   void submit(Host& host, const Request& request, Time clock);
   void note_refusal(Refusal refusal, Time began);
@@ -61,12 +63,13 @@ class Writer {
   std::uint64_t last_number_ = 0;
   double owed_ = 0;
   Position freed_;
-  protocol::QueueDeadline queue_deadline_;
+  protocol::QueueDeadline deadline_;
+  protocol::Flood flood_;
   protocol::ClientWindow window_;
   protocol::Rivals rivals_;
   Position applied_;
-  std::map<Position, std::uint64_t> unapplied_;  ///< The numbers of records that are in the log.
-  std::deque<Time> queue_;  ///< When each record that has not been submitted was offered.
+  std::map<Position, Request> unapplied_;  ///< Records that are in the log.
+  std::deque<Time> queue_;                 ///< When each record that has not been submitted was offered.
   std::map<std::uint64_t, Request> unanswered_;  ///< Records, by number.
   std::multimap<Sequence, Request> waiting_;     ///< For this agent to accept them.
   std::multimap<Position, Request> in_log_;      ///< Waiting to be freed.

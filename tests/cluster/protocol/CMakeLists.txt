@@ -14,7 +14,8 @@ gracetree_add_test(protocol_test SOURCES campaign_test.cpp catch_up_test.cpp cod
 gracetree_add_test(protocol_scale_test SOURCES overload_test.cpp scale_test.cpp LIBRARIES protocol_sim LABELS release-only)
 gracetree_add_test(protocol_distance_test SOURCES distance_test.cpp LIBRARIES protocol_sim LABELS no-tsan)
 
-gracetree_add_test(protocol_flow_test SOURCES client_window_test.cpp load_turns_test.cpp LIBRARIES protocol_sim LABELS no-tsan)
+gracetree_add_test(protocol_flow_test SOURCES client_window_test.cpp load_turns_test.cpp queue_deadline_test.cpp
+                   LIBRARIES protocol_sim LABELS no-tsan)
 
 include(planted_bugs.cmake)
 include(planted_stragglers.cmake)

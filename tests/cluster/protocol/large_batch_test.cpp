@@ -3,7 +3,6 @@
 
 #include "cluster/protocol/flow/outbox.hpp"
 #include "cluster/protocol/flow/pacer.hpp"
-#include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/log/pieces.hpp"
 #include "cluster/protocol/root_rig.hpp"
@@ -165,36 +164,6 @@ TEST(ProtocolLargeBatch, ReadersGetWholeBatchesOnly) {
   };
   EXPECT_EQ(joined({"x", piece(0), piece(2), piece(4), "", piece(0), piece(2)}), "x;abcdef;;");
   EXPECT_EQ(joined({piece(0), piece(2), "x"}), "abcd;x;");
-}
-
-/// How long a backlog waits before it is refused, while one large record follows another for `held`. Some of
-/// it is taken after each `gap`.
-Duration wait_behind_large_records(std::uint64_t bytes, Duration gap, Duration held) {
-  const Time since = Time{} + 1h;
-  protocol::QueueDeadline deadline;
-  protocol::QueueDeadline::Holdups holdups;
-  deadline.note_first(since);
-  for (Duration waited = 1ms;; waited += 1ms) {
-    const Time now = since + waited;
-    if (waited <= held) holdups.large_run_at = now;
-    if (waited % gap == 0ms) deadline.note_taken(100, since, false, now);
-    if (waited >= deadline.longest_wait(bytes, since, now) &&
-        !deadline.is_excused(bytes, since, holdups, now))
-      return waited;
-  }
-}
-
-TEST(ProtocolLargeRecords, NoBacklogWaitsASecondBehindThem) {
-  for (const std::uint64_t bytes : {100U, (1U << 20) - 1, 1U << 20, 16U << 20}) {
-    for (const Duration gap : {50ms, 200ms, 700ms, 5000ms})
-      EXPECT_LT(wait_behind_large_records(bytes, gap, 1min), 1s) << bytes << " bytes, " << gap / 1ms << " ms";
-  }
-}
-
-TEST(ProtocolLargeRecords, OnlyASmallBacklogWaitsLongerForThemAndOnlyWhileTheyLast) {
-  EXPECT_EQ(wait_behind_large_records(100'000, 100ms, 1min), 800ms);
-  EXPECT_EQ(wait_behind_large_records(100'000, 100ms, 100ms), protocol::QueueDeadline::kSteadyWait);
-  EXPECT_EQ(wait_behind_large_records(2 << 20, 100ms, 1min), protocol::QueueDeadline::kSurgeWait);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // How soon, and how often, the root commits when no interval is set. The times are the simulator's.
 #include <gtest/gtest.h>
 
-#include "cluster/protocol/flow/queue_deadline.hpp"
 #include "cluster/protocol/flow/send_gap.hpp"
 #include "cluster/protocol/scenarios.hpp"
 
@@ -49,34 +48,6 @@ TEST(ProtocolPacing, NewsOfFreesRidesInTheNextBatch) {
 TEST(ProtocolPacing, NewsOfFreesGetsABatchOfItsOwnIfNoneComes) { EXPECT_GE(measure(1, 50ms).batches, 35U); }
 
 TEST(ProtocolPacing, AFleetGetsNoMoreBatchesFromAQuickStore) { EXPECT_LE(measure(45, 500us).batches, 255U); }
-
-TEST(QueueDeadline, LeavesTimeForAReplicaThatStaysSlow) {
-  protocol::QueueDeadline deadline;
-  Time now = Time{} + 1h;
-  const auto wait_after = [&](int batches, Duration each) {
-    for (; batches > 0; --batches) deadline.note_applied(each, now += each);
-    deadline.note_first(now);
-    return deadline.longest_wait(100, now, now);
-  };
-  EXPECT_EQ(wait_after(100, 40ms), 500ms);
-  EXPECT_LT(wait_after(10, 200ms), 250ms);
-  EXPECT_EQ(wait_after(3000, 1ms), 500ms);
-  EXPECT_GT(wait_after(1, 2s), 350ms);
-}
-
-TEST(QueueDeadline, LeavesTimeForAnswersThatStaySlow) {
-  protocol::QueueDeadline deadline;
-  Time now = Time{} + 1h;
-  const auto wait_in_a_stall_after = [&](int answers, Duration each) {
-    for (; answers > 0; --answers) deadline.note_answered(each, now += each);
-    deadline.note_first(now);
-    return deadline.longest_wait(100, now, now + 1s);
-  };
-  EXPECT_EQ(wait_in_a_stall_after(100, 20ms), 950ms);
-  EXPECT_GT(wait_in_a_stall_after(1, 2s), 850ms);
-  EXPECT_LT(wait_in_a_stall_after(10, 400ms), 500ms);
-  EXPECT_EQ(wait_in_a_stall_after(100, 20ms), 950ms);
-}
 
 TEST(SendGap, FollowsQuickAnswersAndNotOneSlowOne) {
   protocol::SendGap gap;

@@ -15,9 +15,9 @@ constexpr auto kTrimWait = 500ms;
 /// No record waits for a trim beyond this age, since its verdict is due within a second.
 constexpr auto kOldestAwaitingTrim = 800ms;
 /// What one client may hand to the host before the next is served.
-constexpr std::size_t kQuantumBytes = 16 << 10;
-/// A record counts for no more than this in a backlog, since a single large one is no surge.
-constexpr std::size_t kMostBytesOfOneRecord = 256 << 10;
+constexpr std::size_t kQuantumWork = 16 << 10;
+/// A change of root is no overload, so a backlog has this long to drain after one.
+constexpr auto kDrainTime = 300ms;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
 
 Outcome outcome_of(Refusal refusal) {
@@ -50,10 +50,6 @@ bool may_pass(Refusal refusal, const Request& request, const RequestsHeader& hea
          (refusal == Refusal::kBusy && !header.resent && request.kind == Request::Kind::kSubmit);
 }
 
-std::size_t record_bytes(const Request& request, std::size_t encoded) {
-  return request.kind == Request::Kind::kSubmit ? std::min(encoded, kMostBytesOfOneRecord) : 0;
-}
-
 /// About what the request will add to a Run's work.
 std::uint64_t work_of(const Request& request) {
   const Submission& record = request.submission;
@@ -67,14 +63,10 @@ bool awaits_answers(const protocol::Host& host) {
   return status.rooted && !status.log_lost;
 }
 
-std::size_t count_record_bytes(std::string_view requests) {
-  std::size_t bytes = 0;
-  while (!requests.empty()) {
-    const std::size_t before = requests.size();
-    const Request request = Request::take_from(requests);
-    bytes += record_bytes(request, before - requests.size());
-  }
-  return bytes;
+/// Throws Malformed now, so that nothing that reads the requests later can.
+void check_requests(std::string_view requests) {
+  if (requests.empty()) throw Malformed("a frame with no request");
+  while (!requests.empty()) Request::take_from(requests);
 }
 
 }  // namespace
@@ -83,8 +75,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   SharedBytes kept = frame.share();
   std::string_view requests = *kept;
   const auto header = RequestsHeader::take_from(requests);
-  if (requests.empty()) throw Malformed("a frame with no request");
-  const std::size_t records = count_record_bytes(requests);
+  check_requests(requests);
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
@@ -92,19 +83,18 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   if (source->waiting_.empty()) {
     round_robin_.push_back(source);
     const protocol::Time time = now();
-    source->queue_deadline_.note_first(time, source->has_late_answers(time));
+    source->flood_.note_first(time, source->has_late_answers(time));
     source->yields_since_.reset();
   }
   // A wait for room has to end before the client's timeout, which began with the call.
   const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
   source->waiting_.push_back({header, std::move(kept), requests, 0, now() - waited});
   source->waiting_bytes_ += requests.size();
-  source->record_bytes_ += records;
 }
 
 void Submissions::note_shed(Source& source, std::uint64_t count) {
   context_.refused += count;
-  source.queue_deadline_.note_refusal(now());
+  source.flood_.note_refusal(now());
 }
 
 void Submissions::poll() {
@@ -122,9 +112,8 @@ void Submissions::poll() {
     }
   }
   round_robin_.insert(round_robin_.end(), held.begin(), held.end());
-  // A change of root is no overload, unless there was one before. If it takes long, the host itself refuses.
-  if (host != nullptr && !round_robin_.empty() && !host->status().rooted) holdups_.unrooted_at = time;
-  if (host != nullptr && !round_robin_.empty() && host->sends_large_run(time)) holdups_.large_run_at = time;
+  // If a change of root takes long, the host itself refuses.
+  if (host != nullptr && !round_robin_.empty() && !host->status().rooted) unrooted_at_ = time;
   for (const auto& source : round_robin_) refuse_overdue(source, host, time);
   std::erase_if(round_robin_, [](const auto& source) { return source->waiting_.empty(); });
 }
@@ -138,8 +127,8 @@ bool Submissions::outruns_answers(const Source& source, protocol::Time now) cons
   if (!source.has_late_answers(now)) return false;
   const bool replica_is_late =
       !unapplied_.empty() && now - unapplied_.begin()->second.accepted_at > kLateAnswer;
-  return source.queue_deadline_.flooding() ||
-         (replica_is_late && source.queue_deadline_.flooded_around(source.window_.oldest().value_or(now)));
+  return source.flood_.goes_on() ||
+         (replica_is_late && source.flood_.went_on_around(source.window_.oldest().value_or(now)));
 }
 
 bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {
@@ -158,24 +147,21 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
                              protocol::Time now) {
   // A client that has reconnected sends these again, and this copy must not overtake that one.
   if (!source->connection_->is_open()) return false;
-  const protocol::Time since = source->waiting_.front().since;
-  queue_time_.note(now - since, now);
+  queue_time_.note(now - source->waiting_.front().since, now);
   source->held_by_.reset();
   source->window_is_full_ = false;
   source->window_.yield_to(rivals_, source->client_, now);
   // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {
-    taken += admit_from_first(source, kQuantumBytes - taken, host, now);
-  } while (!source->waiting_.empty() && !source->is_held() && taken < kQuantumBytes &&
+    taken += admit_from_first(source, kQuantumWork - taken, host, now);
+  } while (!source->waiting_.empty() && !source->is_held() && taken < kQuantumWork &&
            !source->next_is_large() && host.has_room(now));
-  source->record_bytes_ -= taken;
-  if (taken > 0 || !source->is_held())
-    source->queue_deadline_.note_taken(taken, since, source->waiting_.empty(), now);
+  if (source->waiting_.empty()) source->flood_.note_drained();
   return !source->waiting_.empty();
 }
 
-// Returns the bytes of the records that have left the queue.
+// Returns the work of the records that have left the queue.
 std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source, std::size_t share,
                                           protocol::Host& host, protocol::Time now) {
   auto& bundle = source->waiting_.front();
@@ -202,7 +188,7 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
       break;
     }
     room -= std::min(room, work);
-    taken += record_bytes(request, rest.size() - after.size());
+    taken += work;
     rest = after;
     add_outcome(*source, bundle, outcome, refusals);
   } while (!rest.empty() && taken < share && host.has_room(now));
@@ -295,55 +281,55 @@ void Submissions::await_log(const std::shared_ptr<Source>& source, const Source:
                            RequestRange{source, request, 1, has_update, since, now});
 }
 
-protocol::Duration Submissions::Source::longest_wait(protocol::Time now) const {
-  if (wait_for_room_ != 0us) return wait_for_room_;
-  return queue_deadline_.longest_wait(record_bytes_, waiting_.front().since, now,
-                                      window_.has_short_queues(now));
+protocol::Duration Submissions::longest_wait(const Source& source, protocol::Time now) const {
+  if (source.wait_for_room_ != 0us) return source.wait_for_room_;
+  if (source.flood_.goes_on()) return protocol::QueueDeadline::kLeastWait;
+  if (now - unrooted_at_ < kDrainTime) return protocol::Duration::max();
+  if (!unapplied_.empty()) return deadline_.longest_wait(unapplied_.begin()->second.taken_at, now);
+  return deadline_.longest_wait(unaccepted_.empty() ? now : unaccepted_.begin()->second.taken_at, now);
 }
 
 bool Submissions::is_overdue(const Source& source, protocol::Time now) const {
-  const protocol::Time since = source.waiting_.front().since;
-  if (now - since < source.longest_wait(now)) return false;
-  return source.wait_for_room_ != 0us ||
-         !source.queue_deadline_.is_excused(source.record_bytes_, since, holdups_, now);
+  return now - source.waiting_.front().since >= longest_wait(source, now);
 }
 
 void Submissions::refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host,
                                  protocol::Time now) {
   if (!is_overdue(*source, now)) return;
-  const bool waits_for_room = source->wait_for_room_ != 0us;
-  const protocol::Duration longest = source->longest_wait(now);
+  const protocol::Duration longest = longest_wait(*source, now);
   // A synchronize must not overtake a resent record, nor be taken from a client that will send it again.
   if (!source->connection_->is_open()) host = nullptr;
-  const std::size_t before = source->record_bytes_;
+  bool refused_records = false;
   for (auto bundle = source->waiting_.begin();
        bundle != source->waiting_.end() && now - bundle->since >= longest;) {
     if (bundle->header.resent) {
       host = nullptr;
       ++bundle;
     } else {
-      refuse_bundle(source, *bundle, host, now);
+      refused_records |= refuse_bundle(source, *bundle, host, now);
       bundle = source->waiting_.erase(bundle);
     }
   }
-  if (!waits_for_room && source->record_bytes_ < before) source->queue_deadline_.note_refusal(now);
+  if (refused_records && source->wait_for_room_ == 0us) source->flood_.note_refusal(now);
 }
 
 // Refuses the rest of the bundle. If there is a host, normal calls of synchronize go to it, room or not.
-void Submissions::refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
+// Returns whether it had any record.
+bool Submissions::refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle,
                                 protocol::Host* host, protocol::Time now) {
   const Outcome refusal = source->held_by_.value_or(Outcome::kBusy);
+  bool has_record = false;
   Receipts refusals;
   for (auto rest = std::string_view(bundle.bytes).substr(bundle.taken); !rest.empty();) {
-    const std::size_t before = rest.size();
     const Request request = Request::take_from(rest);
-    source->record_bytes_ -= record_bytes(request, before - rest.size());
+    has_record = has_record || request.kind == Request::Kind::kSubmit;
     const bool goes_on = host != nullptr && request.kind == Request::Kind::kSynchronize;
     add_outcome(*source, bundle, goes_on ? admit(source, bundle, request, *host, now).outcome : refusal,
                 refusals, request.kind == Request::Kind::kSubmit && source->wait_for_room_ == 0us);
   }
   refuse(*source, refusals);
   source->waiting_bytes_ -= bundle.bytes.size();
+  return has_record;
 }
 
 void Submissions::refuse(Source& source, const Receipts& refusals) {
@@ -399,12 +385,11 @@ void Submissions::describe(NodeStatus& status) const {
     status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
 }
 
-void Submissions::answer(RequestRange range, protocol::Position first) const {
+void Submissions::answer(RequestRange range, protocol::Position first) {
+  const protocol::Time time = now();
+  deadline_.note_answered(range.taken_at, time);
   const auto source = range.source.lock();
   if (!source) return;
-  const protocol::Time time = now();
-  source->queue_deadline_.note_applied(time - range.accepted_at, time);
-  source->queue_deadline_.note_answered(time - range.taken_at, time);
   source->window_.note_answered(range.request + range.count - 1, time);
   if (source->window_is_full_) context_.poll_soon();
   while (range.count > 0) {
@@ -440,7 +425,6 @@ void Submissions::forget_unaccepted() {
   for (const auto& source : std::exchange(round_robin_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();
-    source->record_bytes_ = 0;
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // - Each client has a window, so that its backlog waits in its own queue and not in front of other writers.
 // - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
-//   A share is counted in records' bytes. Calls of synchronize are merged, and use none of it.
+//   A share is counted in records' work. Calls of synchronize are merged, and use none of it.
 // - A large record holds the log for long, so only one is on its way at a time, and the small records that
 //   have gathered behind it go before the next.
 // - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
@@ -46,7 +46,6 @@ class Submissions {
     };
 
     [[nodiscard]] bool has_late_answers(protocol::Time now) const;
-    [[nodiscard]] protocol::Duration longest_wait(protocol::Time now) const;
     [[nodiscard]] bool is_held() const { return held_by_ || window_is_full_; }
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
@@ -61,8 +60,7 @@ class Submissions {
         yields_since_;  // When only other clients began to keep its large record back.
     std::deque<Bundle> waiting_;
     std::size_t waiting_bytes_ = 0;
-    std::size_t record_bytes_ = 0;  // The part of those that is records.
-    protocol::QueueDeadline queue_deadline_;
+    protocol::Flood flood_;
     protocol::ClientWindow window_;
     bool window_is_full_ = false;  // That keeps back the first that waits.
   };
@@ -125,16 +123,17 @@ class Submissions {
                              const Request& request, protocol::Host& host, protocol::Time now);
   /// For a source whose first request finds the log full.
   bool awaits_trim(const Source& source, const protocol::Ledger& ledger, protocol::Time now);
+  [[nodiscard]] protocol::Duration longest_wait(const Source& source, protocol::Time now) const;
   [[nodiscard]] bool is_overdue(const Source& source, protocol::Time now) const;
   void await_log(const std::shared_ptr<Source>& source, const Source::Bundle& bundle, bool has_update,
                  protocol::Sequence sequence, protocol::Time now);
   void refuse_overdue(const std::shared_ptr<Source>& source, protocol::Host* host, protocol::Time now);
-  void refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
+  bool refuse_bundle(const std::shared_ptr<Source>& source, Source::Bundle& bundle, protocol::Host* host,
                      protocol::Time now);
   void add_outcome(Source& source, Source::Bundle& bundle, Outcome outcome, Receipts& refusals,
                    bool overload = false);
   void refuse(Source& source, const Receipts& refusals);
-  void answer(RequestRange range, protocol::Position first) const;
+  void answer(RequestRange range, protocol::Position first);
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
 
   Context& context_;
@@ -144,7 +143,8 @@ class Submissions {
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
   protocol::Rivals rivals_;
-  protocol::QueueDeadline::Holdups holdups_;
+  protocol::QueueDeadline deadline_;
+  protocol::Time unrooted_at_ = protocol::kLongAgo;  // When requests last waited without a root.
   std::optional<FullLog> full_log_;
   protocol::RecentMax queue_time_;
   LatencyBuckets retire_to_free_{};

@@ -86,16 +86,9 @@ class ClientWindow {
       logged_ -= std::min<std::size_t>(logged_, 1);
       answered_ = parts_.empty() ? taken_ : parts_.front().begin;
       moved_at_ = now;
-      round_trip_ = now - part.taken_at;
       rate_ = static_cast<double>(answered_ - part.answered_before) /
               seconds(std::max(now - part.moved_before, Duration(1)));
     }
-  }
-
-  /// Whether the last answer, and any that is awaited, shows that the shared queues are short.
-  [[nodiscard]] bool has_short_queues(Time now) const {
-    return round_trip_ < kShortRoundTrip &&
-           (parts_.empty() || now - parts_.front().taken_at < kShortRoundTrip);
   }
 
   /// When the oldest request that has no answer reached the host.
@@ -104,7 +97,6 @@ class ClientWindow {
   }
 
  private:
-  static constexpr Duration kShortRoundTrip = std::chrono::milliseconds(75);
   /// Answers are counted in steps of about this much.
   static constexpr std::uint64_t kPartWork = 4 << 10;
   /// For a backlog, the time of a commit rises by no more than a horizon in this time.
@@ -132,7 +124,6 @@ class ClientWindow {
   std::uint64_t taken_ = 0;     ///< All the work so far,
   std::uint64_t answered_ = 0;  ///< and the part of it that has its answer.
   double rate_ = 0;             ///< Of answers, over the last part's round trip.
-  Duration round_trip_{};       ///< From being taken until the answer.
   Duration commit_{};           ///< From being taken until coming back in a batch.
   Time moved_at_ = kLongAgo;    ///< The last answer, or when a request found none unanswered.
   Duration queue_time_ = kShortestQueue;
