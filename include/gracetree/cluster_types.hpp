@@ -297,6 +297,8 @@ struct ListedHost {
   std::string release;  ///< Empty if it is no member, or does not answer.
   /// As Staleness::get() there. Release 0.7.0 does not say.
   std::optional<std::chrono::microseconds> staleness;
+  /// The application keeps these, so Client::list_hosts() leaves them empty; see classifier::host_labels().
+  std::map<std::string, std::string> labels{};
 };
 
 }  // namespace gracetree::cluster

@@ -6,8 +6,8 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Table,
-                     Unavailable, Upgrade, Waited)
+from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
+                     RolloutSide, Table, Unavailable, Upgrade, Waited)
 
 __all__ = ["Client", "ClusterEvent", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member",
-           "PastChange", "Receipt", "Table", "Unavailable", "Upgrade", "Waited"]
+           "PastChange", "Receipt", "Rollout", "RolloutSide", "Table", "Unavailable", "Upgrade", "Waited"]

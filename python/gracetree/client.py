@@ -8,15 +8,16 @@ import re
 import stat
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import grpc
 
 from .link import Link, ends_watch, message, value_of
-from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Table,
-                     Upgrade, Waited)
+from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
+                     RolloutSide, Table, Upgrade, Waited)
 
 T = TypeVar("T")
+Side = Literal["stable", "staged"]
 
 PACKETS_IN_CALL = 4096
 PIECE_BYTES = 1 << 20
@@ -143,11 +144,37 @@ class Client:
         return self._apply([{"edits": [each] if isinstance(each, str) else each, "skip_blanks": True} for each in listed])
 
     def load(self, rules: str | Iterable[str], *, step: int = 1, if_revision: int | None = None,
-             dry_run: bool = False, allow_empty: bool = False, rule_bytes: int = 64) -> Receipt:
-        """Makes the table hold exactly the rules of a rule file's text, or of its lines."""
+             dry_run: bool = False, allow_empty: bool = False, rule_bytes: int = 64, stage: str | None = None) -> Receipt:
+        """Makes the table hold exactly the rules of a rule file's text, or of its lines.
+
+        With a selector as `stage`, it begins a rollout, and only the selected hosts switch.
+        """
         text = rule_file(rules)
         options = {"step": step, "if_revision": if_revision, "dry_run": dry_run, "allow_empty": allow_empty, "rule_bytes": rule_bytes}
-        return self._switch(lambda scope: [{"piece": piece} for piece in in_pieces(text, {**options, "scope": scope})])
+
+        def steps(scope: dict[str, Any]) -> list[dict[str, Any]]:
+            first, *rest = [{"piece": piece} for piece in in_pieces(text, {**options, "scope": scope})]
+            return [first if stage is None else {"stage": {"selector": stage, **first}}, *rest]
+        return self._switch(steps)
+
+    def rollout_status(self) -> Rollout:
+        """Asks every host which side of the table's rollout it serves."""
+        answer = self._ask("GetRollout")
+        self._link.bind(answer)
+        stable, staged = (RolloutSide(side.rules, list(side.hosts), [value_of(Count, count) for count in side.counters])
+                          for side in (answer.stable, answer.staged))
+        return Rollout(answer.in_progress, answer.revision, answer.staged_at, list(answer.selectors), stable, staged,
+                       list(answer.missing_hosts))
+
+    def widen_rollout(self, selector: str, *, if_revision: int | None = None) -> Receipt:
+        """Adds the selected hosts to the staged side."""
+        return self._step_rollout(widen=selector, if_revision=if_revision)
+
+    def promote_rollout(self, *, if_revision: int | None = None) -> Receipt:
+        return self._step_rollout(promote=True, if_revision=if_revision)
+
+    def abort_rollout(self, *, if_revision: int | None = None) -> Receipt:
+        return self._step_rollout(abort=True, if_revision=if_revision)
 
     def diff(self, rules: str | Iterable[str], *, step: int = 1) -> Difference:
         """The edits that would make the table equal to a rule file's text, or to its lines. It changes nothing."""
@@ -168,9 +195,10 @@ class Client:
         """Waits until a change is in force, or with `healthy` as `--wait-healthy` does. `allowance` is `--allowance`."""
         return value_of(Waited, self._ask("Wait", "WaitRequest", position=position, healthy=healthy, allowance_ms=round(1000 * allowance)))
 
-    def list_rules(self, *, words: bool = False) -> Listing:
-        """With `words`, the rules are as `rules list --words` prints them."""
-        pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope, in_words=words))))
+    def list_rules(self, *, words: bool = False, side: Side | None = None) -> Listing:
+        """With `words`, the rules are as `rules list --words` prints them. With no `side`, it is that of the server's host."""
+        form = {"in_words": words, "side": side.upper() if side else None}
+        pieces = self._link.ask(lambda: list(self._link.call("List", message("Scope", **self._link.scope, **form))))
         return Listing(*self._lines_in(pieces))
 
     def history(self, number: int | None = None, *, since_ms: int | None = None) -> list[PastChange]:
@@ -180,11 +208,13 @@ class Client:
         self._link.bind(pieces[-1])
         return [value_of(PastChange, change) for piece in pieces for change in piece.changes]
 
-    def list_rules_at(self, *, revision: int | None = None, time_ms: int | None = None, words: bool = False) -> Listing:
+    def list_rules_at(self, *, revision: int | None = None, time_ms: int | None = None, words: bool = False,
+                      side: Side = "stable") -> Listing:
         """The rules as they were at a revision or a time."""
         if (revision is None) == (time_ms is None):
             raise ValueError("give either a revision or a time")
-        request = message("ListAtRequest", scope={**self._link.scope, "in_words": words}, revision=revision, time_ms=time_ms)
+        scope = {**self._link.scope, "in_words": words, "side": side.upper()}
+        request = message("ListAtRequest", scope=scope, revision=revision, time_ms=time_ms)
         return Listing(*self._lines_in(self._link.ask(lambda: list(self._link.call("ListAt", request)))))
 
     def events(self, *, since_ms: int | None = None) -> list[ClusterEvent]:
@@ -282,6 +312,10 @@ class Client:
     def hosts(self) -> list[Host]:
         return [value_of(Host, host) for host in self._ask("ListHosts").hosts]
 
+    def label_host(self, name: str, *changes: str) -> Receipt:
+        """Each change is "KEY=VALUE", or "KEY-" to remove a label. For administrators."""
+        return self._change_tables("label_host", "main", host=name, changes=changes)
+
     def set_host_address(self, name: str, address: str) -> None:
         """As `gracetree host set-address`. After Unavailable the address may have been logged, so call it again."""
         self._ask("SetHostAddress", "HostAddress", name=name, address=address)
@@ -351,6 +385,9 @@ class Client:
                     else:
                         answers.put(message("SwitchRequest", answer=reply.question))
         return self._link.send(attempt, own_table=own_table)[0]
+
+    def _step_rollout(self, **step: Any) -> Receipt:
+        return self._switch(lambda scope: [{"step_rollout": {"scope": scope, **step}}])
 
     def _change_tables(self, step: str, name: str, **settings: Any) -> Receipt:
         def steps(own: dict[str, Any]) -> list[dict[str, Any]]:

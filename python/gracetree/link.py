@@ -45,7 +45,7 @@ def value_of(kind: type[T], given: Any) -> T:
         if enumeration is not None:
             named = enumeration.values_by_number.get(value)
             return named.name.lower() if named is not None else str(value)
-        return value if isinstance(value, (int, str)) else list(value)
+        return value if isinstance(value, (int, str)) else dict(value) if hasattr(value, "keys") else list(value)
     return kind(*(field(each.name) for each in dataclasses.fields(kind)))
 
 

@@ -22,6 +22,7 @@ class Receipt:
     discarded: int = 0
     reason: str = ""
     expired: int = 0
+    side: Literal["no_side", "stable", "staged"] = "no_side"
 
     def __bool__(self) -> bool:
         return self.effect == "applied"
@@ -67,6 +68,7 @@ class PastChange:
     author: str
     before: list[str]
     after: list[str]
+    rollout: str = ""
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,30 @@ class Table:
     rules: int
     size_bytes: int = field(default=0, compare=False)
     quota_bytes: int | None = None
+    staged_on: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class RolloutSide:
+    """The counters have what the hosts have counted since they came to this side."""
+    rules: int
+    hosts: list[str]
+    counters: list[Count]
+
+
+@dataclass(frozen=True)
+class Rollout:
+    """True while the table is in a rollout. A host is on the staged side if any of the selectors picks it."""
+    in_progress: bool
+    revision: int
+    staged_at: int
+    selectors: list[str]
+    stable: RolloutSide
+    staged: RolloutSide
+    missing_hosts: list[str]
+
+    def __bool__(self) -> bool:
+        return self.in_progress
 
 
 @dataclass(frozen=True)
@@ -108,6 +134,7 @@ class Host:
     state: Literal["joined", "behind", "slow", "silent", "new", "left"]
     release: str
     staleness_us: int | None
+    labels: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

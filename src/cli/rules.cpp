@@ -21,6 +21,7 @@ struct Arguments : RulesOptions {
   bool local = false;
   std::optional<std::uint64_t> at_revision;
   std::optional<std::string> at_time;
+  std::optional<Side> side;
   bool in_words = false;
   bool json = false;
   std::uint32_t number = 0;
@@ -51,7 +52,7 @@ void change(const Arguments& arguments, const Verb& verb) {
                                          arguments.words);
   RulesSession session(arguments);
   ChangeReceipt receipt = session.service().change(edit, session.edit_options());
-  if (receipt.rejection == Rejection::kAbsent) {
+  if (receipt.rejection == Rejection::kAbsent && !receipt.side) {
     const bool by_match = verb.operation == Operation::kErase && edit.match;
     throw InputError(fmt::format("there is no rule {}{}", edit.number, by_match ? " with that match" : ""));
   }
@@ -93,7 +94,7 @@ std::uint64_t write_list(const Arguments& arguments, const service::Service::Wri
     return listing.revision;
   }
   if (arguments.at_revision || arguments.at_time) {
-    Moment moment{.revision = arguments.at_revision};
+    Moment moment{.revision = arguments.at_revision, .side = arguments.side.value_or(Side::kStable)};
     if (arguments.at_time) moment.time = parse_past_time(*arguments.at_time);
     RulesOptions on_main = arguments;  // The table itself may have been deleted since.
     on_main.scope.table = kMainTableName;
@@ -101,7 +102,7 @@ std::uint64_t write_list(const Arguments& arguments, const service::Service::Wri
     return or_broken([&] { return session.service().list_at(arguments.scope.table, moment, write, form); });
   }
   RulesSession session(arguments);
-  return or_broken([&] { return session.service().list(write, form); });
+  return or_broken([&] { return session.service().list(write, form, arguments.side); });
 }
 
 void list(const Arguments& arguments) {
@@ -157,6 +158,15 @@ const CommandRegistration registration([](CLI::App& app) {
       .add_option("--at-revision", arguments->at_revision, "Print the rules as they were at this revision")
       ->excludes("--local");
   listing.add_option("--at-time", arguments->at_time, kPastTimeHelp)->excludes("--local", "--at-revision");
+  listing
+      .add_option_function<std::string>(
+          "--side",
+          [arguments](const std::string& side) {
+            arguments->side = side == "staged" ? Side::kStaged : Side::kStable;
+          },
+          "During a rollout, the side to print; by default the host's own, or for the past the stable one")
+      ->check(CLI::IsMember({"stable", "staged"}))
+      ->excludes("--local");
   listing.add_flag("--words", arguments->in_words, "Print the revision, and the rules in words");
   listing.add_flag("--json", arguments->json, "Print the rules and their revision as JSON");
   arguments->add_query(rules, "revision", "Print the table's revision").callback([arguments] {
@@ -164,6 +174,7 @@ const CommandRegistration registration([](CLI::App& app) {
   });
   add_rules_observe_commands(rules);
   add_rules_history_commands(rules);
+  add_rules_rollout_commands(rules);
   add_rules_generate_command(rules);
 });
 

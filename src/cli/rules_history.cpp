@@ -24,15 +24,17 @@ void append_json(std::string& text, const PastChange& change) {
     for (const RuleLine& line : lines) texts.push_back(format_rule_line(line));
     return texts;
   };
-  const nlohmann::ordered_json json{{"revision", change.revision},       {"time", format_time(change.time)},
-                                    {"author", change.author},           {"kind", word_for(change.kind)},
-                                    {"before", texts_of(change.before)}, {"after", texts_of(change.after)}};
+  nlohmann::ordered_json json{{"revision", change.revision},       {"time", format_time(change.time)},
+                              {"author", change.author},           {"kind", word_for(change.kind)},
+                              {"before", texts_of(change.before)}, {"after", texts_of(change.after)}};
+  if (!change.rollout.empty()) json["rollout"] = change.rollout;
   text.append(json.dump()) += '\n';
 }
 
 void append_text(std::string& text, const PastChange& change) {
   fmt::format_to(std::back_inserter(text), "# revision {}: {} by {} at {}\n", change.revision,
-                 word_for(change.kind), change.author, format_time(change.time));
+                 change.rollout.empty() ? word_for(change.kind) : change.rollout, change.author,
+                 format_time(change.time));
   for (const RuleLine& line : change.before) text.append("- ").append(format_rule_line(line)) += '\n';
   for (const RuleLine& line : change.after) text.append("+ ").append(format_rule_line(line)) += '\n';
 }

@@ -20,6 +20,7 @@ struct Arguments : RulesOptions {
   std::uint32_t step = 1;
   std::uint32_t rule_bytes = kMinRuleBytes;
   std::optional<std::uint64_t> if_revision;
+  std::optional<std::string> stage;
   bool dry_run = false;
   bool allow_empty = false;
   bool json = false;
@@ -58,7 +59,8 @@ LoadOptions options_of(const Arguments& arguments, ProgressLines& lines) {
   return {.if_revision = arguments.if_revision,
           .rule_bytes = arguments.rule_bytes,
           .progress = [&lines](const cluster::LoadProgress& now) { lines.show(now); },
-          .allow_empty = arguments.allow_empty};
+          .allow_empty = arguments.allow_empty,
+          .stage = arguments.stage};
 }
 
 void load(const Arguments& arguments) {
@@ -76,7 +78,18 @@ void load(const Arguments& arguments) {
   });
   std::string rules = fmt::format("{} rules", lines.size() - receipt.expired);
   if (receipt.expired != 0) rules += fmt::format(" (leaving out {} expired)", receipt.expired);
-  if (!arguments.dry_run) return session.finish(receipt, what, "loaded " + rules);
+  if (receipt && receipt.discarded != 0) {
+    std::cerr << fmt::format(
+        "gracetree: the staged side lacks the changes of revisions {} to {}, which were made while it was "
+        "being "
+        "built; see `gracetree rules history`\n",
+        receipt.revision - receipt.discarded, receipt.revision - 1);
+  }
+  if (!arguments.dry_run) {
+    return session.finish(
+        receipt, what,
+        arguments.stage ? fmt::format("staged {} on {}", rules, *arguments.stage) : "loaded " + rules);
+  }
   RulesSession::require_applied(receipt, "cannot " + what);
   fmt::print(
       "would load {} over revision {}: {} inserted, {} deleted, {} with another action, {} renumbered, "
@@ -134,6 +147,12 @@ void add_rules_load_commands(CLI::App& rules) {
   command.add_option("--rule-bytes", arguments->rule_bytes, "The size of each rule's block")
       ->check(CLI::Range(kMinRuleBytes, kMaxRuleBytes))
       ->capture_default_str();
+  // An empty value must not stand for a load on every host.
+  command
+      .add_option_function<std::string>(
+          "--stage", [arguments](const std::string& selector) { arguments->stage = selector; },
+          fmt::format("Begin a rollout, in which only the selected hosts switch. {}", kSelectorHelp))
+      ->type_name("SELECTOR");
   command.add_flag("--dry-run", arguments->dry_run, "Check the file and the room, and say what would change");
   command.add_flag("--allow-empty", arguments->allow_empty,
                    "Let a file with no rules, or only expired ones, empty the table");

@@ -132,12 +132,14 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
   const bool is_mistake = why == Rejection::kMalformed || why == Rejection::kExists ||
                           why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
                           why == Rejection::kNoRoom || why == Rejection::kOverQuota ||
-                          (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters);
+                          (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters) ||
+                          (why >= Rejection::kInRollout && why <= Rejection::kTooManyLabels);
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);
 }
 
-void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, std::string_view done) {
+void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, std::string_view done,
+                          Revision revision) {
   const bool unknown = receipt.effect == classifier::Effect::kUnknown;
   if (is_at_a_cap(receipt)) std::cerr << holders_line();
   if (receipt.outcome == cluster::Outcome::kNoQuorum && why_no_root_) std::cerr << why_no_root_();
@@ -145,11 +147,12 @@ void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, s
       receipt,
       fmt::format(fmt::runtime(unknown ? "the attempt to {} may have taken effect" : "cannot {}"), what));
   wait_if_asked(receipt.position);
-  fmt::print("{}: {} at position {}, revision {}\n", done,
+  fmt::print("{}: {} at position {}{}\n", done,
              wait_           ? "in force"
              : wait_healthy_ ? "on the healthy hosts"
                              : "accepted",
-             static_cast<std::uint64_t>(receipt.position), receipt.revision);
+             static_cast<std::uint64_t>(receipt.position),
+             revision == Revision::kPrinted ? fmt::format(", revision {}", receipt.revision) : "");
 }
 
 std::string RulesSession::holders_line() try {

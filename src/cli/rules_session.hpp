@@ -37,6 +37,13 @@ void add_rules_apply_command(CLI::App& rules);
 void add_rules_observe_commands(CLI::App& rules);
 void add_rules_history_commands(CLI::App& rules);
 void add_rules_generate_command(CLI::App& rules);
+void add_rules_rollout_commands(CLI::App& rules);
+void add_label_command(CLI::App& host);
+
+inline constexpr const char* kSelectorHelp =
+    "Labels that must all hold, such as ring=canary,site=east or name=host1, and perhaps a share such as "
+    "10%; "
+    "or all";
 
 inline constexpr const char* kPastTimeHelp =
     "A time such as 2027-01-10T06:00:00Z, or so long ago, such as 10m";
@@ -73,7 +80,9 @@ class RulesSession {
   // Throws unless the change was applied. `what` begins the message.
   static void require_applied(const classifier::ChangeReceipt& receipt, std::string_view what);
   // The same, and then waits as --wait says and prints `done` with the outcome.
-  void finish(const classifier::ChangeReceipt& receipt, std::string_view what, std::string_view done);
+  enum class Revision : std::uint8_t { kPrinted, kLeftOut };
+  void finish(const classifier::ChangeReceipt& receipt, std::string_view what, std::string_view done,
+              Revision revision = Revision::kPrinted);
   static bool is_at_a_cap(const classifier::ChangeReceipt& receipt) {
     return receipt.outcome == cluster::Outcome::kRetiredLimit ||
            receipt.outcome == cluster::Outcome::kStoreFull;

@@ -79,11 +79,14 @@ void list(const Arguments& arguments) {
                    {"revision", table.revision},
                    {"used_bytes", table.used_bytes},
                    {"size_bytes", table.size_bytes},
-                   {"quota_bytes", nullptr}});
+                   {"quota_bytes", nullptr},
+                   {"staged_on", table.staged_on}});
     if (table.quota_bytes) all.back()["quota_bytes"] = *table.quota_bytes;
     if (!arguments.json)
-      fmt::print("{:<15} {} rules at revision {}{}\n", table.name, table.rules, table.revision,
-                 use_of_quota(table));
+      fmt::print(
+          "{:<15} {} rules at revision {}{}{}\n", table.name, table.rules, table.revision,
+          use_of_quota(table),
+          table.staged_on.empty() ? "" : fmt::format(", staged on {}", fmt::join(table.staged_on, " or ")));
   }
   if (arguments.json)
     fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}, {"unfinished_restore", unfinished}}.dump());

@@ -56,10 +56,13 @@ std::string json_text(const cluster::UpgradeStatus& status) {
 }
 
 std::string readable_text(std::span<const cluster::ListedHost> hosts) {
-  std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "PORT", "SITE", "RELEASE", "STALENESS"}};
+  std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "PORT", "SITE", "RELEASE", "STALENESS", "LABELS"}};
   for (const auto& host : hosts) {
+    std::string labels;
+    for (const auto& [key, value] : host.labels)
+      labels += fmt::format("{}{}={}", labels.empty() ? "" : ",", key, value);
     rows.push_back({host.name, host.state, host.address, std::to_string(host.port), host.site, host.release,
-                    host.staleness ? fmt::format("{:.2f}s", seconds(*host.staleness)) : ""});
+                    host.staleness ? fmt::format("{:.2f}s", seconds(*host.staleness)) : "", labels});
   }
   return in_columns(std::move(rows));
 }
@@ -73,7 +76,8 @@ std::string json_text(std::span<const cluster::ListedHost> hosts) {
                     {"port", host.port},
                     {"site", or_null(host.site)},
                     {"release", or_null(host.release)},
-                    {"staleness_s", host.staleness ? Json(seconds(*host.staleness)) : Json()}});
+                    {"staleness_s", host.staleness ? Json(seconds(*host.staleness)) : Json()},
+                    {"labels", host.labels}});
   }
   return dump(list);
 }

@@ -8,7 +8,7 @@
 #include "classifier/text/print_answers.hpp"
 #include "cluster/client/settings.hpp"
 #include "remote/change_stream.hpp"
-#include "remote/convert.hpp"
+#include "remote/rollouts.hpp"
 
 namespace gracetree::remote {
 namespace {
@@ -28,6 +28,12 @@ void send_in_pieces(std::span<const RuleLine> lines, v1::LoadPiece& piece,
   }
 }
 
+// The API carries only UTF-8.
+std::string as_text(std::string_view text) {
+  if (!is_printable(text)) throw InputError("a name or a label has only letters, digits, '.', '_' and '-'");
+  return std::string(text);
+}
+
 class GrpcClient final : public Client {
  public:
   GrpcClient(const Servers& target, std::chrono::milliseconds timeout, const RuleScope& scope)
@@ -39,6 +45,8 @@ class GrpcClient final : public Client {
 
   ChangeReceipt load(Lines lines, const LoadOptions& options, LoadPreview* preview) override {
     v1::Loaded out;
+    v1::SwitchRequest staging;
+    if (options.stage) staging.mutable_stage()->set_selector(as_text(*options.stage));
     ChangeReceipt receipt =
         switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
           v1::SwitchRequest request;
@@ -48,7 +56,11 @@ class GrpcClient final : public Client {
           asked.set_rule_bytes(options.rule_bytes);
           asked.set_dry_run(preview != nullptr);
           asked.set_allow_empty(options.allow_empty.value_or(true));
-          send_in_pieces(lines, *request.mutable_piece(), [&] { return stream.Write(request); });
+          send_in_pieces(lines, *request.mutable_piece(), [&] {
+            if (!staging.has_stage() || !request.piece().has_options()) return stream.Write(request);
+            *staging.mutable_stage()->mutable_piece() = request.piece();
+            return stream.Write(staging);
+          });
         });
     if (preview != nullptr)
       *preview = {out.receipt().revision(), out.inserted(), out.deleted(), out.changed(),
@@ -86,10 +98,11 @@ class GrpcClient final : public Client {
     return own->revision;
   }
 
-  std::uint64_t list(const Write& write, RuleForm form) override {
+  std::uint64_t list(const Write& write, RuleForm form, std::optional<Side> side) override {
     return read_text(write, [&](Stub& stub, ClientContext& context) {
       v1::Scope scope = link_.scope();
       scope.set_in_words(form == RuleForm::kWords);
+      scope.set_side(message_of(side));
       return stub.List(&context, scope);
     });
   }
@@ -140,6 +153,7 @@ class GrpcClient final : public Client {
       if (table != request.scope().table()) request.mutable_scope()->clear_table_id();
       request.mutable_scope()->set_table(std::string(table));
       request.mutable_scope()->set_in_words(form == RuleForm::kWords);
+      request.mutable_scope()->set_side(message_of(moment.side));
       if (moment.revision) request.set_revision(*moment.revision);
       if (moment.time) request.set_time_ms(moment.time->time_since_epoch().count());
       return stub.ListAt(&context, request);
@@ -190,6 +204,7 @@ class GrpcClient final : public Client {
                      table.size_bytes()});
       all.back().unfinished_restore = table.unfinished_restore();
       if (table.has_quota_bytes()) all.back().quota_bytes = table.quota_bytes();
+      all.back().staged_on = {table.staged_on().begin(), table.staged_on().end()};
     }
     return all;
   }
@@ -242,8 +257,7 @@ class GrpcClient final : public Client {
     v1::Scope scope = link_.scope();
     const v1::Counters out = ask_current(&Stub::ReadCounters, scope, scope);
     RuleCounts counts{{}, {out.missing_hosts().begin(), out.missing_hosts().end()}};
-    for (const auto& rule : out.rules())
-      counts.rules.push_back({{rule.number()}, rule.packets(), rule.bytes()});
+    for (const auto& rule : out.rules()) counts.rules.push_back(value_of(rule));
     return counts;
   }
 
@@ -264,6 +278,30 @@ class GrpcClient final : public Client {
     request.set_json(json);
     return ask_current(&Stub::GetStatus, request, *request.mutable_scope()).text();
   }
+  ChangeReceipt label_host(std::string_view host, const std::vector<std::string>& changes) override {
+    v1::HostLabelling asked;
+    asked.set_host(as_text(host));
+    for (const std::string& change : changes) asked.add_changes(as_text(change));
+    const auto step = [&](v1::SwitchRequest& request) {
+      return (*request.mutable_label_host() = asked).mutable_scope();
+    };
+    return change_tables(step, kMainTableName);
+  }
+  ChangeReceipt step_rollout(const service::RolloutStep& step) override {
+    v1::SwitchRequest request;
+    fill(*request.mutable_step_rollout(), {step.kind, as_text(step.selector), step.if_revision});
+    v1::Loaded out;
+    return switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
+      *request.mutable_step_rollout()->mutable_scope() = scope;
+      stream.Write(request);
+    });
+  }
+  RolloutStatus rollout_status() override {
+    const v1::Rollout out = ask(&Stub::GetRollout, link_.scope());
+    link_.bind_to_table_of(out);
+    return value_of(out);
+  }
+
   std::vector<cluster::ListedHost> list_hosts() override {
     return value_of(ask(&Stub::ListHosts, link_.scope()));
   }

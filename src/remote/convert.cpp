@@ -2,12 +2,14 @@
 
 #include <endian.h>
 
+#include "remote/rollouts.hpp"
+
 namespace gracetree::remote {
 namespace {
 
 using namespace classifier;
 
-static_assert(static_cast<int>(Rejection::kOverQuota) == v1::Receipt::OVER_QUOTA &&
+static_assert(static_cast<int>(Rejection::kTooManyLabels) == v1::Receipt::TOO_MANY_LABELS &&
               static_cast<int>(ChangeKind::kRollback) == v1::Watched::Event::ROLLBACK);
 
 std::string bytes_of(Address address, bool ipv6) {
@@ -38,6 +40,7 @@ void fill(v1::Receipt& out, const ChangeReceipt& receipt) {
   out.set_position(static_cast<std::uint64_t>(receipt.position));
   out.set_discarded(receipt.discarded);
   out.set_expired(receipt.expired);
+  out.set_side(message_of(receipt.side));
   if (!receipt.reason.empty()) out.set_reason(receipt.reason);
 }
 
@@ -51,7 +54,8 @@ ChangeReceipt value_of(const v1::Receipt& receipt) {
           .position = cluster::Position{receipt.position()},
           .discarded = receipt.discarded(),
           .reason = receipt.reason(),
-          .expired = receipt.expired()};
+          .expired = receipt.expired(),
+          .side = value_of(receipt.side())};
 }
 
 void fill(v1::Packet& out, const WidePacket& packet) {
@@ -121,6 +125,7 @@ void fill(v1::PastChanges::Change& out, const PastChange& change) {
   out.set_author(change.author);
   for (const RuleLine& line : change.before) out.add_before(format_rule_line(line));
   for (const RuleLine& line : change.after) out.add_after(format_rule_line(line));
+  out.set_rollout(change.rollout);
 }
 
 PastChange value_of(const v1::PastChanges::Change& change) {
@@ -129,10 +134,21 @@ PastChange value_of(const v1::PastChanges::Change& change) {
                   time_of(change.time_ms()),
                   change.author(),
                   {},
-                  {}};
+                  {},
+                  change.rollout()};
   for (const std::string& line : change.before()) past.before.push_back(parse_rule_line(line));
   for (const std::string& line : change.after()) past.after.push_back(parse_rule_line(line));
   return past;
+}
+
+void fill(v1::Counters::Count& out, const RuleCount& count) {
+  out.set_number(count.key.number);
+  out.set_packets(count.packets);
+  out.set_bytes(count.bytes);
+}
+
+RuleCount value_of(const v1::Counters::Count& count) {
+  return {{count.number()}, count.packets(), count.bytes()};
 }
 
 void fill(v1::Undo& out, const Undo& undo) {
@@ -158,6 +174,7 @@ void fill(v1::Hosts& out, std::span<const cluster::ListedHost> hosts) {
     added.set_site(host.site);
     added.set_state(host.state);
     added.set_release(host.release);
+    added.mutable_labels()->insert(host.labels.begin(), host.labels.end());
     if (host.staleness) added.set_staleness_us(static_cast<std::uint64_t>(host.staleness->count()));
   }
 }
@@ -167,6 +184,7 @@ std::vector<cluster::ListedHost> value_of(const v1::Hosts& hosts) {
   for (const v1::Hosts::Host& host : hosts.hosts()) {
     list.push_back({host.name(), host.address(), static_cast<std::uint16_t>(host.port()), host.site(),
                     host.state(), host.release()});
+    list.back().labels = {host.labels().begin(), host.labels().end()};
     if (host.has_staleness_us()) list.back().staleness = std::chrono::microseconds(host.staleness_us());
   }
   return list;

@@ -26,6 +26,9 @@ service::PrintedChange value_of(const v1::Watched::Event& event);
 void fill(v1::PastChanges::Change& out, const classifier::PastChange& change);
 classifier::PastChange value_of(const v1::PastChanges::Change& change);
 
+void fill(v1::Counters::Count& out, const classifier::RuleCount& count);
+classifier::RuleCount value_of(const v1::Counters::Count& count);
+
 void fill(v1::Undo& out, const classifier::Undo& undo);
 classifier::Undo value_of(const v1::Undo& undo);
 

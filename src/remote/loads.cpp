@@ -6,7 +6,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/table/directory.hpp"
-#include "remote/convert.hpp"
+#include "remote/rollouts.hpp"
 
 namespace gracetree::remote {
 namespace {
@@ -114,21 +114,38 @@ v1::Receipt change_tables(ServedHost& host, Call& call, const v1::Scope& scope, 
   return out;
 }
 
+// For a change that is one record.
+v1::Receipt once_confirmed(Call& call, const Confirm& confirm, const std::function<ChangeReceipt()>& change) {
+  confirm();
+  v1::Receipt out;
+  fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& /*guarded*/) { return change(); }));
+  return out;
+}
+
+v1::Receipt step_rollout(ServedHost& host, Call& call, const v1::RolloutStep& asked, const Confirm& confirm) {
+  const ServedHost::Service service = host.open(call, asked.scope(), Need::kWrite);
+  return once_confirmed(call, confirm, [&, step = value_of(asked)] { return service->step_rollout(step); });
+}
+
+v1::Receipt label_host(ServedHost& host, Call& call, const v1::HostLabelling& asked, const Confirm& confirm) {
+  const ServedHost::Service service = host.open_main(call, asked.scope(), Need::kAdminister);
+  return once_confirmed(call, confirm, [&] {
+    return service->label_host(asked.host(), {asked.changes().begin(), asked.changes().end()});
+  });
+}
+
 v1::Receipt set_table(ServedHost& host, Call& call, const v1::TableSettings& asked, const Confirm& confirm) {
   const ServedHost::Service service = host.open_main(call, asked.scope(), Need::kAdminister);
   const std::string& name = asked.scope().table();
   TableSettings settings;
   if (asked.has_quota_bytes()) settings.quota_bytes = asked.quota_bytes();
-  confirm();
-  v1::Receipt out;
-  fill(out, while_wanted(call, {}, confirm, [&](const LoadOptions& /*guarded*/) {
-         return asked.create() ? service->create_table(name, settings) : service->set_table(name, settings);
-       }));
-  return out;
+  return once_confirmed(call, confirm, [&] {
+    return asked.create() ? service->create_table(name, settings) : service->set_table(name, settings);
+  });
 }
 
 v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first, const ReadPiece& read,
-                       const Confirm& confirm) {
+                       const Confirm& confirm, const std::optional<std::string>& stage) {
   const v1::LoadPiece::Options& asked = first.options();
   admit(call, asked.scope(), Need::kWrite);
   v1::Loaded out;
@@ -143,7 +160,8 @@ v1::Loaded load_pieces(ServedHost& host, Call& call, const v1::LoadPiece& first,
   const ServedHost::Service service = host.open(call, asked.scope(), Need::kWrite);
   const LoadOptions options{.if_revision = if_revision_of(asked),
                             .rule_bytes = asked.rule_bytes() != 0 ? asked.rule_bytes() : kMinRuleBytes,
-                            .allow_empty = asked.allow_empty()};
+                            .allow_empty = asked.allow_empty(),
+                            .stage = stage};
   if (!asked.dry_run()) {
     fill(*out.mutable_receipt(), while_wanted(call, options, confirm, [&](const LoadOptions& guarded) {
       return service->load(lines, guarded, nullptr);
@@ -202,7 +220,13 @@ void switch_table(ServedHost& host, Call& call,
   stream.Read(&first);
   v1::Loaded loaded;
   if (first.has_piece()) {
-    loaded = load_pieces(host, call, first.piece(), read, confirm);
+    loaded = load_pieces(host, call, first.piece(), read, confirm, std::nullopt);
+  } else if (first.has_stage()) {
+    loaded = load_pieces(host, call, first.stage().piece(), read, confirm, first.stage().selector());
+  } else if (first.has_step_rollout()) {
+    *loaded.mutable_receipt() = step_rollout(host, call, first.step_rollout(), confirm);
+  } else if (first.has_label_host()) {
+    *loaded.mutable_receipt() = label_host(host, call, first.label_host(), confirm);
   } else if (first.has_roll_back()) {
     *loaded.mutable_receipt() = roll_back(host, call, first.roll_back(), confirm);
   } else if (first.has_create_table()) {

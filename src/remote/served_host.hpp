@@ -35,6 +35,8 @@ class ServedHost {
   // The heap may have been raised since the server read its cluster file.
   std::uint64_t heap_bytes() const;
 
+  Domain open_domain() const;
+
   // These three admit the call. The table is the one of the scope's id, or else the one that has its name
   // once the host has caught up.
   Service open(Call& call, const v1::Scope& scope, Need need);
@@ -68,7 +70,6 @@ class ServedHost {
   Service connect(Call& call, const classifier::RuleScope& scope, std::optional<classifier::TableId> id,
                   std::chrono::milliseconds timeout);
   std::optional<Connection> take_unused(const Key& key);
-  Domain open_domain() const;
   bool is_fresh() const;
 
   const cluster::Config& config_;

@@ -5,6 +5,7 @@
 #include <gracetree.grpc.pb.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/client/layout_client.hpp"
 #include "cluster/client/hand_over.hpp"
 #include "cluster/client/members.hpp"
 #include "cluster/client/roster_client.hpp"
@@ -17,6 +18,7 @@
 #include "remote/apply.hpp"
 #include "remote/convert.hpp"
 #include "remote/loads.hpp"
+#include "remote/rollouts.hpp"
 #include "service/new_hosts.hpp"
 
 namespace gracetree::remote {
@@ -142,7 +144,7 @@ class Server final : public v1::Rules::Service {
     return answer(context, [&](Call& call) {
       ServedHost::Service service = host_.open(call, *scope, Need::kRead);
       call.hold_memory(memory_of_listing(service->table()), timeout_of(*scope));
-      const RuleClient::Listing listing = service->listing();
+      const RuleClient::Listing listing = service->listing(value_of(scope->side()));
       call.hold_memory(std::min(call.memory(), service::memory_to_write(listing)));
       v1::ListPiece last;
       last.set_table_id(service->table().id());
@@ -203,7 +205,7 @@ class Server final : public v1::Rules::Service {
                       grpc::ServerWriter<v1::ListPiece>* writer) override {
     return answer(context, [&](Call& call) {
       const v1::Scope& scope = in->scope();
-      Moment moment;
+      Moment moment{.side = value_of(scope.side()).value_or(Side::kStable)};
       if (in->has_revision()) moment.revision = in->revision();
       if (in->has_time_ms()) moment.time = time_of(in->time_ms());
       const auto service = with_room_for_replay(
@@ -290,13 +292,16 @@ class Server final : public v1::Rules::Service {
       const auto service = host_.open_as_it_is(call, *scope);
       const RuleCounts counts = service->counters();
       name_table(*out, *service);
-      for (const auto& [key, packets, bytes] : counts.rules) {
-        v1::Counters::Count& count = *out->add_rules();
-        count.set_number(key.number);
-        count.set_packets(packets);
-        count.set_bytes(bytes);
-      }
+      for (const RuleCount& count : counts.rules) fill(*out->add_rules(), count);
       out->mutable_missing_hosts()->Add(counts.missing_hosts.begin(), counts.missing_hosts.end());
+    });
+  }
+
+  grpc::Status GetRollout(ServerContext* context, const v1::Scope* scope, v1::Rollout* out) override {
+    return answer(context, [&](Call& call) {
+      const auto service = host_.open(call, *scope, Need::kRead);
+      fill(*out, service->rollout_status());
+      out->set_table_id(service->table().id());
     });
   }
 
@@ -312,6 +317,7 @@ class Server final : public v1::Rules::Service {
         table.set_size_bytes(info.size_bytes);
         table.set_unfinished_restore(info.unfinished_restore);
         if (info.quota_bytes) table.set_quota_bytes(*info.quota_bytes);
+        table.mutable_staged_on()->Add(info.staged_on.begin(), info.staged_on.end());
       }
     });
   }
@@ -361,7 +367,9 @@ class Server final : public v1::Rules::Service {
   grpc::Status ListHosts(ServerContext* context, const v1::Scope* scope, v1::Hosts* out) override {
     return answer(context, [&](Call& call) {
       cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
-      fill(*out, cluster::list_hosts(agent));
+      std::vector<cluster::ListedHost> hosts = cluster::list_hosts(agent);
+      add_labels(hosts, host_.open_domain());
+      fill(*out, hosts);
     });
   }
 

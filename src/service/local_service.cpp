@@ -87,12 +87,12 @@ class LocalService final : public HostService {
     if (!receipt) throw cluster::Error("cannot learn the latest revision: " + receipt.reason);
     return receipt.revision;
   }
-  RuleClient::Listing listing() override {
+  RuleClient::Listing listing(std::optional<Side> side) override {
     catch_up(" (--local lists its rules as they are)");
-    return client_.list();
+    return side ? client_.list(*side) : client_.list();
   }
-  std::uint64_t list(const Write& write, RuleForm form) override {
-    const RuleClient::Listing rules = listing();
+  std::uint64_t list(const Write& write, RuleForm form, std::optional<Side> side) override {
+    const RuleClient::Listing rules = listing(side);
     write_listing(rules, write, form);
     return rules.revision;
   }
@@ -170,6 +170,16 @@ class LocalService final : public HostService {
     return client_.set_table(name, settings);
   }
   ChangeReceipt delete_table(std::string_view name) override { return client_.delete_table(name); }
+
+  ChangeReceipt label_host(std::string_view host, const std::vector<std::string>& changes) override {
+    return client_.label_host(host, changes);
+  }
+  ChangeReceipt step_rollout(const RolloutStep& step) override {
+    if (step.kind == RolloutStep::Kind::kWiden) return client_.widen_rollout(step.selector, step.if_revision);
+    return step.kind == RolloutStep::Kind::kPromote ? client_.promote_rollout(step.if_revision)
+                                                    : client_.abort_rollout(step.if_revision);
+  }
+  RolloutStatus rollout_status() override { return client_.rollout_status(); }
 
  private:
   static std::string processor_name() { return fmt::format("rules-command/{}", getpid()); }

@@ -32,6 +32,14 @@ struct PrintedChange {
   std::vector<std::string> edits;
 };
 
+struct RolloutStep {
+  enum class Kind : std::uint8_t { kWiden, kPromote, kAbort };
+
+  Kind kind = Kind::kWiden;
+  std::string selector{};  // for kWiden
+  std::optional<std::uint64_t> if_revision{};
+};
+
 // The calls are for one table, and are as in RuleClient or cluster::Client. They throw InputError for the
 // caller's mistakes, and cluster::Error if the cluster cannot answer.
 class Service {
@@ -68,7 +76,9 @@ class Service {
   // These four count every change that was accepted before the call.
   virtual std::uint64_t revision() = 0;
   // Writes a rule file, and gives its revision.
-  virtual std::uint64_t list(const Write& write, classifier::RuleForm form) = 0;
+  // With no side, it is the one that the host serves.
+  virtual std::uint64_t list(const Write& write, classifier::RuleForm form,
+                             std::optional<classifier::Side> side) = 0;
   // Writes the edits of RuleClient::diff(), one on a line, and gives the revision that they start from.
   virtual std::uint64_t diff(Lines lines, const Write& write) = 0;
   virtual std::vector<classifier::TableInfo> tables() = 0;
@@ -92,6 +102,10 @@ class Service {
   virtual ChangeReceipt create_table(std::string_view name, const classifier::TableSettings& settings) = 0;
   virtual ChangeReceipt set_table(std::string_view name, const classifier::TableSettings& settings) = 0;
   virtual ChangeReceipt delete_table(std::string_view name) = 0;
+
+  virtual ChangeReceipt label_host(std::string_view host, const std::vector<std::string>& changes) = 0;
+  virtual ChangeReceipt step_rollout(const RolloutStep& step) = 0;
+  virtual classifier::RolloutStatus rollout_status() = 0;
 };
 
 // A watch that needs its service no more.
@@ -112,7 +126,7 @@ class HostService : public Service {
   // As this host has them now.
   std::vector<classifier::TableInfo> tables_here();
   // What list() writes.
-  virtual classifier::RuleClient::Listing listing() = 0;
+  virtual classifier::RuleClient::Listing listing(std::optional<classifier::Side> side) = 0;
   virtual classifier::RuleHistory history_of(std::string_view table) const = 0;
   // As classifier::families_of().
   virtual classifier::Family families() = 0;

@@ -132,6 +132,38 @@ class Commands(Fleet):
         self.assertEqual(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=7).rejection, "changed")
         self.assertTrue(client.change('insert 1 any comment "#" # again\n', if_unchanged_since=8))
 
+    def test_a_policy_is_staged_widened_and_ended(self):
+        answers = lambda: [run("rules", "lookup", "dst 10.0.0.1", "--table", "ddos", "--host", host) for host in ("host0", "host1")]
+        self.assertRegex(run("host", "label", "host1", "a=b", *self.as_client("detector")), "^exit 2: .*is not an administrator")
+        self.assertRegex(run("host", "label", "host1", "ring=canary", *self.as_client("boss")), "^labelled host1")
+        self.assertIn("ring=canary", run("host", "list", *self.as_client("boss")))
+        Path("rules").write_text("".join(f"{number} dst 10.0.0.1 comment {'c' * 200}\n" for number in range(20, 9000)))
+        self.assertRegex(self.remote("load", "rules", "--stage", "ring=canry"), "^exit 2: .*no host has ring=canry")
+        self.assertRegex(self.remote("load", "rules", "--stage", "ring=canary", "--wait"), "^staged 8980 rules")
+        self.assertEqual(answers(), ["0\n", "20\n"])
+        for words in (["rollout", "status"], ["rollout", "status", "--json"], ["delete", "20"], ["list", "--side", "staged"],
+                      ["history"], ["rollout", "promote", "--if-revision", "0"]):
+            self.assertEqual(self.remote(*words), run("rules", *words, "--table", "ddos"), words)
+        self.assertRegex(self.remote("rollout", "abort", "--wait"), "^aborted the rollout: in force")
+        self.assertEqual(answers(), ["0\n", "0\n"])
+
+        client = self.connect("boss")
+        self.assertFalse(client.rollout_status())
+        self.assertTrue(client.label_host("host0", "ring=early", "rack=7"))
+        self.assertEqual(client.hosts()[0].labels, {"ring": "early", "rack": "7"})
+        self.assertTrue(client.wait(client.load("30 dst 10.0.0.1 counter", stage="ring=early").position))
+        status = client.rollout_status()
+        self.assertEqual((status.staged, status.stable.hosts), (gracetree.RolloutSide(1, ["host0"], [gracetree.Count(30, 0, 0)]), ["host1"]))
+        refused = client.change("delete 30")
+        self.assertEqual((refused.rejection, refused.side), ("absent", "stable"))
+        self.assertEqual([len(client.list_rules(side=side).rules) for side in ("stable", "staged")], [0, 1])
+        self.assertEqual(client.widen_rollout("rack=8").rejection, "no_host")
+        self.assertTrue(client.wait(client.widen_rollout("all").position))
+        self.assertEqual((answers(), client.tables()[1].staged_on), (["30\n", "30\n"], ["all"]))
+        self.assertTrue(client.promote_rollout())
+        self.assertEqual(client.abort_rollout().rejection, "no_rollout")
+        self.assertEqual([change.rollout for change in client.history()][-3:], ["staged on ring=early", "widened to all", "promoted"])
+
     def test_a_table_keeps_to_its_quota(self):
         for way in (), self.as_client("boss"):
             tables = lambda *words: run("tables", *words, *way)

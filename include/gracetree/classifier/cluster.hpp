@@ -17,6 +17,7 @@
 #include <span>
 #include <string>
 
+#include "gracetree/classifier/rollout.hpp"
 #include "gracetree/classifier/rule_file.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/cluster.hpp"
@@ -45,6 +46,10 @@ enum class Rejection : std::uint8_t {
   kChanged = 14,          // a change after RuleEdit::if_unchanged_since has touched the rule
   kTooOld = 15,           // the table no longer knows whether one has; read the rule again
   kOverQuota = 16,        // the table would be larger than its quota
+  kInRollout = 17,        // the table is in a rollout, which must first be promoted or aborted
+  kNoRollout = 18,        // it is in none, or the one that the step was meant for has ended
+  kNoHost = 19,           // no host has that name, or matches that selector
+  kTooManyLabels = 20,    // see kMaxLabelsOfHost and kMaxSelectorsOfRollout
 };
 
 enum class Effect : std::uint8_t {
@@ -62,9 +67,10 @@ struct ChangeReceipt {
   std::uint32_t edit = 0;        // the place in the change of the edit that failed, from 0
   std::uint64_t revision = 0;    // the table's, after the change or at its rejection
   cluster::Position position{};  // for cluster::Client::wait_in_force
-  std::uint64_t discarded = 0;   // by a rollback: the changes made since the last load or rollback
-  std::string reason;            // unless it was applied, a sentence for an operator
-  std::uint64_t expired = 0;     // by a load or its preview: the lines that had expired when it began
+  std::uint64_t discarded = 0;  // by a rollback: the changes since the last load; see also LoadOptions::stage
+  std::string reason;           // unless it was applied, a sentence for an operator
+  std::uint64_t expired = 0;    // by a load or its preview: the lines that had expired when it began
+  std::optional<Side> side{};   // during a rollout: the side that refused an edit, unless both did alike
 
   explicit operator bool() const { return effect == Effect::kApplied; }
 };
@@ -85,6 +91,10 @@ struct LoadOptions {
   // Whether the table may be left with no rule. By default a load may do that, and a rollback may not. If it
   // may not, a load throws InputError, and a rollback is refused as kMalformed.
   std::optional<bool> allow_empty{};
+  // A selector; see rollout.hpp. The load then begins a rollout, and only the selected hosts switch to it.
+  // ChangeReceipt::discarded counts the changes made while it was being built, which only the stable side
+  // has.
+  std::optional<std::string> stage{};
 };
 
 // What a load would do to the table at one revision. Rules are paired by their matches, and lines
@@ -127,17 +137,12 @@ struct TableInfo {
   std::uint64_t size_bytes = 0;  // what its quota limits
   std::optional<std::uint64_t> quota_bytes{};
   bool unfinished_restore = false;  // A restore of the cluster has begun and has not ended.
+  // The selectors of its rollout, if it is in one. `used_bytes` then counts both sides.
+  std::vector<std::string> staged_on{};
 };
 
 // A member's tables as it has them now: `main`, and then the others by name. It needs no processor.
 std::vector<TableInfo> list_tables(const Domain& domain);
-
-// What Table::count() has added up for one rule.
-struct RuleCount {
-  RuleKey key;
-  std::uint64_t packets = 0;
-  std::uint64_t bytes = 0;
-};
 
 // This host's own counts, for each of the table's rules that has a counter, in order of key.
 std::vector<RuleCount> local_counts(const Domain& domain, TableId table);
@@ -205,6 +210,9 @@ class RuleClient {
     }
   };
   Listing list();
+  // One side of the table's rollout, whichever this host is on. Throws InputError if the table is in none,
+  // unless the side is kStable.
+  Listing list(Side side);
 
   // The edits that would make the table equal to the lines, in order of number. The lines mean what they do
   // in a load, but one with `expires-in` is met by any deadline within that time. The revision counts every
@@ -237,6 +245,15 @@ class RuleClient {
   // Goes the way of a load, with `confirm` and `progress`, so that no change comes between the last
   // confirmation and the deletion.
   ChangeReceipt delete_table(const TableInfo& table, const LoadOptions& options);
+
+  // Each change is `KEY=VALUE`, or `KEY-` to remove a label. The receipt has no revision.
+  ChangeReceipt label_host(std::string_view host, const std::vector<std::string>& changes);
+  // Each is one change of the table. Widening adds the selected hosts to the staged side.
+  ChangeReceipt widen_rollout(std::string_view selector, std::optional<std::uint64_t> if_revision = {});
+  ChangeReceipt promote_rollout(std::optional<std::uint64_t> if_revision = {});
+  ChangeReceipt abort_rollout(std::optional<std::uint64_t> if_revision = {});
+  // Asks every host for its side. Throws cluster::Error if this host cannot catch up.
+  RolloutStatus rollout_status();
 
   // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;
@@ -277,6 +294,8 @@ struct ReplicaOptions {
   // For a coordinator: keep 46 bytes of each rule, and no table for lookups. The verdicts and snapshots are
   // the same. A domain that has a replica already keeps its kind.
   bool compact = false;
+  // The name by which selectors know this host. By default it is the one that the agent runs under.
+  std::string host{};
 };
 
 // The replica that `gracetree agent` runs. It creates the domain's table, or takes over the one that is

@@ -21,6 +21,9 @@ struct PastChange {
   // The rules that it replaced or deleted, and those that it put in. A load or a rollback lists only the
   // rules of HistoryQuery::number.
   std::vector<RuleLine> before, after;
+  // For a step of a rollout, which counts as a load: what it was, such as "widened to 10%". During a rollout,
+  // `before` and `after` are of the stable side.
+  std::string rollout{};
 };
 
 // A change of the cluster's tables, settings or hosts.
@@ -41,6 +44,7 @@ struct Moment {
   std::optional<std::uint64_t> revision{};
   // By the root's clock. It finds the table that had the name then, even if that has been deleted.
   std::optional<LogTime> time{};
+  Side side = Side::kStable;  // kStaged needs a moment at which the table was in a rollout
 };
 
 // The change that undoes an earlier one.

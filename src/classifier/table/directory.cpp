@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
@@ -33,6 +35,13 @@ bool TableName::is_valid(std::string_view name) {
   const auto is_allowed = [&](char c) { return is_alphanumeric(c) || c == '.' || c == '_' || c == '-'; };
   return !name.empty() && name.size() <= kMaxTableNameBytes && is_alphanumeric(name.front()) &&
          std::ranges::all_of(name, is_allowed);
+}
+
+std::optional<TableId> TableName::shown_as(std::string_view name) {
+  TableId id = kMainTable;
+  if (!name.starts_with('~')) return std::nullopt;
+  std::from_chars(name.data() + 1, name.data() + name.size(), id);
+  return name == of_hidden_side(id) ? std::optional(id) : std::nullopt;
 }
 
 TableSlot::Occupant TableSlot::occupant() const {
@@ -67,6 +76,7 @@ std::uint64_t TableDirectory::footprint(std::uint32_t slots) {
 
 TableSlot::Occupant TableDirectory::shown_in(const TableSlot& slot) const {
   const TableSlot::Occupant table = slot.occupant();
+  if (TableName::shown_as(table.name.view())) return {};
   // A table that could not be filled loses its id before it ceases to be the unfinished one.
   return table.id != unfinished && table.id == slot.id ? table : TableSlot::Occupant{};
 }

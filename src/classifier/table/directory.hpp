@@ -18,6 +18,9 @@ void give_zeroed_block(const Domain& domain, Slot& slot, std::size_t bytes);
 class TableName {
  public:
   static bool is_valid(std::string_view name);
+  // A rollout's hidden table has a name that no other can have, and that gives the id of the rollout's table.
+  static std::string of_hidden_side(TableId shown) { return '~' + std::to_string(shown); }
+  static std::optional<TableId> shown_as(std::string_view name);
 
   TableName() = default;
   explicit TableName(std::string_view name) { name.copy(text_.data(), kMaxTableNameBytes); }
@@ -66,7 +69,7 @@ struct TableDirectory {
   // change.
   static std::uint64_t footprint(std::uint32_t slots);
 
-  // The slot's table, unless that is still being restored.
+  // The slot's table, unless that is hidden or still being restored.
   TableSlot::Occupant shown_in(const TableSlot& slot) const;
   // Null if there is none. At the end of a restore two tables may have the name, and the later one counts.
   TableSlot* slot_named(std::string_view name);

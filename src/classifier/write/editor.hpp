@@ -7,6 +7,7 @@
 #include "classifier/forest/scout.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/index/search.hpp"
+#include "classifier/write/exchange.hpp"
 #include "classifier/write/lanes.hpp"
 #include "classifier/write/stamp.hpp"
 #include "host/write/series.hpp"
@@ -82,6 +83,9 @@ class Editor {
   // Leaves no root and no totals, as in a new table. It needs a firm lock, and is repeated if it is
   // interrupted.
   Status clear(const Disposal& disposal);
+  // See exchange.hpp.
+  Status lend(HeldRules& rules);
+  void adopt(const HeldRules& rules);
 
   // Puts a copy of the version in its place, in a draft of its size. The caller has found it under this lock.
   Status relocate(const IndexEntry& entry, Draft& draft, const Disposal& disposal);

@@ -4,7 +4,7 @@
 
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/counters/keeper.hpp"
-#include "member.hpp"
+#include "layout_support.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -110,6 +110,44 @@ TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {
   EXPECT_TRUE(contents(last.table) == policy.rules);
   EXPECT_EQ(last.table.totals().rules, policy.rules.size());
   last.expect_no_leak();
+}
+
+// The log is drawn before the first fork, so that every agent has it.
+void kill_agents_during_rollouts(const ReplicaOptions& options) {
+  RolloutModel model(3, kMainTable);
+  std::vector<std::pair<Logged, Verdict>> log(100'000);
+  std::ranges::generate(log, [&] { return model.next(); });
+  const Domain tended = kill_agents([&](const Domain& domain, Progress& progress, std::uint64_t last) {
+    AnyMember member(domain, options);
+    for (bool interrupted = true; progress.position < last; interrupted = false) {
+      const auto& [logged, verdict] = log.at(member.position = progress.position);
+      if (logged.apply_to(member, interrupted) != verdict) std::abort();
+      progress.position = member.position;
+      member.replica->release(Position{member.position});
+    }
+  });
+  AnyMember killed(tended, options), unharmed(small_domain(), options);
+  while (unharmed.position < progress_in(tended).position) {
+    log.at(unharmed.position).first.apply_to(unharmed);
+    unharmed.replica->release(Position{unharmed.position});
+  }
+  EXPECT_TRUE(killed.snapshot() == unharmed.snapshot());
+  if (!options.compact) {
+    EXPECT_TRUE(contents(TableAccess::create(tended)) == contents(TableAccess::create(unharmed.domain)));
+  }
+  // A side that was lost on the way would keep its blocks.
+  const auto blocks = [](const Domain& domain) {
+    EXPECT_EQ(domain.barrier(), Status::ok);
+    return domain.census().live_blocks;
+  };
+  EXPECT_LE(blocks(tended), blocks(unharmed.domain) + 6) << "compiled forms and spare indexes may differ";
+}
+
+TEST(Crash, AKilledHostComesThroughRolloutsOnTheRightSide) {
+  kill_agents_during_rollouts({.threads = 1, .host = "a"});
+}
+TEST(Crash, AKilledCoordinatorComesThroughRolloutsWithBothSides) {
+  kill_agents_during_rollouts({.threads = 1, .compact = true});
 }
 
 // Each rule is new and lasts for one change, so the pages of remembered edits keep filling. Every third

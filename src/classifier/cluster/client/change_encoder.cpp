@@ -1,6 +1,7 @@
 #include "classifier/cluster/client/change_encoder.hpp"
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/replica/stored_tables.hpp"
 #include "gracetree/processor.hpp"
 #include "host/os/atomics.hpp"
 #include "host/os/cancellation.hpp"
@@ -63,16 +64,21 @@ std::uint32_t ChangeEncoder::largest_block(const HostFigures& figures, std::span
   const std::uint32_t sent = on_their_way.largest();  // first, as they leave it for largest_known_
   const bool may_join = on_their_way.may_join();
   forget_blocks_before_load(figures);
-  const auto largest = static_cast<std::uint32_t>(
+  auto largest = static_cast<std::uint32_t>(
       std::max<std::uint64_t>({sent, largest_given(sending), largest_known_,
                                figures.shared.largest_staged_block, figures.shared.largest_block}));
+  if (figures.in_rollout()) [[unlikely]] {
+    if (const std::optional<Table> hidden = open_hidden_side(figures.table))
+      largest = std::max(largest, SharedState::of(*hidden).largest_block.load());
+  }
   return may_join || unheard_joins_.any() ? grown(largest) : largest;
 }
 
 std::optional<ChangePrice> ChangeEncoder::exact_price(const Table& table,
                                                       std::span<const RuleEdit> edits) const try {
   Processor processor(table.domain(), "rule-client", Admission::exempt);
-  std::vector<const Rule*> found;
+  std::vector<const Rule*> found, of_hidden;
+  const std::optional<Table> hidden = open_hidden_side(table);
   return price_each(edits, [&](std::uint32_t number) {
     std::uint32_t block = on_their_way.largest(number);  // first, as they leave it for the table
     DetailParts parts = on_their_way.parts(number);
@@ -80,6 +86,8 @@ std::optional<ChangePrice> ChangeEncoder::exact_price(const Table& table,
     const bool may_join = parts.terms != 0;
     const Guard guard(processor);
     table.find_numbered(number, found);
+    if (hidden) hidden->find_numbered(number, of_hidden);
+    found.insert(found.end(), of_hidden.begin(), of_hidden.end());
     for (const Rule* rule : found) {
       block = std::max(block, table.bytes_of(*rule));
       parts.raise(DetailParts::of(details_of(*rule)));
@@ -126,7 +134,10 @@ RuleClient::Encoded ChangeEncoder::encode(std::span<const RuleEdit> edits, const
   conditions.table = figures.table.id();
   conditions.author = scope_.author;
   conditions.session = scope_.session;
-  const ChangePrice counted = price(figures, edits, left);
+  const unsigned sides = figures.in_rollout() ? 2 : 1;
+  ChangePrice counted = price(figures, edits, left / sides);
+  counted.allocated *= sides;
+  counted.retired_beyond *= sides;
   conditions.assumed_block = counted.assumed_block;
   conditions.counted_beyond = counted.counted_beyond;
   std::uint64_t bytes = std::min<std::uint64_t>(counted.allocated, UINT32_MAX);

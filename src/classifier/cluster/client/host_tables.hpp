@@ -26,6 +26,9 @@ Table open_hosts_table(const cluster::Member& member, std::string_view name);
 // The table in another domain of its host, or else the old handle, if the table has been deleted.
 Table same_table_in(const Domain& domain, std::string_view name, const Table& old);
 
+// As RuleClient::interpret().
+ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt);
+
 // Throws InputError unless a RuleScope may have this author.
 void require_author(std::string_view author);
 

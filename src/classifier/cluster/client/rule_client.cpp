@@ -5,6 +5,7 @@
 #include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/client/difference.hpp"
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/client/layout_client.hpp"
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/client/load_forecast.hpp"
 #include "classifier/cluster/client/room_words.hpp"
@@ -52,9 +53,18 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
     case Rejection::kTableExists:
       return "a table has that name already";
     case Rejection::kTooManyTables:
-      return fmt::format("a cluster has at most {} tables beside main", kMaxNamedTables);
+      return fmt::format("a cluster has at most {} tables beside main, and a rollout counts as one",
+                         kMaxNamedTables);
     case Rejection::kTooManyCounters:
       return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
+    case Rejection::kInRollout:
+      return "the table is in a rollout; first end it with `gracetree rules rollout promote` or `abort`";
+    case Rejection::kNoRollout:
+      return "the table is in no rollout";
+    case Rejection::kTooManyLabels:
+      return fmt::format(
+          "a host has at most {} labels, a rollout {} selectors, and all labels {} KiB together",
+          kMaxLabelsOfHost, kMaxSelectorsOfRollout, Layout::kMostBytesOfLabels >> 10);
     case Rejection::kSessionEnded:
       return "the writer's session has ended; send the change again";
     case Rejection::kChanged:
@@ -77,6 +87,12 @@ ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string r
           .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
 }
 
+void name_side(ChangeReceipt& receipt) {
+  if (receipt.side)
+    receipt.reason =
+        fmt::format("on the {} side of the rollout, {}", to_string(*receipt.side), receipt.reason);
+}
+
 // For a load or a rollback whose host could not catch up first.
 ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
   return {.effect = Effect::kRefused,
@@ -84,22 +100,6 @@ ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
           .outcome = catching_up.outcome,
           .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
                                                            : catching_up.reason};
-}
-
-ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
-  switch (receipt.outcome) {
-    case cluster::LoadOutcome::kSwitched:
-      return RuleClient::interpret({cluster::Outcome::kOk, receipt.position, receipt.verdict});
-    case cluster::LoadOutcome::kRejected:
-      return RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict});
-    case cluster::LoadOutcome::kRefused:
-      return {.effect = Effect::kRefused,
-              .rejection = rejection_of(receipt.verdict),
-              .outcome = receipt.refusal,
-              .reason = receipt.reason};
-    default:
-      return {.reason = receipt.reason};
-  }
 }
 
 Table open_when_joined(const cluster::Member& member, cluster::Client& client,
@@ -181,6 +181,22 @@ std::uint32_t first_invalid(std::span<const RuleEdit> edits) {
 
 }  // namespace
 
+ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
+  switch (receipt.outcome) {
+    case cluster::LoadOutcome::kSwitched:
+      return RuleClient::interpret({cluster::Outcome::kOk, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRejected:
+      return RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict});
+    case cluster::LoadOutcome::kRefused:
+      return {.effect = Effect::kRefused,
+              .rejection = rejection_of(receipt.verdict),
+              .outcome = receipt.refusal,
+              .reason = receipt.reason};
+    default:
+      return {.reason = receipt.reason};
+  }
+}
+
 void require_author(std::string_view author) {
   if (author.size() > kMaxNameBytes || !is_printable(author))
     throw InputError(
@@ -216,12 +232,14 @@ class RuleClient::Impl {
     const Table current = current_table();
     const Totals live = current.totals();
     if (!contents) return refusal(Rejection::kMalformed, live.revision);
+    if (auto refused = layout.check_load(current, options.stage)) return *std::move(refused);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
     const LineCounts counts =
         count_lines(lines, time_of_catch_up(current), options.allow_empty.value_or(true));
     now.expired = counts.expired;
-    if (counts.counters > counters_left_for(current))
+    const std::size_t kept_counters = options.stage ? local_counts(current.domain(), current.id()).size() : 0;
+    if (counts.counters + kept_counters > counters_left_for(current))
       return refusal(Rejection::kTooManyCounters, live.revision);
     if (const auto quota = SharedState::of(current).limits.quota.get();
         quota && size_of(contents->totals) > *quota) {
@@ -233,14 +251,15 @@ class RuleClient::Impl {
     const std::uint64_t used = SharedState::of(current).footprint(live);
     const std::uint64_t next = contents->sizes.footprint() + footprint_of_counters(counts.counters);
     const std::uint64_t room = room_left_for(current, encoder.host().limits.now().room);
-    if (!has_room_for_load(room, used, next)) {
+    const std::uint64_t needed = options.stage ? used + next : needed_for_load(used, next);
+    if (options.stage ? needed > room : !has_room_for_load(room, used, next)) {
       const std::string holder = name_holder_of_room(encoder.host());
       return refusal(
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
                       "room for {} MB{}{}; raise heap_bytes in the cluster file",
-                      contents->totals.rules, live.rules, needed_for_load(used, next) / 1'000'000 + 1,
-                      room / 1'000'000, holder.empty() ? "" : ", since ", holder));
+                      contents->totals.rules, live.rules, needed / 1'000'000 + 1, room / 1'000'000,
+                      holder.empty() ? "" : ", since ", holder));
     }
     return now;
   }
@@ -266,6 +285,30 @@ class RuleClient::Impl {
     if (must_leave_a_rule) conditions.assumed_block = Conditions::kMustLeaveARule;
     conditions.revision = if_revision;
     return encode_change(conditions);
+  }
+
+  std::string header_of_load(const LoadOptions& options) {
+    if (!options.stage) return header(options.if_revision);
+    Conditions conditions = encoder.conditions_with_room();
+    conditions.revision = options.if_revision;
+    return LayoutChange{.kind = LayoutChange::Kind::kStage, .selector = Selector::parse(*options.stage)}
+        .in_record(conditions);
+  }
+
+  // An empty record is taken by a full log too.
+  ChangeReceipt change_layout(const std::function<ChangeReceipt(const Table&)>& change) {
+    if (const ChangeReceipt now = interpret(client.submit({})); !now) return not_begun(now);
+    const Table current = current_table();
+    ChangeReceipt receipt = current.exists() ? change(current) : refusal(Rejection::kNoTable, 0);
+    explain_missing_table(receipt);
+    explain_room(receipt);
+    return receipt;
+  }
+
+  ChangeReceipt step_rollout(LayoutChange::Kind kind, std::optional<std::uint64_t> if_revision,
+                             std::string_view selector = {}) {
+    return change_layout(
+        [&](const Table& current) { return layout.take_step(current, kind, selector, if_revision); });
   }
 
   std::string encode_for_tables(TableOperation operation, std::string_view name,
@@ -316,6 +359,8 @@ class RuleClient::Impl {
   void explain_room(ChangeReceipt& receipt) const {
     if (receipt.rejection == Rejection::kNoRoom) receipt.reason = explain_no_room(encoder.last_host());
     if (receipt.rejection == Rejection::kOverQuota) receipt.reason = explain_quota(encoder.last_host());
+    if (receipt.rejection == Rejection::kNoRoom || receipt.rejection == Rejection::kOverQuota)
+      name_side(receipt);
   }
 
   // The end of an outdated table does not show that no table has its name.
@@ -341,6 +386,7 @@ class RuleClient::Impl {
   const bool has_latest_table;  // or else the name may have passed to another before the client was made
   const Table table;
   ChangeEncoder encoder;
+  LayoutClient layout{cluster_file, host_index, client, encoder, timeout};
 
   struct Unanswered {
     Impl* impl = nullptr;
@@ -383,6 +429,8 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
     ChangeReceipt rejected = refusal(rejection_of(receipt.verdict), receipt.verdict.value);
     rejected.edit = failed_edit_of(receipt.verdict);
     rejected.position = receipt.position;
+    rejected.side = failed_side_of(receipt.verdict);
+    name_side(rejected);
     return rejected;
   }
   return {.effect = receipt.outcome == cluster::Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
@@ -432,10 +480,11 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     };
     write_image(out, contents->totals, rule_at, 0, 0, contents->sizes);
   };
-  const std::string header = impl_->header(options.if_revision);
+  const std::string header = impl_->header_of_load(options);
   ChangeReceipt receipt = interpret_load(
       impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
   receipt.expired = checked.expired;
+  if (receipt && options.stage) receipt.discarded = receipt.revision - checked.revision - 1;
   impl_->explain_room(receipt);
   if (receipt) impl_->await_old_tables();
   return receipt;
@@ -461,6 +510,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
          waited() < impl_->timeout)
     host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
+  if (auto refused = impl_->layout.check_load(impl_->encoder.host().table, {})) return *std::move(refused);
   const std::string header = impl_->header(options.if_revision, !options.allow_empty.value_or(false));
   ChangeReceipt receipt = interpret_load(
       impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
@@ -479,6 +529,13 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
 RuleClient::Listing RuleClient::list() {
   const Table current = open_when_joined(impl_->member, impl_->client, impl_->timeout, impl_->scope.table);
   Listing listing = list_rules(current, impl_->timeout);
+  impl_->require_own(current);
+  return listing;
+}
+
+RuleClient::Listing RuleClient::list(Side side) {
+  const Table current = open_when_joined(impl_->member, impl_->client, impl_->timeout, impl_->scope.table);
+  Listing listing = list_side(current, side, impl_->timeout);
   impl_->require_own(current);
   return listing;
 }
@@ -513,6 +570,34 @@ ChangeReceipt RuleClient::begin_session(std::uint64_t previous) {
           ? encode_change({.author = impl_->scope.author, .session = previous, .ends_session = true})
           : "";
   return interpret(impl_->client.submit({.update = update, .emergency = previous != 0}));
+}
+
+ChangeReceipt RuleClient::label_host(std::string_view host, const std::vector<std::string>& changes) {
+  ChangeReceipt receipt = impl_->change_layout(
+      [&](const Table& table) { return impl_->layout.label_host(table, host, changes); });
+  receipt.revision = 0;
+  return receipt;
+}
+
+ChangeReceipt RuleClient::widen_rollout(std::string_view selector, std::optional<std::uint64_t> if_revision) {
+  return impl_->step_rollout(LayoutChange::Kind::kWiden, if_revision, selector);
+}
+
+ChangeReceipt RuleClient::promote_rollout(std::optional<std::uint64_t> if_revision) {
+  return impl_->step_rollout(LayoutChange::Kind::kPromote, if_revision);
+}
+
+ChangeReceipt RuleClient::abort_rollout(std::optional<std::uint64_t> if_revision) {
+  return impl_->step_rollout(LayoutChange::Kind::kAbort, if_revision);
+}
+
+RolloutStatus RuleClient::rollout_status() {
+  if (const ChangeReceipt now = interpret(impl_->client.submit({})); !now)
+    throw cluster::Error("cannot learn whether this host has every change: " + now.reason);
+  const Table current = impl_->current_table();
+  RolloutStatus status = impl_->layout.status(current);
+  impl_->require_own(current);
+  return status;
 }
 
 ChangeReceipt RuleClient::create_table(std::string_view name, const TableSettings& settings) {

@@ -8,6 +8,7 @@
 
 #include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/past/backup_reader.hpp"
+#include "classifier/cluster/past/layout_restore.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
@@ -62,12 +63,17 @@ class Restore {
 
     log(RestoreMark::Step::kBegin, mark);
     set(settings);
+    const LayoutRestore layout(config_, host_, options_);
+    require_applied(layout.restore_labels(host_labels(state.tables->domain())), "restore the labels");
     for (const TableInfo& table : wanted) {
       if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
       if (table.quota_bytes)
         require_applied(main_.set_table(table.name, {table.quota_bytes}),
                         "set the quota of table " + table.name);
-      if (table.revision != 0 && !restored.contains(table.name)) load(table, state.tables->replica());
+      if (first_restored_revision(table) != 0 && !restored.contains(table.name))
+        load(table, state.tables->replica());
+      require_applied(layout.restore_rollout(table, state.tables->replica()),
+                      "restore the rollout of table " + table.name);
     }
     log(RestoreMark::Step::kEnd, mark);
   }
@@ -92,14 +98,16 @@ class Restore {
     for (const TableInfo& table : found) {
       if (table.name == kMainTableName && table.revision == 0) continue;
       const auto own = std::ranges::find(wanted, table.name, &TableInfo::name);
-      if (!goes_on || own == wanted.end() || (table.revision != 0 && table.revision != own->revision))
+      if (!goes_on || own == wanted.end() ||
+          (table.revision != 0 && (table.revision != first_restored_revision(*own) + table.staged_on.size() ||
+                                   table.revision > own->revision)))
         throw InputError(kHasData);
     }
   }
 
   // Somebody else may have brought a table to the backup's revision since an earlier run was killed.
   void refuse_other_rules(const std::string& name, const Domain& backup) const {
-    const RuleClient::Listing has = RuleClient(config_, host_, options_, {.table = name}).list();
+    const RuleClient::Listing has = RuleClient(config_, host_, options_, {.table = name}).list(Side::kStable);
     const RuleClient::Listing wanted =
         compact::list_rules(backup, *find_compact_table(backup, name), options_.timeout);
     const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
@@ -151,7 +159,7 @@ class Restore {
   }
 
   // An image that has a revision gives it to a table that is still at revision 0.
-  void load(const TableInfo& table, cluster::Replica& from) {
+  void load(const TableInfo& table, InspectableReplica& from) {
     const RuleScope scope{.table = table.name, .author = "restore"};
     RuleClient client(config_, host_, options_, scope);
     Conditions conditions =
@@ -161,8 +169,11 @@ class Restore {
     const std::string header = encode_change(conditions);
     const cluster::LoadReceipt receipt =
         cluster::Loader(config_, host_)
-            .load([&](std::ostream& out) { from.snapshot_part(table.id, out); },
-                  {.header = header, .timeout = options_.timeout, .part = client.table().id()});
+            .load(
+                [&](std::ostream& out) {
+                  from.write_side(table.id, Side::kStable, first_restored_revision(table), out);
+                },
+                {.header = header, .timeout = options_.timeout, .part = client.table().id()});
     if (receipt) return;
     const bool is_rejected = receipt.outcome == cluster::LoadOutcome::kRejected;
     require_applied(

@@ -68,6 +68,15 @@ std::string text_of(const Conditions& change) {
                                            : fmt::format(", with a quota of {} bytes", *change.quota));
 }
 
+std::string text_of(const TableReplay::Candidate& change, const Domain& domain) {
+  if (!change.layout) return text_of(change.conditions);
+  if (change.layout->kind == LayoutChange::Kind::kLabel) return change.layout->describe();
+  const std::vector<TableInfo> tables = list_tables(domain);
+  const TableId id = change.record.staged != nullptr ? change.record.staged->part : change.conditions.table;
+  return fmt::format("a rollout of table {} was {}", std::ranges::find(tables, id, &TableInfo::id)->name,
+                     change.layout->describe());
+}
+
 }  // namespace
 
 std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::LogPoint& end,
@@ -83,7 +92,7 @@ std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::Log
   };
   const auto changed_tables = [&](const TableReplay::Candidate& change) {
     events.push_back({change.record.position, change.record.time, describe(change, 0, names).author,
-                      text_of(change.conditions)});
+                      text_of(change, replay.domain())});
   };
   replay.run(end, {.batch = batch, .changed_tables = changed_tables});
   std::ranges::stable_sort(events, {}, &ClusterEvent::position);

@@ -205,18 +205,18 @@ RuleClient::Listing RuleHistory::list(const Moment& moment) const {
     if (moment.time) {
       TableReplay replay = inquiry.replay_from(moment.time, false);
       replay.run(inquiry.end(), {.until = moment.time});
-      if (auto listing = replay.list(table_)) return *std::move(listing);
+      if (auto listing = replay.list(table_, moment.side)) return *std::move(listing);
       throw NoTable(fmt::format("there was no table {} at that time", table_));
     }
     const std::uint64_t revision = moment.revision.value_or(0);
     const auto replay = inquiry.replay_to(revision, 0);
-    if (revision == 0) return RuleClient::Listing{};
+    if (revision == 0 && moment.side == Side::kStable) return RuleClient::Listing{};
     if (replay->revision() < revision)
       replay->run(inquiry.end(),
                   {.changed = [&](const Candidate&) { return replay->revision() < revision; }});
     // A restore skips revisions.
     if (replay->revision() != revision) inquiry.refuse(revision, replay->revision());
-    return replay->list(table_).value_or(RuleClient::Listing{});
+    return replay->list(table_, moment.side).value_or(RuleClient::Listing{});
   });
 }
 
@@ -239,19 +239,34 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
     std::vector<NewRule> old, present;
     std::uint64_t previous = 0;
     bool was_empty = false;
+    std::vector<NewRule> old_staged;
     const auto before = [&](const Candidate& change) {
       if (replay->revision() >= revision) return;
       previous = replay->revision();
       if (change.is_switch()) was_empty = replay->stored().rules == 0;
       if (change.is_switch()) undo.rule_bytes = replay->smallest_block();
-      if (previous + 1 == revision) old = replay->rules_numbered(numbers = numbers_of(change.edits));
+      if (previous + 1 != revision) return;
+      old = replay->rules_numbered(numbers = numbers_of(change.edits));
+      old_staged = replay->rules_numbered(numbers, Side::kStaged);
     };
     const auto changed = [&](const Candidate& change) {
       if (replay->revision() < revision) return true;
       if (replay->revision() == revision) {
+        if (change.layout && change.layout->kind != LayoutChange::Kind::kPromote) {
+          throw InputError(
+              fmt::format("revision {} is a step of a rollout that left the stable side as it was, so it has "
+                          "no revert; use "
+                          "`gracetree rules rollout abort` to end a rollout",
+                          revision));
+        }
         if (change.is_switch()) undo.revision_to_load = previous;
         present = replay->rules_numbered(numbers);
-        return true;
+        const std::vector<NewRule> staged = replay->rules_numbered(numbers, Side::kStaged);
+        if (as_lines(unmatched(old, present)) == as_lines(unmatched(old_staged, staged)) &&
+            as_lines(unmatched(present, old)) == as_lines(unmatched(staged, old_staged)))
+          return true;
+        undo.conflict = "the change was made during a rollout, whose two sides had different rules there";
+        return false;
       }
       if (previous + 1 < revision && !undo.revision_to_load) inquiry.refuse(revision, replay->revision());
       const auto is_touched = [&](const RuleEdit& edit) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/replica/compact/compact_store.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/details/details.hpp"
 #include "cluster/history/replay.hpp"
@@ -26,6 +27,7 @@ void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
   const Conditions blank;
   Conditions conditions;
   std::vector<RuleEdit> edits;
+  std::optional<LayoutChange> layout;
   bool is_own = false;
   const auto before_batch = [&](const protocol::Delivery& batch) {
     if (hooks.batch) hooks.batch(batch);
@@ -34,31 +36,33 @@ void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
   const auto before_record = [&](const cluster::Record& record) {
     conditions = blank;
     edits.clear();
-    is_own = !record.legacy && decode_change(record.update, conditions, edits) &&
-             !conditions.changes_tables() &&
+    const bool is_sound = !record.legacy && decode_change(record.update, conditions, edits);
+    layout = is_sound && !conditions.layout.empty() ? LayoutChange::decode(conditions.layout) : std::nullopt;
+    is_own = is_sound && (layout || !conditions.changes_tables()) &&
              (record.staged != nullptr ? record.staged->part : conditions.table) == table_;
-    if (is_own && hooks.before) hooks.before({record, conditions, edits});
+    is_own = is_own || (layout && layout->kind == LayoutChange::Kind::kLabel);
+    if (is_own && hooks.before) hooks.before({record, conditions, edits, layout});
     return true;
   };
   const auto after_record = [&](const cluster::Record& record, const cluster::Verdict& verdict) {
     if (hooks.changed_tables && conditions.changes_tables() && verdict.took_effect())
-      hooks.changed_tables({record, conditions, edits});
+      hooks.changed_tables({record, conditions, edits, layout});
     if (!is_own || !verdict.took_effect()) return true;
     // The new table can be read only after the switch's batch, and a rollback's verdict is not its revision.
     if (record.staged != nullptr) tables_.replica().end_batch();
-    const std::uint64_t revision = record.staged != nullptr ? stored().revision : verdict.value;
+    const std::uint64_t revision = record.staged != nullptr || layout ? stored().revision : verdict.value;
     if (revision <= revision_) return true;
     revision_ = revision;
-    return !hooks.changed || hooks.changed({record, conditions, edits});
+    return !hooks.changed || hooks.changed({record, conditions, edits, layout});
   };
   cluster::history::replay_log(source_, start_, end, tables_.replica(),
                                {before_batch, before_record, after_record});
 }
 
-std::vector<NewRule> TableReplay::rules_numbered(std::span<const std::uint32_t> numbers) {
+std::vector<NewRule> TableReplay::rules_numbered(std::span<const std::uint32_t> numbers, Side side) {
   std::vector<NewRule> rules;
   for (const std::uint32_t number : numbers)
-    std::ranges::move(tables_.replica().rules_numbered(table_, number), std::back_inserter(rules));
+    std::ranges::move(tables_.replica().rules_numbered(table_, side, number), std::back_inserter(rules));
   const auto key_of = [](const NewRule& each) -> const RuleKey& { return each.rule.key; };
   std::ranges::sort(rules, {}, key_of);
   const auto are_same = [](const NewRule& a, const NewRule& b) { return a.rule.key == b.rule.key; };
@@ -68,8 +72,16 @@ std::vector<NewRule> TableReplay::rules_numbered(std::span<const std::uint32_t> 
 
 std::uint32_t TableReplay::smallest_block() { return tables_.replica().smallest_block(table_); }
 
-std::optional<RuleClient::Listing> TableReplay::list(std::string_view name) const {
-  compact::Header* const table = find_compact_table(tables_.domain(), name);
+std::optional<RuleClient::Listing> TableReplay::list(std::string_view name, Side side) const {
+  compact::Header* table = find_compact_table(tables_.domain(), name);
+  if (side == Side::kStaged) {
+    const std::vector<TableInfo> tables = list_tables(tables_.domain());
+    const auto own = std::ranges::find(tables, name, &TableInfo::name);
+    if (own == tables.end() || own->staged_on.empty())
+      throw InputError("the table was in no rollout then, so it had no staged side");
+    table = find_compact_table(tables_.domain(),
+                               StoredLayout::read(tables_.domain()).rollouts.at(own->id).second);
+  }
   if (table == nullptr) return std::nullopt;
   return compact::list_rules(tables_.domain(), *table, cluster::Client::kForever);
 }
@@ -84,7 +96,10 @@ std::vector<std::uint32_t> numbers_of(std::span<const RuleEdit> edits) {
 
 PastChange describe(const TableReplay::Candidate& change, std::uint64_t revision, const MemberNames& names) {
   PastChange past{.revision = revision, .time = change.record.time};
-  if (change.is_switch()) {
+  if (change.layout) {
+    past.kind = ChangeKind::kLoad;
+    past.rollout = change.layout->describe();
+  } else if (change.is_switch()) {
     past.kind = change.record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad;
   } else if (change.conditions.operation == TableOperation::kExpire) {
     past.kind = ChangeKind::kExpiry;

@@ -3,6 +3,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/past/scratch_replica.hpp"
+#include "classifier/cluster/records/layout.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "cluster/history/source.hpp"
 #include "gracetree/classifier/history.hpp"
@@ -16,8 +17,11 @@ class TableReplay {
     const cluster::Record& record;
     const Conditions& conditions;
     std::span<const RuleEdit> edits;
+    // A step of a rollout, or a change of labels, which may be one.
+    const std::optional<LayoutChange>& layout;
 
-    bool is_switch() const { return record.staged != nullptr; }
+    // Whether it replaces all the rules, for any host but those that join a rollout's staged side later.
+    bool is_switch() const { return record.staged != nullptr || (layout && layout->ends_rollout()); }
   };
   // Each may be empty.
   struct Hooks {
@@ -40,14 +44,16 @@ class TableReplay {
   void run(const protocol::LogPoint& end, const Hooks& hooks);
 
   std::uint64_t revision() const { return revision_; }
+  const Domain& domain() const { return tables_.domain(); }
   // Of the table, as it is now.
   TableInfo stored() const;
   // In order of key.
-  std::vector<NewRule> rules_numbered(std::span<const std::uint32_t> numbers);
+  std::vector<NewRule> rules_numbered(std::span<const std::uint32_t> numbers, Side side = Side::kStable);
   // What a load must ask for, to give plain rules the blocks that they have.
   std::uint32_t smallest_block();
   // Nothing if no table has the name at this point.
-  std::optional<RuleClient::Listing> list(std::string_view name) const;
+  // Throws InputError for a staged side that it lacks.
+  std::optional<RuleClient::Listing> list(std::string_view name, Side side) const;
 
  private:
   cluster::history::Source& source_;

@@ -24,9 +24,10 @@ constexpr unsigned kHasSession = 16;
 constexpr unsigned kEndsSession = 32;
 constexpr unsigned kHeldRuleUnit = 64;
 
-// Format 7 has one more byte after those fields. kSet is stored as kCreate, with the first of these bits.
+// Format 7 has one more byte after those fields. kSet and kArrange are stored as kCreate, with a bit each.
 constexpr unsigned kOnlySets = 1;
 constexpr unsigned kHasQuota = 2;
+constexpr unsigned kArranges = 4;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -80,7 +81,7 @@ bool needs_details(const RuleEdit& edit) {
 }
 
 unsigned table_byte(const Conditions& conditions) {
-  const bool sets = conditions.operation == TableOperation::kSet;
+  const bool sets = conditions.operation >= TableOperation::kSet;
   return static_cast<unsigned>(sets ? TableOperation::kCreate : conditions.operation) |
          (conditions.table != kMainTable ? kHasTable : 0) | (conditions.author.empty() ? 0 : kHasAuthor) |
          (conditions.session != 0 ? kHasSession : 0) | (conditions.ends_session ? kEndsSession : 0) |
@@ -108,20 +109,25 @@ void decode_table_and_author(Decoder& in, Conditions& conditions) {
 }
 
 unsigned settings_byte(const Conditions& conditions) {
-  return (conditions.operation == TableOperation::kSet ? kOnlySets : 0) | (conditions.quota ? kHasQuota : 0);
+  return (conditions.operation == TableOperation::kSet ? kOnlySets : 0) | (conditions.quota ? kHasQuota : 0) |
+         (conditions.operation == TableOperation::kArrange ? kArranges : 0);
 }
 
 void encode_settings(Encoder& out, const Conditions& conditions) {
   out.byte(settings_byte(conditions));
   if (conditions.quota) out.number(*conditions.quota);
+  if (conditions.operation == TableOperation::kArrange) out.text(conditions.layout);
 }
 
 void decode_settings(Decoder& in, Conditions& conditions) {
   const unsigned has = in.byte();
-  require_format(has == 0 || (has < 2 * kHasQuota && conditions.operation == TableOperation::kCreate),
+  require_format(has == 0 || (has <= kArranges && conditions.operation == TableOperation::kCreate),
                  "the record has an unknown setting");
   if ((has & kOnlySets) != 0) conditions.operation = TableOperation::kSet;
   if ((has & kHasQuota) != 0) conditions.quota = in.number<std::uint64_t>();
+  if (has != kArranges) return;
+  conditions.operation = TableOperation::kArrange;
+  conditions.layout = in.text();
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace gracetree::classifier {
 
 // The numbers are stored.
-enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire, kSet };
+enum class TableOperation : std::uint8_t { kEdit, kCreate, kDelete, kExpire, kSet, kArrange };
 
 // How a record is judged by the room that waits for frees; see held_room.hpp. The numbers are stored.
 enum class HeldRule : std::uint8_t { kIgnored, kOrdinary, kEmergency };
@@ -39,8 +39,10 @@ struct Conditions {
   std::uint32_t counted_beyond = 0;
   // This gives the record format 7, as does kSet. It is for kCreate and kSet.
   std::optional<std::uint64_t> quota = {};
+  // So does this, which is a LayoutChange. It is for kArrange, which begins a rollout in a load's header.
+  std::string_view layout = {};
 
-  // Such a record has a name, and no edits.
+  // Such a record has a name, which is empty for kArrange, and no edits.
   bool changes_tables() const {
     return operation != TableOperation::kEdit && operation != TableOperation::kExpire;
   }
@@ -73,7 +75,9 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
 // applier more than the decoding.
 bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits);
 
-// A verdict's cause holds the rejection and the edit that failed. Its value is the table's revision.
+// A verdict's cause holds the rejection, the edit that failed, and any side that failed alone. Its value is
+// the table's revision.
+inline constexpr unsigned kSideShift = 28;
 inline cluster::Verdict rejected(Rejection rejection, std::uint64_t revision, std::uint32_t edit = 0) {
   return {edit << 8 | static_cast<std::uint8_t>(rejection), revision};
 }
@@ -82,7 +86,15 @@ inline Rejection rejection_of(const cluster::Verdict& verdict) {
   return static_cast<Rejection>(verdict.cause & 0xFF);
 }
 inline std::uint32_t failed_edit_of(const cluster::Verdict& verdict) {
-  return verdict.cause == cluster::Verdict::kOvertaken ? 0 : verdict.cause >> 8;
+  return verdict.cause == cluster::Verdict::kOvertaken ? 0 : verdict.cause % (1U << kSideShift) >> 8;
+}
+inline cluster::Verdict on_side(const cluster::Verdict& refusal, Side side) {
+  return {refusal.cause | (1U + static_cast<unsigned>(side)) << kSideShift, refusal.value};
+}
+inline std::optional<Side> failed_side_of(const cluster::Verdict& verdict) {
+  const unsigned side_plus_1 =
+      verdict.cause == cluster::Verdict::kOvertaken ? 0 : verdict.cause >> kSideShift;
+  return side_plus_1 != 0 ? std::optional(static_cast<Side>(side_plus_1 - 1)) : std::nullopt;
 }
 
 // What members say when they will not build such a rollback. The loader's reason ends with it.

@@ -14,6 +14,7 @@ namespace {
 constexpr int kFormatWithoutCounters = 64;
 constexpr int kFormat = 65;
 constexpr int kFormatWithExtras = 66;
+constexpr int kLayoutFirst = 67;  // One of the others may follow the layout.
 constexpr int kLengthBytes = 3;
 
 void encode(Encoder& out, const SessionList& list) {
@@ -128,7 +129,8 @@ void write_extras(std::ostream& out, const std::map<TableId, TableExtras>& all) 
     std::string part;
     Encoder encoder(part);
     encoder.number(id);
-    for (const auto& limit : {extras.quota, extras.within_room}) encoder.number(limit ? *limit + 1 : 0);
+    for (const auto& limit : {extras.quota, extras.within_room, extras.last_rollout})
+      encoder.number(limit ? *limit + 1 : 0);
     encode(encoder, extras.edited);
     write_part(out, part);
   }
@@ -140,7 +142,7 @@ void read_extras(std::istream& in, TableList& list) {
     Decoder decoder(part);
     const TableId id = decoder.number();
     TableExtras& extras = list.extras[id];
-    for (auto* limit : {&extras.quota, &extras.within_room}) {
+    for (auto* limit : {&extras.quota, &extras.within_room, &extras.last_rollout}) {
       if (const auto one_more = decoder.number<std::uint64_t>(); one_more != 0) *limit = one_more - 1;
     }
     extras.edited = decode_edited(decoder);
@@ -151,7 +153,16 @@ void read_extras(std::istream& in, TableList& list) {
 
 }  // namespace
 
+void TableList::trade_sides(TableId shown, TableId hidden) {
+  std::swap(old_blocks[shown], old_blocks[hidden]);
+  std::swap(extras[shown].within_room, extras[hidden].within_room);
+  std::erase_if(old_blocks, [](const auto& each) { return each.second.empty(); });
+  std::erase_if(extras, [](const auto& each) { return each.second.empty(); });
+  traded.insert(hidden);
+}
+
 void TableList::write(std::ostream& out) const {
+  if (layout) write_part(out.put(kLayoutFirst), layout->encode());
   if (last_id == kMainTable && ended_sessions.by_owner.empty() && counters.empty() && old_tables.empty() &&
       old_blocks.empty() && extras.empty())
     return;
@@ -185,6 +196,19 @@ void TableList::skip(std::istream& in) {
 }
 
 TableList TableList::read(std::istream& in) {
+  if (in.peek() != kLayoutFirst) return read_tables(in);
+  Layout layout = Layout::decode(read_part(in.ignore()));
+  TableList list = read_tables(in);
+  for (const auto& [id, rollout] : layout.rollouts) {
+    require_format((id == kMainTable || list.names.contains(id)) && rollout.second > id &&
+                       list.names[rollout.second] == TableName::of_hidden_side(id),
+                   "a rollout is not valid");
+  }
+  list.layout = std::move(layout);
+  return list;
+}
+
+TableList TableList::read_tables(std::istream& in) {
   const int format = in.peek();
   if (format < kFormatWithoutCounters || format > kFormatWithExtras) return {};
   in.ignore();
@@ -203,8 +227,9 @@ TableList TableList::read(std::istream& in) {
   while (!decoder.done()) {
     const TableId id = decoder.number();
     const std::string& name = list.names[id] = decoder.text();
-    require_format(id != kMainTable && id <= list.last_id && TableName::is_valid(name),
-                   "a table is not valid");
+    require_format(
+        id != kMainTable && id <= list.last_id && (TableName::is_valid(name) || TableName::shown_as(name)),
+        "a table is not valid");
   }
   require_format(list.names.size() <= list.peak && list.peak <= kMaxNamedTables, "there are too many tables");
   if (format == kFormatWithExtras) read_extras(in, list);

@@ -1,6 +1,6 @@
 // What a snapshot starts with if the cluster has counters or held room, has had a named table, has ended a
-// session, remembers edits or has a quota. The image of `main` follows, and then those of the listed tables.
-// Any other snapshot is just the image of `main`.
+// session, remembers edits, or has a quota or a layout. The image of `main` follows, and then those of the
+// listed tables. Any other snapshot is just the image of `main`.
 #pragma once
 
 #include <iosfwd>
@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "classifier/cluster/records/layout.hpp"
 #include "classifier/cluster/replica/block_sizes.hpp"
 
 namespace gracetree::classifier {
@@ -49,8 +50,9 @@ struct TableExtras {
   // As in StoredLimits.
   std::optional<std::uint64_t> quota = {};
   std::optional<std::uint64_t> within_room = {};
+  std::optional<std::uint64_t> last_rollout = {};
 
-  bool empty() const { return edited.pages.empty() && !quota && !within_room; }
+  bool empty() const { return edited.pages.empty() && !quota && !within_room && !last_rollout; }
 };
 
 struct TableList {
@@ -66,13 +68,20 @@ struct TableList {
   std::vector<HeldSpans> old_tables = {};
   std::map<TableId, std::vector<HeldSpans>> old_blocks = {};
   std::map<TableId, TableExtras> extras = {};  // none is empty
+  // A rollout's table has the stable side's image and figures, and its hidden table the staged side's.
+  std::optional<Layout> layout = {};
+  std::set<TableId> traded = {};  // not stored: the hidden tables that trade_sides() was given
 
+  // Trades the figures of a rollout's two tables, for a host that is on the staged side.
+  void trade_sides(TableId shown, TableId hidden);
   void write(std::ostream& out) const;
   // Throws FormatError.
   static TableList read(std::istream& in);
   // Passes over the list in a whole snapshot that serves as a rollback's image. Stored rollbacks that have a
   // list of the earlier format were refused for it, so that is left.
   static void skip(std::istream& in);
+  // The same as read(), for what follows any layout.
+  static TableList read_tables(std::istream& in);
 };
 
 }  // namespace gracetree::classifier

@@ -84,7 +84,7 @@ class DomainReplica final : public InspectableReplica {
     };
   }
   void snapshot_part(cluster::Part part, std::ostream& out) override {
-    if (TableReplica* table = tables_.find(part)) return table->snapshot(out);
+    if (TableReplica* table = tables_.find(part)) return table->side(Side::kStable).snapshot(out);
     write_image(out, {}, {}, 1);
   }
   bool has_part(cluster::Part part) const override { return tables_.share(part) != nullptr; }
@@ -142,7 +142,11 @@ class DomainReplica final : public InspectableReplica {
     Deadline next = kNever;
     for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
     proposal_due_ = next;
-    return expiry.proposal(last_asked_);
+    if (expiry.empty()) return std::nullopt;
+    const TableReplica& asked = *tables.at(last_asked_);
+    std::optional<cluster::Proposal> proposal = expiry.proposal(asked.shown_as());
+    if (proposal && asked.in_rollout()) proposal->retired_bytes *= 2;
+    return proposal;
   }
 
   std::unique_ptr<cluster::Lookout> post_lookout(const cluster::StagedFile& file) override {
@@ -150,17 +154,26 @@ class DomainReplica final : public InspectableReplica {
         std::make_unique<ExpiryLookout>(file.part, [table = tables_.share(file.part), load = file.load] {
           return table ? table->staged_deadlines(load) : nullptr;
         });
-    for (const auto& [id, table] : tables_.all()) lookout->add(id, table->known_deadlines());
+    for (const auto& [id, table] : tables_.all()) lookout->add(table->shown_as(), table->known_deadlines());
     return lookout;
   }
 
   std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {
+    TableDirectory* const directory =
+        subject != kMainTable ? TableDirectory::find(tables_.domain()) : nullptr;
+    if (const TableSlot* const slot = directory != nullptr ? directory->slot_of(subject) : nullptr) {
+      if (const auto shown = TableName::shown_as(slot->occupant().name.view()))
+        return tables_.side_tallies(*slot, *shown);
+    }
     return local_tallies(tables_.domain(), subject);
   }
 
-  std::vector<NewRule> rules_numbered(TableId id, std::uint32_t number) override {
+  std::vector<NewRule> rules_numbered(TableId id, Side side, std::uint32_t number) override {
     TableReplica* const table = tables_.find(id);
-    return table != nullptr ? table->rules_numbered(number) : std::vector<NewRule>();
+    return table != nullptr ? table->side(side).rules_numbered(number) : std::vector<NewRule>();
+  }
+  void write_side(TableId id, Side side, std::uint64_t revision, std::ostream& out) override {
+    tables_.all().at(id)->side(side).snapshot(out, revision);
   }
   std::uint32_t smallest_block(TableId id) override {
     TableReplica* const table = tables_.find(id);
@@ -192,10 +205,12 @@ class DomainReplica final : public InspectableReplica {
     return decode_change(header, none).value_or(Conditions{});
   }
 
-  // A deletion that needs its caller's confirmation comes as the switch to an empty file.
+  // A deletion that needs its caller's confirmation comes as the switch to an empty file. The switch that
+  // begins a rollout changes the tables too.
   static Conditions address_of_switch(const cluster::Record& record) {
     const Conditions header = decode_header(record.update);
-    if (header.operation == TableOperation::kDelete) return header;
+    if (header.operation == TableOperation::kDelete || header.operation == TableOperation::kArrange)
+      return header;
     return {.table = record.staged->part, .author = header.author, .session = header.session};
   }
 
@@ -215,6 +230,7 @@ class DomainReplica final : public InspectableReplica {
     if (conditions.changes_tables()) [[unlikely]] {
       run_ = {};
       end_tables_batches();
+      if (conditions.operation == TableOperation::kArrange) proposal_due_ = LogTime{};
       return tables_.decide(record, conditions);
     }
     if (next_record_ > run_.records_end) begin_run(decoded);
@@ -234,6 +250,8 @@ class DomainReplica final : public InspectableReplica {
       fetched_ += count;
     }
     const auto edits = std::span(edits_).subspan(decoded.first, decoded.end - decoded.first);
+    if (table.in_rollout()) [[unlikely]]
+      return table.decide_on_sides(record, conditions, edits);
     if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision &&
         !is_conditional(edits.front())) {
       if (const std::uint64_t revision = table.replace(record, conditions, edits.front()))
@@ -250,6 +268,7 @@ class DomainReplica final : public InspectableReplica {
     while (end < decoded_.size() && decoded_[end].conditions.table == id) ++end;
     if (run_.table != nullptr) run_.table->prefetch({});
     run_ = {tables_.find(id), end, decoded_[end - 1].end};
+    if (run_.table != nullptr && run_.table->is_hidden()) run_.table = nullptr;
     fetched_ = first.first;
     if (run_.table == nullptr || run_.table->in_batch()) return;
     // The log chooses the order of the tables, so the applier never waits for one while it has another's
@@ -261,7 +280,9 @@ class DomainReplica final : public InspectableReplica {
   void end_tables_batches() {
     for (; !in_batch_.empty(); in_batch_.pop_back()) {
       in_batch_.back()->end_batch();
-      const Deadline next = in_batch_.back()->next_deadline();
+      TableReplica& table = *in_batch_.back();
+      const Deadline next =
+          std::min(table.side(Side::kStable).next_deadline(), table.side(Side::kStaged).next_deadline());
       if (next < proposal_due_.load()) proposal_due_ = next;
     }
   }

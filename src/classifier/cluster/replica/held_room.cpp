@@ -34,14 +34,17 @@ bool HeldRoom::allows(const cluster::Record& record, const Conditions& condition
   return held == 0 || used + held + more <= room_with_held(record, conditions, held);
 }
 
-void HeldRoom::add_old_table(const cluster::Record& record, const BlockSizes& sizes) {
+void HeldRoom::add_old_tables(const cluster::Record& record, std::span<const BlockSizes> tables) {
   std::vector next(old_tables().begin(), old_tables().end());
   if (!next.empty() && next.back().until == record.position) return;
   std::erase_if(next, [&](const HeldSpans& table) { return table.until <= record.reclaimed; });
   // The last entry of a full list stands for several tables, until the last of them is freed.
   if (next.size() < TableList::kMostOldTables) next.emplace_back();
-  const std::uint64_t more = sizes.footprint() - footprint_of_counters(sizes.notes.counters) +
-                             bytes_held(sizes.held, record.reclaimed);
+  std::uint64_t more = 0;
+  for (const BlockSizes& sizes : tables) {
+    more += sizes.footprint() - footprint_of_counters(sizes.notes.counters) +
+            bytes_held(sizes.held, record.reclaimed);
+  }
   next.back().until = record.position;
   next.back().spans += static_cast<std::uint32_t>(more / kExtentUnitBytes);
   set_old_tables(next);

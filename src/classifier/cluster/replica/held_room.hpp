@@ -19,8 +19,8 @@ class HeldRoom {
   bool allows(const cluster::Record& record, const Conditions& conditions, std::uint64_t used,
               std::uint64_t more) const;
 
-  // Comes before the record deletes or replaces a table of these sizes. It may be repeated.
-  void add_old_table(const cluster::Record& record, const BlockSizes& sizes);
+  // Comes before the record deletes or replaces tables of these sizes. Only its first call counts.
+  void add_old_tables(const cluster::Record& record, std::span<const BlockSizes> tables);
   // Follows each change of a live table's BlockSizes::held.
   void set_old_blocks(TableId table, std::span<const HeldSpans> held);
   // Brings StoredHeldRoom::bytes_now() up to date.

@@ -8,7 +8,34 @@ namespace {
 constexpr unsigned kCopy = 1;
 constexpr unsigned kProposed = 2;
 
+void load(const StoredSizes::Copy& copy, NoteCounts notes, std::span<const HeldSpans> held,
+          std::optional<BlockSizes>& into) {
+  if (!copy.counting) return into.reset();
+  BlockSizes& sizes = into ? *into : into.emplace();
+  sizes.assign(std::span(copy.sizes).first(copy.count), copy.undeclared_allowance);
+  sizes.notes = notes;
+  sizes.held.assign(held.begin(), held.end());
+}
+
+void store(const std::optional<BlockSizes>& sizes, StoredSizes::Copy& copy, NoteCounts& notes,
+           StoredHeldSpans<BlockSizes::kMost>& held) {
+  copy.undeclared_allowance = sizes ? sizes->undeclared_allowance() : 0;
+  notes = sizes ? sizes->notes : NoteCounts{};
+  held.set(sizes ? sizes->held : std::span<const HeldSpans>());
+  copy.counting = sizes.has_value();
+  copy.count = sizes ? static_cast<std::uint32_t>(sizes->sizes().size()) : 0;
+  if (sizes) std::ranges::copy(sizes->sizes(), copy.sizes.begin());
+}
+
 }  // namespace
+
+std::optional<BlockSizes> PackedSizes::get() const {
+  std::optional<BlockSizes> sizes;
+  load(copy, notes, held.get(), sizes);
+  return sizes;
+}
+
+void PackedSizes::set(const std::optional<BlockSizes>& sizes) { store(sizes, copy, notes, held); }
 
 const std::optional<BlockSizes>& KeptSizes::get() {
   if (known_) [[likely]]
@@ -21,16 +48,7 @@ const std::optional<BlockSizes>& KeptSizes::get() {
 }
 
 void KeptSizes::use(unsigned copy) {
-  const StoredSizes::Copy& stored = stored_.copies[copy];
-  if (stored.counting) {
-    BlockSizes& sizes = sizes_ ? *sizes_ : sizes_.emplace();
-    sizes.assign(std::span(stored.sizes).first(stored.count), stored.undeclared_allowance);
-    sizes.notes = shared_.note_counts[copy];
-    const std::span held = shared_.held_spans[copy].get();
-    sizes.held.assign(held.begin(), held.end());
-  } else {
-    sizes_.reset();
-  }
+  load(stored_.copies[copy], shared_.note_counts[copy], shared_.held_spans[copy].get(), sizes_);
   stored_.footprint.store(sizes_ ? sizes_->footprint() : 0, std::memory_order_relaxed);
   stored_.state.store(copy, std::memory_order_release);
   known_ = true;
@@ -50,12 +68,7 @@ void KeptSizes::propose(const std::optional<BlockSizes>& next, std::uint64_t rev
   const unsigned state = stored_.state;
   StoredSizes::Copy& copy = stored_.copies[state ^ 1];
   copy.revision = revision;
-  copy.undeclared_allowance = next ? next->undeclared_allowance() : 0;
-  shared_.note_counts[state ^ 1] = next ? next->notes : NoteCounts{};
-  shared_.held_spans[state ^ 1].set(next ? next->held : std::span<const HeldSpans>());
-  copy.counting = next.has_value();
-  copy.count = next ? static_cast<std::uint32_t>(next->sizes().size()) : 0;
-  if (next) std::ranges::copy(next->sizes(), copy.sizes.begin());
+  store(next, copy, shared_.note_counts[state ^ 1], shared_.held_spans[state ^ 1]);
   stored_.state.store(state | kProposed, std::memory_order_release);
   known_ = false;
 }

@@ -50,6 +50,8 @@ struct StoredLimits {
   StoredLimit quota;
   // While the table is using the reserve: how much of its footprint lies within the room.
   StoredLimit within_room;
+  // The revision that ended the table's last rollout. That changed every rule for some hosts, as a load does.
+  StoredLimit last_rollout;
 };
 
 }  // namespace gracetree::classifier

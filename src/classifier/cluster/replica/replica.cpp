@@ -37,6 +37,7 @@ bool ends_count(const Step& step) {
 TableReplica::TableReplica(Commons& commons, StoredTable table)
     : commons_(commons),
       id_(table.id),
+      shown_as_(table.shown_as),
       store_(std::move(table.store)),
       shared_(table.shared),
       for_lookups_(std::move(table.for_lookups)) {}
@@ -116,10 +117,15 @@ bool TableReplica::may_have(std::uint32_t counters) const {
   return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
 
+// The two sides of a rollout share their counters.
+bool TableReplica::is_counted(const RuleKey& key) {
+  return store_->is_counted(key) || (in_rollout() && other_side_->store_->is_counted(key));
+}
+
 // A coordinator of release 0.6 kept no counters, so one that seems new here may be older.
 void TableReplica::add_counter(const RuleKey& key, std::uint64_t revision) {
-  commons_.counters.add({id_, key}, is_counted_(key) ? 0 : revision);
-  if (for_lookups_) commons_.counters.show_to(*for_lookups_);
+  commons_.counters.add({shown_as_, key}, is_counted_(key) ? 0 : revision);
+  if (const auto& table = shown().for_lookups_) commons_.counters.show_to(*table);
 }
 
 void TableReplica::add_counters(std::span<const Step> steps, std::uint64_t revision) {
@@ -127,19 +133,21 @@ void TableReplica::add_counters(std::span<const Step> steps, std::uint64_t revis
   for (const RuleKey& key : counted) add_counter(key, revision);
   for (const Step& step : steps) {
     if (counted.contains(step.before.key) && ends_count(step))
-      commons_.counters.restore({id_, step.before.key}, revision, revision - 1);
+      commons_.counters.restore({shown_as_, step.before.key}, revision, revision - 1);
   }
 }
 
 void TableReplica::begin_batch(const std::function<void()>& before_waiting) {
   sizes_.get();
   if (counters_charged_ != 0) allow_counters();
-  store_->begin_batch(before_waiting);
+  in_rollout() ? begin_batch_of_both(before_waiting) : store_->begin_batch(before_waiting);
   in_batch_ = true;
 }
 
 void TableReplica::end_batch() {
-  if (std::exchange(in_batch_, false)) store_->end_batch();
+  if (!std::exchange(in_batch_, false)) return;
+  if (in_rollout()) other_side_->store_->end_batch();
+  store_->end_batch();
 }
 
 void TableReplica::release(Position through) {
@@ -153,7 +161,8 @@ void TableReplica::allow_counters() {
 }
 
 void TableReplica::give_back(Position failed) {
-  const std::optional<Status> refusal = store_->give_back();
+  std::optional<Status> refusal = store_->give_back();
+  if (const auto other = in_rollout() ? other_side_->store_->give_back() : std::nullopt) refusal = other;
   const bool lacked_counter = commons_.counters.take_shortage();
   const bool lacked_page = std::exchange(lacked_page_, false);
   if (refusal == Status::heap_full || lacked_counter || lacked_page) return make_room(failed);
@@ -230,12 +239,16 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
     sizes_.begin_counting();
     account();
   }
-  for (RuleEdit& edit : edits) {
-    if (edit.details) fix_deadline(edit.match.value_or(Match{}), edit.details, record.time);
-  }
+  fix_deadlines(record, edits);
   const Verdict verdict = judge_and_make(record, conditions, edits);
   return verdict.took_effect() && !edits.empty() ? remember(record, ChangeKind::kEdits, verdict.value)
                                                  : verdict;
+}
+
+void TableReplica::fix_deadlines(const cluster::Record& record, std::span<RuleEdit> edits) {
+  for (RuleEdit& edit : edits) {
+    if (edit.details) fix_deadline(edit.match.value_or(Match{}), edit.details, record.time);
+  }
 }
 
 // Each edit is judged by the table from before the change, so one change may edit a rule twice.
@@ -245,10 +258,12 @@ std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
   const std::uint64_t revision = store_->totals_in_batch().revision;
   if (conditions.revision.value_or(revision) != revision)
     return rejected(Rejection::kOtherRevision, revision);
+  const std::uint64_t all_changed_at =
+      std::max(shared_.last_switch.load(), shared_.limits.last_rollout.get().value_or(0));
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     const std::uint64_t since = edits[index].if_unchanged_since.value_or(revision);
     if (since > revision) return rejected(Rejection::kOtherRevision, revision, index);
-    const LastEdits::Answer answer = since < shared_.last_switch
+    const LastEdits::Answer answer = since < all_changed_at
                                          ? LastEdits::Answer::kChanged
                                          : last_edits_.ask(edits[index].number, since, revision);
     if (answer == LastEdits::Answer::kChanged) return rejected(Rejection::kChanged, revision, index);
@@ -262,7 +277,7 @@ void TableReplica::note_edits(const cluster::Record& record, std::span<const Rul
   if (record.feature_level < cluster::FeatureLevel::k0_8) return;
   const bool needs_page = last_edits_.needs_page(edits, revision);
   if (needs_page) [[unlikely]]
-    last_edits_.add_page(revision, store_->totals_in_batch().rules);
+    last_edits_.add_page(revision, side(Side::kStable).store_->totals_in_batch().rules);
   const bool was_small = last_edits_.is_newest_small();
   last_edits_.note(edits, revision);
   if (needs_page || was_small != last_edits_.is_newest_small()) [[unlikely]]
@@ -273,9 +288,8 @@ void TableReplica::note_edits(const cluster::Record& record, std::span<const Rul
 }
 
 // The stored deadline is the condition, so a renewal that was logged first wins.
-Verdict TableReplica::decide_expiry(const cluster::Record& record, HeldRule held_rule,
-                                    std::span<RuleEdit> erasures) {
-  if (has_taken_effect(record)) return remember(record, ChangeKind::kExpiry, take_stock());
+std::vector<RuleEdit> TableReplica::find_due(const cluster::Record& record,
+                                             std::span<const RuleEdit> erasures) const {
   std::map<RuleKey, Details> expired;
   for (const RuleEdit& erasure : erasures) {
     if (const auto rule = find_expiring({erasure.number, erasure.match.value_or(Match{})});
@@ -287,6 +301,13 @@ Verdict TableReplica::decide_expiry(const cluster::Record& record, HeldRule held
   for (const auto& [key, details] : expired)
     due.push_back(
         {.operation = Operation::kErase, .number = key.number, .match = key.match, .details = details});
+  return due;
+}
+
+Verdict TableReplica::decide_expiry(const cluster::Record& record, HeldRule held_rule,
+                                    std::span<RuleEdit> erasures) {
+  if (has_taken_effect(record)) return remember(record, ChangeKind::kExpiry, take_stock());
+  const std::vector<RuleEdit> due = find_due(record, erasures);
   if (due.empty()) return {0, totals().revision};
   if (for_lookups_) commons_.history.draft(encode_change({}, due));
   const Verdict verdict =
@@ -307,39 +328,52 @@ std::optional<NewRule> TableReplica::find_expiring(const RuleKey& key) const {
   return several ? std::nullopt : found;
 }
 
-bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditions& conditions) {
+TableReplica::Growth TableReplica::judged_growth(const cluster::Record& record) {
   const std::optional<BlockSizes>& before = sizes_.get();
   const std::optional<BlockSizes>& after = judge_.sizes();
-  if (conditions.held_rule == HeldRule::kIgnored || !before || !after) return true;
-  judge_.hold_spans(*before, record);
+  if (!before || !after) return {};
   const std::uint64_t had = bytes_charged_ + bytes_held(before->held, record.reclaimed);
   const std::uint64_t takes = after->footprint() + bytes_held(after->held, record.reclaimed);
-  return commons_.held.allows(record, conditions, commons_.bytes_used, takes - std::min(takes, had));
+  return {takes - std::min(takes, had),
+          after->notes.counters - std::min(after->notes.counters, counters_charged_)};
 }
 
-Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,
-                                     std::span<const RuleEdit> edits) {
-  const Conditions share = share_for(record, conditions);
+bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditions& conditions,
+                                    const Growth& beside) {
+  const std::optional<BlockSizes>& before = sizes_.get();
+  if (conditions.held_rule == HeldRule::kIgnored || !before || !judge_.sizes()) return true;
+  judge_.hold_spans(*before, record);
+  return commons_.held.allows(record, conditions, commons_.bytes_used + beside.bytes,
+                              judged_growth(record).bytes);
+}
+
+Verdict TableReplica::judge_change(const cluster::Record& record, const Conditions& conditions,
+                                   std::span<const RuleEdit> edits, const Growth& beside) {
+  Conditions share = share_for(record, conditions);
+  share.room -= std::min(share.room, beside.bytes);
   const Verdict verdict = judge_.judge(share, edits, sizes_.get());
   if (!verdict.took_effect() || edits.empty()) return verdict;
-  if (!shared_.limits.allow(judge_.change().totals)) return rejected(Rejection::kOverQuota, verdict.value);
-  if ((bytes_charged_ == 0 && share.room < kSmallestTable) || !fits_beside_held(record, conditions))
+  if (!shown().shared_.limits.allow(judge_.change().totals))
+    return rejected(Rejection::kOverQuota, verdict.value);
+  if ((bytes_charged_ == 0 && share.room < kSmallestTable) || !fits_beside_held(record, conditions, beside))
     return rejected(Rejection::kNoRoom, verdict.value);
+  const std::uint32_t counters = judge_.sizes() ? judge_.sizes()->notes.counters : 0;
+  return may_have(counters + beside.counters) ? verdict
+                                              : rejected(Rejection::kTooManyCounters, verdict.value);
+}
+
+void TableReplica::make_change(const cluster::Record& record, const Conditions& conditions) {
   const std::optional<BlockSizes>& sizes = judge_.sizes();
   const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
-  if (!may_have(after.counters)) return rejected(Rejection::kTooManyCounters, verdict.value);
-
   commons_.reclaimed = record.reclaimed;
   const JudgedChange change = judge_.change();
   for (const Edit& edit : change.edits) raise_largest_block(edit.bytes);
-  if (commons_.options.before_edit) {
+  if (commons_.options.before_edit && !is_hidden()) {
     for (const Step& step : change.steps)
       commons_.options.before_edit(record.position, step.before, step.after.rule);
   }
   const bool had_counters = counters_charged_ != 0;
-  const std::uint64_t revision = verdict.value + 1;
-  const bool is_expiry = conditions.operation == TableOperation::kExpire;
-  if (is_expiry) note_edits(record, edits, revision);
+  const std::uint64_t revision = change.totals.revision + 1;
   if (after.counters != 0) add_counters(change.steps, revision);
   if (sizes) note_use_of_reserve(record, conditions, sizes->footprint());
   sizes_.propose(sizes, revision);
@@ -347,11 +381,21 @@ Verdict TableReplica::judge_and_make(const cluster::Record& record, const Condit
   sizes_.commit();
   charge(shared_.footprint(change.totals), sizes);
   if (had_counters) {
-    for (const Step& step : change.steps) commons_.counters.review({id_, step.before.key}, is_counted_);
+    for (const Step& step : change.steps) commons_.counters.review({shown_as_, step.before.key}, is_counted_);
   }
   if (had_counters || after.counters != 0) allow_counters();
   if (deadlines_) deadlines_->note(change.steps, after.deadlines);
-  tell_observer(record.position, revision);
+  if (!is_hidden()) tell_observer(record.position, revision);
+}
+
+Verdict TableReplica::judge_and_make(const cluster::Record& record, const Conditions& conditions,
+                                     std::span<const RuleEdit> edits) {
+  const Verdict verdict = judge_change(record, conditions, edits, {});
+  if (!verdict.took_effect() || edits.empty()) return verdict;
+  const std::uint64_t revision = verdict.value + 1;
+  const bool is_expiry = conditions.operation == TableOperation::kExpire;
+  if (is_expiry) note_edits(record, edits, revision);
+  make_change(record, conditions);
   if (!is_expiry) note_edits(record, edits, revision);
   return {0, revision};
 }
@@ -388,7 +432,7 @@ Verdict TableReplica::decide_legacy(const cluster::Record& record) {
 }
 
 std::vector<NewRule> TableReplica::rules_numbered(std::uint32_t number) {
-  const bool was_in_batch = in_batch_;
+  const bool was_in_batch = in_batch_ || (in_rollout() && other_side_->in_batch_);
   if (!was_in_batch) begin_batch([] {});
   std::vector<NewRule> rules;
   store_->for_each_numbered(number, [&](NewRule rule) {

@@ -14,6 +14,7 @@
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/judge.hpp"
 #include "classifier/cluster/replica/kept_sizes.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/counters/keeper.hpp"
 
@@ -43,6 +44,7 @@ class TableReplica {
  public:
   TableReplica(Commons& commons, StoredTable table);
 
+  TableId id() const { return id_; }
   Totals totals() const { return store_->totals(); }
   // Brings the table's part of the common sums up to date. It comes before any other work of the applier's.
   void account();
@@ -53,7 +55,10 @@ class TableReplica {
   bool in_batch() const { return in_batch_; }
   // As RuleStore::begin_batch().
   void begin_batch(const std::function<void()>& before_waiting);
-  void prefetch(std::span<const RuleEdit> edits) { store_->prefetch(edits); }
+  void prefetch(std::span<const RuleEdit> edits) {
+    store_->prefetch(edits);
+    if (in_rollout()) other_side_->store_->prefetch(edits);
+  }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);
   // The short way for a record that has one edit that keeps_block(), and has no condition on revisions. As
@@ -90,16 +95,17 @@ class TableReplica {
   cluster::Verdict decide_switch(const cluster::Record& record);
   ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
   TableExtras extras() {
-    return {last_edits_.copy(), shared_.limits.quota.get(), shared_.limits.within_room.get()};
+    return {last_edits_.copy(), shared_.limits.quota.get(), shared_.limits.within_room.get(),
+            shared_.limits.last_rollout.get()};
   }
-  void snapshot(std::ostream& out);
+  void snapshot(std::ostream& out, std::optional<std::uint64_t> revision = std::nullopt);
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
   // room that leaves the build.
   void restore(ImageReader& image, const TableList& list, std::optional<cluster::Position> gate);
   // Empties the table, if that makes room for the restore of another.
   void give_way();
-  // Comes before the record deletes or replaces the table.
+  // Comes before the record deletes or replaces the table. It counts any hidden side too.
   void hold_room(const cluster::Record& record, const Conditions& conditions);
   void erase(const Disposal& disposal);
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents, std::stop_token stop);
@@ -109,6 +115,40 @@ class TableReplica {
   std::shared_ptr<const std::vector<DueKey>> staged_deadlines(cluster::LoadId load) const;
   void prepare_switch(const cluster::StagedFile& file);
   void discard() { set_stage(nullptr); }
+
+  void sweep_counters();
+
+  // In replica_sides.cpp. But for the first four, the calls are for the table that readers use.
+
+  TableId shown_as() const { return shown_as_; }
+  bool is_hidden() const { return shown_as_ != id_; }
+  bool in_rollout() const { return other_side_ != nullptr; }
+  void unpair();
+  void pair_with(TableReplica& hidden);
+  Side own_side() const { return shared_.side; }
+  void set_own_side(Side side) {
+    shared_.side = side;
+    ++shared_.sides_taken;
+  }
+  // The table itself if it is in no rollout.
+  TableReplica& side(Side which);
+  TableReplica& hidden_side() const { return *other_side_; }
+  // As decide_change() and decide_expiry().
+  cluster::Verdict decide_on_sides(const cluster::Record& record, const Conditions& conditions,
+                                   std::span<RuleEdit> edits);
+  // The rest is for use outside a batch. All of it may be repeated.
+  // For a switch that begins a rollout, and needs `more_bytes` of the room beside its rules.
+  Rejection judge_staging(const cluster::Record& record, std::uint64_t more_bytes);
+  void fill_hidden_side(const cluster::Record& record, std::uint64_t revision);
+  // Brings both sides to the step's revision, and gives readers the wanted one.
+  void take_step(const cluster::Record& record, const RolloutStep& step, Side wanted,
+                 StoredExchange& exchange);
+  // Whether that step has been taken, so that only the hidden table's end is left.
+  bool has_ended_rollout(std::uint64_t revision) const {
+    return shared_.limits.last_rollout.get() == revision;
+  }
+  void finish_exchange(StoredExchange& exchange);
+  void start_side_counts();
 
   static Terms terms_at(cluster::Position position, cluster::Position gate);
 
@@ -127,6 +167,18 @@ class TableReplica {
     std::shared_ptr<const std::vector<DueKey>> deadlines = {};  // under stage_mutex_
   };
 
+  // What a judged change of one side takes from what is left for the other.
+  struct Growth {
+    std::uint64_t bytes = 0;
+    std::uint32_t counters = 0;
+  };
+  struct EditsOfSides {
+    std::span<const RuleEdit> stable, staged;
+  };
+
+  // The table that readers use.
+  const TableReplica& shown() const { return is_hidden() && in_rollout() ? *other_side_ : *this; }
+  bool is_counted(const RuleKey& key);
   bool has_taken_effect(const cluster::Record& record) const;
   // Notes the record's shortage.
   bool is_short_again(cluster::Position failed);
@@ -159,8 +211,16 @@ class TableReplica {
   void charge_pages();
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
+  // The two halves of that. make_change() makes the change that judge_change() has last passed.
+  cluster::Verdict judge_change(const cluster::Record& record, const Conditions& conditions,
+                                std::span<const RuleEdit> edits, const Growth& beside);
+  void make_change(const cluster::Record& record, const Conditions& conditions);
+  Growth judged_growth(const cluster::Record& record);
+  static void fix_deadlines(const cluster::Record& record, std::span<RuleEdit> edits);
+  // The erasures of those of an expiry's rules that are due, in order of key.
+  std::vector<RuleEdit> find_due(const cluster::Record& record, std::span<const RuleEdit> erasures) const;
   // For a change that the judge has passed. Also notes the spans that it leaves held.
-  bool fits_beside_held(const cluster::Record& record, const Conditions& conditions);
+  bool fits_beside_held(const cluster::Record& record, const Conditions& conditions, const Growth& beside);
   // The rule that an expiry's key names.
   std::optional<NewRule> find_expiring(const RuleKey& key) const;
   void tell_observer(cluster::Position position, std::uint64_t revision) const;
@@ -179,22 +239,38 @@ class TableReplica {
   void restore_extras(const TableExtras& extras);
   void switch_to(Stage& stage, const Conditions& conditions, const cluster::Record& record);
   void publish(StagedRules& rules, const Terms& terms);
-  void sweep_counters();
   void allow_counters();
   std::shared_ptr<Stage> current_stage() const;
+  // Throws Error unless the switch's file has been staged.
+  std::shared_ptr<Stage> require_stage(const cluster::Record& record) const;
   void set_stage(std::shared_ptr<Stage> stage);
   // The agent stages the file again when the switch finds no table.
   void abandon_stage();
 
+  // In replica_sides.cpp.
+
+  void begin_batch_of_both(const std::function<void()>& before_waiting);
+  cluster::Verdict judge_sides(const cluster::Record& record, const Conditions& conditions,
+                               const EditsOfSides& edits);
+  // Calls `before_making` once the change has passed, unless a side has it already.
+  cluster::Verdict change_sides(const cluster::Record& record, const Conditions& conditions,
+                                const EditsOfSides& edits, const std::function<void()>& before_making);
+  // Gives the table that revision with no edit, unless it has it.
+  void advance_to(const cluster::Record& record, std::uint64_t revision);
+  void pack_for(const TableReplica& receiver, const cluster::Record& record, std::uint64_t revision,
+                StoredExchange::Baggage& baggage);
+
   Commons& commons_;
   const TableId id_;
+  const TableId shown_as_;
+  TableReplica* other_side_ = nullptr;  // during a rollout
   const std::unique_ptr<RuleStore> store_;
   SharedState& shared_;
   const std::optional<Table> for_lookups_;
   KeptSizes sizes_{*store_, shared_};
   Judge judge_{*store_};
   LastEdits last_edits_{commons_.domain, shared_.last_edits};
-  const CounterKeeper::IsCounted is_counted_ = std::bind_front(&RuleStore::is_counted, store_.get());
+  const CounterKeeper::IsCounted is_counted_ = std::bind_front(&TableReplica::is_counted, this);
   std::optional<Deadlines> deadlines_;
   // This table's part of the common sums.
   std::atomic<std::uint64_t> bytes_charged_ = 0;

@@ -19,8 +19,11 @@ std::optional<Conditions> TableReplica::conditions_of(std::string_view header) c
   return conditions && edits.empty() ? std::optional(share_of(*conditions)) : std::nullopt;
 }
 
-void TableReplica::snapshot(std::ostream& out) {
-  write_image(out, image_header(), [this](const RuleVisitor& visit) { store_->read_in_order(visit); });
+void TableReplica::snapshot(std::ostream& out, std::optional<std::uint64_t> revision) {
+  ImageHeader header = image_header();
+  header.totals.revision = revision.value_or(header.totals.revision);
+  header.last_switch = std::min(header.last_switch, header.totals.revision);
+  write_image(out, header, [this](const RuleVisitor& visit) { store_->read_in_order(visit); });
 }
 
 void TableReplica::restore(ImageReader& image, const TableList& list, std::optional<Position> gate) {
@@ -47,11 +50,13 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
         gate ? terms_at(*gate, *gate) : Terms{.disposal = {.gate = commons_.domain.gate()}, .mark = 0};
     terms.revision = image.totals().revision;
     for (const RuleKey& key : image.notes().counted) {
-      const CounterName name{id_, key};
+      const CounterName name{shown_as_, key};
       const auto first = list.counters.find(name.hash());
       commons_.counters.restore(name, first != list.counters.end() ? first->second : 0, live_revision);
-      if (for_lookups_) commons_.counters.show_to(*for_lookups_);
     }
+    // The counters may be the hidden side's, and readers may come to that side later.
+    if (for_lookups_ && (!image.notes().counted.empty() || in_rollout()))
+      commons_.counters.show_to(shown().for_lookups_.value_or(*for_lookups_));
     publish(*next, terms);
   }
   std::optional<BlockSizes> sizes = image.sizes();
@@ -72,6 +77,7 @@ void TableReplica::restore_extras(const TableExtras& extras) {
   last_edits_.restore(extras.edited);
   shared_.limits.quota.set(extras.quota);
   shared_.limits.within_room.set(extras.within_room);
+  shared_.limits.last_rollout.set(extras.last_rollout);
 }
 
 void TableReplica::give_way() {
@@ -82,8 +88,10 @@ void TableReplica::give_way() {
 
 void TableReplica::hold_room(const cluster::Record& record, const Conditions& conditions) {
   const std::optional<BlockSizes>& sizes = sizes_.get();
-  if (conditions.held_rule != HeldRule::kIgnored && sizes && totals().revision != 0)
-    commons_.held.add_old_table(record, *sizes);
+  if (conditions.held_rule == HeldRule::kIgnored || !sizes || totals().revision == 0) return;
+  std::vector<BlockSizes> old{*sizes};
+  if (in_rollout() && !is_hidden()) old.push_back(other_side_->sizes_.get().value_or(BlockSizes{}));
+  commons_.held.add_old_tables(record, old);
 }
 
 void TableReplica::erase(const Disposal& disposal) {
@@ -91,11 +99,12 @@ void TableReplica::erase(const Disposal& disposal) {
   last_edits_.free_pages();
   charge_pages();
   charge(0, std::nullopt);
+  shared_.side_counts.drop(commons_.domain);
   sweep_counters();
 }
 
 void TableReplica::sweep_counters() {
-  commons_.counters.sweep(id_, is_counted_);
+  commons_.counters.sweep(shown_as_, is_counted_);
   allow_counters();
 }
 
@@ -124,7 +133,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       if (!has_rule && file.is_rollback && conditions && conditions->must_leave_a_rule() && !is_next())
         throw Error(std::string(kRollbackLeavesNoRule));
     };
-    if (!switched && why != Rejection::kOtherRevision) require_a_rule(image.totals().rules != 0);
+    if (!switched && why != Rejection::kOtherRevision && why != Rejection::kInRollout)
+      require_a_rule(image.totals().rules != 0);
     if (switched || why != Rejection::kNone) {
       stage->rules->abandon();
       return cluster::Readiness::kReady;
@@ -172,6 +182,7 @@ void TableReplica::prepare_switch(const cluster::StagedFile& file) {
 Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, const Totals& live,
                                    const Stage& next) const {
   if (!conditions || !next.totals) return Rejection::kMalformed;
+  if (shared_.hidden_side != kMainTable && shared_.switching_load != next.load) return Rejection::kInRollout;
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
   if (!shared_.limits.allow(*next.totals)) return Rejection::kOverQuota;
   const std::uint64_t room =
@@ -191,8 +202,7 @@ Rejection TableReplica::judge_counters(const std::optional<Conditions>& conditio
 }
 
 Verdict TableReplica::decide_switch(const cluster::Record& record) {
-  const auto stage = current_stage();
-  if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
+  const auto stage = require_stage(record);
   if (!has_taken_effect(record)) {
     const Totals live = store_->totals();
     const std::optional<Conditions> conditions = conditions_of(record.update);
@@ -250,6 +260,12 @@ void TableReplica::publish(StagedRules& rules, const Terms& terms) {
 std::shared_ptr<TableReplica::Stage> TableReplica::current_stage() const {
   const std::lock_guard lock(stage_mutex_);
   return stage_;
+}
+
+std::shared_ptr<TableReplica::Stage> TableReplica::require_stage(const cluster::Record& record) const {
+  auto stage = current_stage();
+  if (!stage || stage->load != record.staged->load) throw Error("the loaded rules have not been staged");
+  return stage;
 }
 
 void TableReplica::set_stage(std::shared_ptr<Stage> stage) {

@@ -9,6 +9,7 @@
 
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
+#include "classifier/write/exchange.hpp"
 #include "gracetree/classifier/builder.hpp"
 #include "gracetree/classifier/writer.hpp"
 
@@ -53,6 +54,8 @@ enum class Packing : std::uint8_t { kAll, kScattered };
 // The calling thread's processor for all the stores of a domain. That thread must also drop it.
 std::shared_ptr<Processor> replica_processor(const Domain& domain);
 
+class RuleStore;
+
 // The next table, which no lookup sees yet.
 class StagedRules {
  public:
@@ -73,6 +76,8 @@ class StagedRules {
   virtual BlockSizes sizes() const = 0;
   // Makes the finished rules the table's.
   virtual void publish(const Terms& terms) = 0;
+  // Or those of the table that theirs is paired with, which has none yet.
+  virtual void publish_in(RuleStore& hidden, const Terms& terms) = 0;
 };
 
 // For the applier's thread, but for totals() and stage().
@@ -96,6 +101,11 @@ class RuleStore {
   virtual void drop_leftovers() {}
   // Deletes a named table. It may be repeated, and nothing else follows but the end of a build.
   virtual void erase_table(const Disposal& disposal) = 0;
+
+  // For a rollout, outside batches. The other store is of the same kind. The last two are as in exchange.hpp.
+  virtual void pair_with(RuleStore& /*hidden*/) {}
+  virtual HeldRules lend() = 0;
+  virtual void adopt(const HeldRules& rules) = 0;
 
   // Calls `before_waiting` first, if another thread has the table's lock.
   virtual void begin_batch(const std::function<void()>& before_waiting) = 0;

@@ -8,6 +8,7 @@
 #include "classifier/cluster/replica/block_sizes.hpp"
 #include "classifier/cluster/replica/last_edits.hpp"
 #include "classifier/cluster/replica/quota.hpp"
+#include "classifier/cluster/replica/side_counts.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -90,6 +91,16 @@ struct StoredHeldSpans {
   std::array<HeldSpans, kMost> held;
 };
 
+// All of a table's BlockSizes, while they go from one table to another.
+struct PackedSizes {
+  std::optional<BlockSizes> get() const;
+  void set(const std::optional<BlockSizes>& sizes);
+
+  StoredSizes::Copy copy;
+  NoteCounts notes;
+  StoredHeldSpans<BlockSizes::kMost> held;
+};
+
 // See held_room.hpp.
 struct StoredHeldRoom {
   // For writers, and the builds of loads: about how much of the room waits for frees now.
@@ -134,6 +145,12 @@ struct SharedState {
   StoredLastEdits last_edits;
   StoredLimits limits;
   std::atomic<std::uint64_t> restore_mark;  // only of `main`; see RestoreMark
+  // During a rollout: the hidden table's id, and the side that this table has. See replica_sides.cpp.
+  // Writers read the id for each change.
+  alignas(64) std::atomic<TableId> hidden_side;
+  std::atomic<Side> side;
+  std::atomic<std::uint64_t> sides_taken;  // rises after each store to `side`
+  StoredSideCounts side_counts;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

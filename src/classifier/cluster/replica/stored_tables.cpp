@@ -3,6 +3,7 @@
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/lookup/lookup_store.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -25,6 +26,22 @@ StoredTable with_lookups(TableId id, const Table& table, const ReplicaOptions& o
   return {id, std::make_unique<LookupStore>(table, shared, options), shared, table};
 }
 
+// Null if there is none, as for kMainTable.
+const TableSlot* slot_of(const Domain& domain, TableId id) {
+  TableDirectory* const directory = id != kMainTable ? TableDirectory::find(domain) : nullptr;
+  return directory != nullptr ? directory->slot_of(id) : nullptr;
+}
+
+void add_rollouts(const Domain& domain, std::vector<TableInfo>& tables) {
+  for (const auto& [id, rollout] : StoredLayout::read(domain).rollouts) {
+    const auto table = std::ranges::find(tables, id, &TableInfo::id);
+    const TableSlot* const hidden = slot_of(domain, rollout.second);
+    if (table == tables.end() || hidden == nullptr) continue;
+    table->staged_on = rollout.selector_texts();
+    table->used_bytes += SharedState::of(block_of(domain, *hidden)).sizes.footprint;
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<Processor> replica_processor(const Domain& domain) {
@@ -45,12 +62,16 @@ StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options)
 
 StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options) {
   SlotBlock& block = block_of(domain, slot);
+  const TableId shown_as = TableName::shown_as(slot.occupant().name.view()).value_or(slot.id);
+  if (is_compact(domain)) {
+    return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options),
+            SharedState::of(block), std::nullopt, shown_as};
+  }
   // A table whose deletion was interrupted stays vacant.
-  if (!is_compact(domain))
-    return with_lookups(
-        slot.id, TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
-  return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options),
-          SharedState::of(block), std::nullopt};
+  StoredTable table = with_lookups(
+      slot.id, TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
+  table.shown_as = shown_as;
+  return table;
 }
 
 void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name) {
@@ -59,6 +80,18 @@ void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::st
   if (!is_compact(domain)) TableAccess::occupy(TableAccess::create(domain), slot, id);
   slot.name.store(TableName(name));
   slot.id = id;
+}
+
+std::optional<Table> open_hidden_side(const Table& table) {
+  const TableId id = SharedState::of(table).hidden_side;
+  const TableSlot* const slot = slot_of(table.domain(), id);
+  return slot != nullptr ? std::optional(TableAccess::in_slot(table, *slot, id)) : std::nullopt;
+}
+
+compact::Header* find_compact_table(const Domain& domain, TableId id) {
+  if (!is_compact(domain) || id == kMainTable) return compact::Header::find(domain);
+  const TableSlot* const slot = slot_of(domain, id);
+  return slot != nullptr ? &compact_header(block_of(domain, *slot)) : nullptr;
 }
 
 compact::Header* find_compact_table(const Domain& domain, std::string_view name) {
@@ -81,8 +114,10 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   tables.front().unfinished_restore = shared != nullptr && shared->restore_mark != 0;
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
+  bool has_hidden = false;
   for (const TableSlot& slot : directory->slots) {
     const auto [id, name] = directory->shown_in(slot);
+    has_hidden = has_hidden || id != slot.id;
     if (id == kMainTable) continue;
     SlotBlock& block = block_of(domain, slot);
     const Totals own =
@@ -98,6 +133,7 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   });
   const auto are_namesakes = [](const TableInfo& a, const TableInfo& b) { return a.name == b.name; };
   tables.erase(std::unique(tables.begin(), tables.end(), are_namesakes), tables.end());
+  if (has_hidden) add_rollouts(domain, tables);
   return tables;
 }
 
@@ -106,8 +142,9 @@ std::optional<TableStatus> table_status(const Domain& domain, const cluster::Con
   if (tables.empty()) return std::nullopt;
   const SharedState* const shared = SharedState::find(domain);
   const TableInfo& main = tables.front();
-  return TableStatus{main.revision, main.rules,
-                     main.used_bytes + (shared != nullptr ? shared->named_bytes.load() : 0),
+  const std::uint64_t own =
+      shared != nullptr && !main.staged_on.empty() ? shared->sizes.footprint.load() : main.used_bytes;
+  return TableStatus{main.revision, main.rules, own + (shared != nullptr ? shared->named_bytes.load() : 0),
                      room_for(domain, config).room};
 }
 

@@ -12,6 +12,7 @@ struct StoredTable {
   std::unique_ptr<RuleStore> store;
   SharedState& shared;
   std::optional<Table> for_lookups;  // nothing if the store is compact, and so has no counts or history
+  TableId shown_as = id;             // another only for a rollout's hidden table
 };
 
 // For the agent. The first call makes `main` if the domain has none.
@@ -20,6 +21,10 @@ StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const 
 // Makes a free slot hold an empty table. It may be repeated until its last step, which gives the slot the id.
 void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name);
 
+// The hidden table of a rollout, as a host has it. Nothing if the table is in none.
+std::optional<Table> open_hidden_side(const Table& table);
+// Null unless the domain is a coordinator's, and has that table.
+compact::Header* find_compact_table(const Domain& domain, TableId id);
 // Null unless the domain has a compact table with the name.
 compact::Header* find_compact_table(const Domain& domain, std::string_view name);
 

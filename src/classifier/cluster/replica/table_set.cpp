@@ -24,11 +24,13 @@ void TableSet::open() {
   const std::lock_guard lock(mutex_);
   if (is_open_) return;
   main_->account();
+  if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_ + layout_bytes_;
+  charge_layout();
   if (TableDirectory* const directory = TableDirectory::find(domain())) {
-    if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_;
     charge_directory(directory->peak);
     for (const TableSlot& slot : directory->slots) adopt(slot);
   }
+  finish_exchange();
   for (const auto& [id, table] : tables_) table->drop_leftovers();
   is_open_ = true;
 }
@@ -38,6 +40,7 @@ void TableSet::adopt(const TableSlot& slot) {
   auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
   const std::lock_guard lock(mutex_);
   tables_.emplace(slot.id, std::move(table)).first->second->account();
+  pair_sides();
 }
 
 void TableSet::charge_directory(std::uint32_t peak) {
@@ -77,12 +80,23 @@ Rejection TableSet::judge(const cluster::Record& record, const Conditions& condi
   const bool exists = directory != nullptr && directory->slot_named(name) != nullptr;
   if (!creates) return exists ? Rejection::kNone : Rejection::kNoTable;
   if (exists) return Rejection::kTableExists;
+  const std::optional<std::uint64_t> more = bytes_for_one_more_table();
+  if (!more) return Rejection::kTooManyTables;
+  return has_room(record, conditions, *more) ? Rejection::kNone : Rejection::kNoRoom;
+}
+
+std::optional<std::uint64_t> TableSet::bytes_for_one_more_table() const {
+  const TableDirectory* const directory = TableDirectory::find(domain());
   const auto named = static_cast<std::uint32_t>(tables_.size());  // with the new table
   if (named > kMaxNamedTables || (directory != nullptr && directory->last_id + 1 == kVacant))
-    return Rejection::kTooManyTables;
-  const std::uint64_t more = std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
-  if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
-  return more == 0 || commons_.bytes_used + more <= conditions.room ? Rejection::kNone : Rejection::kNoRoom;
+    return std::nullopt;
+  return std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
+}
+
+bool TableSet::has_room(const cluster::Record& record, const Conditions& conditions,
+                        std::uint64_t more) const {
+  return commons_.held.allows(record, conditions, commons_.bytes_used, more) &&
+         (more == 0 || commons_.bytes_used + more <= conditions.room);
 }
 
 // A table never has more than its quota, so one that is too low is refused.
@@ -92,7 +106,8 @@ cluster::Verdict TableSet::set(const Conditions& conditions) {
   if (slot == nullptr && conditions.table_name != kMainTableName) return rejected(Rejection::kNoTable, 0);
   TableReplica& table = slot != nullptr ? *tables_.at(slot->id) : *main_;
   const Totals totals = table.totals();
-  if (size_of(totals) > conditions.quota.value_or(kNoQuota))
+  if (std::max(size_of(table.side(Side::kStable).totals()), size_of(table.side(Side::kStaged).totals())) >
+      conditions.quota.value_or(kNoQuota))
     return rejected(Rejection::kOverQuota, totals.revision);
   if (conditions.quota) table.set_quota(*conditions.quota);
   return {0, totals.revision};
@@ -101,6 +116,7 @@ cluster::Verdict TableSet::set(const Conditions& conditions) {
 cluster::Verdict TableSet::decide(const cluster::Record& record, const Conditions& conditions) try {
   all();
   if (conditions.operation == TableOperation::kSet) return set(conditions);
+  if (conditions.operation == TableOperation::kArrange) return arrange(record, conditions);
   const auto position = static_cast<std::uint64_t>(record.position);
   const TableDirectory* const known = TableDirectory::find(domain());
   if (!record.interrupted || known == nullptr || known->decided_at != position) {
@@ -111,16 +127,17 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   TableSlot* const slot = directory.slot_named(conditions.table_name);
   if (conditions.operation == TableOperation::kDelete) {
     if (slot == nullptr) return {};
-    tables_.at(slot->id)->hold_room(record, conditions);
+    TableReplica& table = *tables_.at(slot->id);
+    forget_rollout(table.id());
+    // The hidden side goes first, and the room is held for both at once.
+    table.hold_room(record, conditions);
+    if (table.in_rollout()) erase_hidden_side(record, conditions, table);
     erase(*slot, TableReplica::terms_at(record.position, record.gate()).disposal);
     return {};
   }
   const TableId id = slot != nullptr ? slot->id.load() : directory.last_id + 1;
-  create(directory, id, conditions.table_name);
+  add_table(directory, id, conditions.table_name);
   tables_.at(id)->set_quota(conditions.quota.value_or(kNoQuota));
-  directory.last_id = id;
-  directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
-  charge_directory(directory.peak);
   return {};
 } catch (const HeapFull&) {
   commons_.reclaimed = record.reclaimed;
@@ -133,6 +150,13 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
 
 void TableSet::pack(std::optional<TableId> needy) {
   for (const auto& [id, table] : share_all()) table->pack(id == needy ? Packing::kAll : Packing::kScattered);
+}
+
+void TableSet::add_table(TableDirectory& directory, TableId id, std::string_view name) {
+  create(directory, id, name);
+  directory.last_id = id;
+  directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
+  charge_directory(directory.peak);
 }
 
 void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {
@@ -151,6 +175,7 @@ void TableSet::create(TableDirectory& directory, TableId id, std::string_view na
 void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
   const std::shared_ptr<TableReplica> table = tables_.at(slot.id);
   table->erase(disposal);
+  table->unpair();
   erased_.push_back(table);
   const std::lock_guard lock(mutex_);
   tables_.erase(slot.id.exchange(kMainTable));
@@ -162,6 +187,10 @@ TableList TableSet::list() {
     if (TableExtras extras = table->extras(); !extras.empty()) list.extras[id] = std::move(extras);
   }
   commons_.held.list_in(list);
+  list.layout = layout_.get();
+  for (const auto& [id, table] : tables_) {
+    if (table->is_hidden() && table->own_side() == Side::kStable) list.trade_sides(table->shown_as(), id);
+  }
   if (const TableDirectory* const directory = TableDirectory::find(domain())) {
     list.last_id = directory->last_id;
     list.peak = directory->peak;
@@ -172,14 +201,22 @@ TableList TableSet::list() {
   return list;
 }
 
+std::vector<TableReplica*> TableSet::in_order_of_images() {
+  std::vector<TableReplica*> tables;
+  for (const auto& [id, table] : all())
+    tables.push_back(
+        &tables_.at(table->shown_as())->side(table->is_hidden() ? Side::kStaged : Side::kStable));
+  return tables;
+}
+
 void TableSet::snapshot(std::ostream& out) {
   list().write(out);
-  for (const auto& [id, table] : all()) table->snapshot(out);
+  for (TableReplica* const table : in_order_of_images()) table->snapshot(out);
 }
 
 std::function<void(std::ostream&)> TableSet::freeze() {
   std::vector<std::pair<ImageHeader, RuleSource>> images;
-  for (const auto& [id, table] : all()) {
+  for (TableReplica* const table : in_order_of_images()) {
     RuleSource rules = table->freeze();
     if (!rules) return {};
     images.emplace_back(table->image_header(), std::move(rules));
@@ -205,6 +242,8 @@ void TableSet::drop_unfinished(TableDirectory& directory, std::optional<cluster:
 void TableSet::become(const TableList& list, std::optional<cluster::Position> gate) {
   ended_sessions_.become(list.ended_sessions);
   commons_.held.set_old_tables(list.old_tables);
+  finish_exchange();
+  set_layout(list.layout, {});
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
@@ -224,16 +263,20 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   charge_directory(directory.peak = list.peak);
 }
 
-void TableSet::restore_table(TableId id, ImageReader& image, const TableList& list,
+void TableSet::restore_table(TableId id, Side side, ImageReader& image, const TableList& list,
                              std::optional<cluster::Position> gate) {
-  if (tables_.contains(id)) return tables_.at(id)->restore(image, list, gate);
+  const auto restore = [&] {
+    tables_.at(id)->set_own_side(side);
+    tables_.at(id)->restore(image, list, gate);
+  };
+  if (tables_.contains(id)) return restore();
   TableDirectory& directory = TableDirectory::make(domain());
   const std::string& name = list.names.at(id);
   TableSlot* const namesake = directory.slot_named(name);
   directory.unfinished = id;
   try {
     create(directory, id, name);
-    tables_.at(id)->restore(image, list, gate);
+    restore();
   } catch (...) {
     drop_unfinished(directory, gate);
     main_->drop_uncounted();
@@ -264,7 +307,7 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   }
   all();
   commons_.history.forget();
-  const TableList list = TableList::read(in);
+  TableList list = TableList::read(in);
   become(list, gate);
   std::vector ids{kMainTable};
   for (const auto& [id, name] : list.names) ids.push_back(id);
@@ -273,8 +316,10 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   for (const TableId id : ids) {
     using Ending = ImageReader::Ending;
     ImageReader image(in, LogTime::min(), id == ids.back() ? Ending::kWithStream : Ending::kBeforeAnother);
+    const TableId receiver = receiver_of_image(id, image.totals().revision, list, gate.has_value());
+    const bool is_staged = id != kMainTable && TableName::shown_as(list.names.at(id));
     try {
-      restore_table(id, image, list, gate);
+      restore_table(receiver, is_staged ? Side::kStaged : Side::kStable, image, list, gate);
     } catch (const HeapFull&) {
       if (!gate) {
         for (auto later = tables_.upper_bound(id); later != tables_.end(); ++later) later->second->give_way();
@@ -282,12 +327,15 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
       }
       // A later table may have shrunk, and so make room for the next attempt.
       shortage = std::current_exception();
-      left_out.push_back(id);
+      left_out.push_back(receiver);
       while (!image.next().blocks.empty()) continue;
     }
   }
   make_room_for_successors(left_out, list, gate);
   if (shortage) std::rethrow_exception(shortage);
+  for (const auto& [id, table] : tables_) {
+    if (table->in_rollout() && !table->is_hidden()) table->start_side_counts();
+  }
 }
 
 }  // namespace gracetree::classifier

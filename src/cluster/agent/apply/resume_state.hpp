@@ -53,6 +53,8 @@ struct ResumeState {
   std::array<std::atomic<std::uint64_t>, 8> checkpoint_hashes;
   /// The level at point(). The applier writes it just before it moves the point.
   std::atomic<FeatureLevel> feature_level;
+  /// This member's, ended by a zero. It is written before the replica gets its first record.
+  std::array<char, 64> site;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

@@ -8,6 +8,8 @@ namespace gracetree::cluster {
 RosterFollower::RosterFollower(Context& context, ResumeState& resume) : context_(context), resume_(resume) {
   if (context.config.heap_bytes < resume.configured_heap)
     resume.heap_lowered_at = now().time_since_epoch().count();
+  resume.site = {};
+  context.config.members[context.self].site.copy(resume.site.data(), resume.site.size() - 1);
   resume.configured_heap = context.config.heap_bytes;
   context.heap_lowered_at = protocol::Time(protocol::Duration(resume.heap_lowered_at.load()));
 }

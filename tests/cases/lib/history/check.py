@@ -136,6 +136,9 @@ class History:
             if name != "witness":
                 self.read_client(name, entries)
         self.is_whole = all(map(self.replay, self.read_witness(record["witness"])))
+        own_ids = {version[0] for entry in record["witness"] if entry["k"] == "record"
+                   for name, version in zip(entry["names"], entry["versions"]) if name in self.own_tables}
+        self.sections = [each for each in self.sections if each["table_id"] not in own_ids]
         self.positions = [step.position for step in self.steps]
         self.find_bounds()
 

@@ -22,6 +22,7 @@ class Witness final : public cluster::Replica {
   // Each record is a batch of its own, so that the tables can be listed after it.
   cluster::Verdict decide(const cluster::Record& record) override {
     const std::size_t tables_before = list_tables(domain_).size();
+    const auto layout_before = layout();
     edits_ = 0;
     cluster::Verdict verdict;
     {
@@ -30,8 +31,8 @@ class Witness final : public cluster::Replica {
       verdict = stock_->decide(record);
     }
     const std::vector<TableInfo> tables = list_tables(domain_);
-    if (verdict.took_effect() &&
-        (edits_ != 0 || record.staged || record.interrupted || tables.size() != tables_before))
+    if (verdict.took_effect() && (edits_ != 0 || record.staged || record.interrupted ||
+                                  tables.size() != tables_before || layout() != layout_before))
       note_record(record, tables);
     return verdict;
   }
@@ -69,6 +70,15 @@ class Witness final : public cluster::Replica {
   static std::string_view author_in(std::string_view update) {
     const std::size_t first = update.find("client-");
     return first == update.npos ? "" : update.substr(first, update.find('!', first) + 1 - first);
+  }
+
+  // The labels, and the revision of each table that is in a rollout.
+  std::pair<HostLabels, std::vector<std::uint64_t>> layout() const {
+    std::vector<std::uint64_t> revisions;
+    for (const TableInfo& table : list_tables(domain_)) {
+      if (!table.staged_on.empty()) revisions.push_back(table.revision);
+    }
+    return {host_labels(domain_), revisions};
   }
 
   void note_edit(Position position, const Rule& before, const Rule& after) {

@@ -94,7 +94,7 @@ bool Store::make_room_for_snapshot(std::uint64_t /*footprint*/) {
 
 void Store::erase_live_root() {
   thaw();
-  Slot& live = header_.roots[header_.switches % 2];
+  Slot& live = live_slot();
   directory_ = {};
   if (live.load()) require(processor().erase(live, live.load()));
 }
@@ -106,10 +106,33 @@ void Store::erase_table(const Disposal& /*disposal*/) {
   thread_processors.erase(id_);
 }
 
+// An agent may have been killed while both tables had the staged root.
+void Store::pair_with(RuleStore& hidden) {
+  const Ref spare = header_.spare().load();
+  if (spare && spare.offset() == dynamic_cast<Store&>(hidden).live_slot().load().offset())
+    move_root(*replica_processor(domain_), header_.spare(), {});
+}
+
+HeldRules Store::lend() {
+  settle();
+  thaw();
+  return {live_slot().load(), totals()};
+}
+
+// A change with no steps gives the root its totals.
+void Store::adopt(const HeldRules& rules) {
+  directory_ = {};
+  Root& root = *domain_.get<Root>(rules.root);
+  root.step_bytes = 0;
+  if (!Root::has_steps_left(root.state)) root.begin_steps(rules.totals);
+  root.end_steps();
+  move_root(*replica_processor(domain_), live_slot(), rules.root);
+}
+
 void Store::apply(const JudgedChange& change, const Terms& terms) {
   editing([&] {
     if (header_.live(domain_) == nullptr) {
-      plant_root(header_.roots[header_.switches % 2], processor());
+      plant_root(live_slot(), processor());
       settle();
     }
     Root& root = *header_.live(domain_);

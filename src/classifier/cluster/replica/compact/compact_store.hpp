@@ -28,6 +28,9 @@ class Store final : public RuleStore {
   void release(cluster::Position /*through*/) override {}
   void drop_leftovers() override;
   void erase_table(const Disposal& disposal) override;
+  void pair_with(RuleStore& hidden) override;
+  HeldRules lend() override;
+  void adopt(const HeldRules& rules) override;
 
   void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
@@ -45,6 +48,7 @@ class Store final : public RuleStore {
 
   // The calling thread's.
   Processor& processor();
+  Slot& live_slot() const { return header_.roots[header_.switches % 2]; }
   Leaf* first_leaf() const;
   Leaf* after(const Leaf& leaf) const { return domain_.get<Leaf>(leaf.next.load()); }
   // Finishes what a killed agent or a shortage has left undone.

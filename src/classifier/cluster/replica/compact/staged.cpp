@@ -62,17 +62,30 @@ class Store::Staged final : public StagedRules {
 
   void publish(const Terms& terms) override {
     store_.thaw();
-    const Totals before = store_.totals();
-    root_->stored_totals[0].store({terms.revision.value_or(before.revision + 1), lines_, tally_.bytes(),
-                                   terms.mark.value_or(before.mark)});
-    if (matcher_) std::ignore = domain_.free_now(matcher_memory_);
+    seal(terms);
     ++store_.header_.switches;
     store_.directory_ = std::move(directory_);
     abandon();  // The spare root is now the old table's.
   }
 
+  void publish_in(RuleStore& hidden, const Terms& terms) override {
+    auto& other = dynamic_cast<Store&>(hidden);
+    seal(terms);
+    move_root(other.processor(), other.live_slot(), store_.header_.spare().load());
+    other.directory_ = std::move(directory_);
+    store_.pair_with(other);
+    state_ = State::kOver;
+  }
+
  private:
   enum class State : std::uint8_t { kBuilding, kBuilt, kFinished, kOver };
+
+  void seal(const Terms& terms) {
+    const Totals before = store_.totals();
+    root_->stored_totals[0].store({terms.revision.value_or(before.revision + 1), lines_, tally_.bytes(),
+                                   terms.mark.value_or(before.mark)});
+    if (matcher_) std::ignore = domain_.free_now(matcher_memory_);
+  }
 
   bool build(ImageReader& image, const std::stop_token& stop) {
     const Totals& totals = image.totals();

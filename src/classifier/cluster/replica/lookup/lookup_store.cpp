@@ -82,6 +82,9 @@ class LookupStore::Staged final : public StagedRules {
 
   BlockSizes sizes() const override { return table.sizes(); }
   void publish(const Terms& terms) override { store_.switch_to(*table.builder(), terms); }
+  void publish_in(RuleStore& hidden, const Terms& terms) override {
+    dynamic_cast<LookupStore&>(hidden).switch_to(*table.builder(), terms);
+  }
 
   StagedTable table;
 
@@ -166,6 +169,18 @@ void LookupStore::release(Position through) {
 // Nothing edits or packs before the tables are open, and the caller's lock comes after edit_mutex_.
 void LookupStore::drop_leftovers() { free_fillers(table_.domain(), shared_); }
 
+template <typename Work>
+void LookupStore::edit_whole(const Table& table, Work work) {
+  const std::shared_ptr<Processor> processor = replica_processor(table.domain());
+  const WriterLock lock(table, *processor, Grip::kFirm, {}, 0);
+  if (!lock) fail(result_of(Status::timed_out));
+  const Guard section(*processor);
+  Editor editor(table, lock, *processor);
+  Status status = editor.settle({});
+  if (status == Status::ok) status = work(editor, *processor);
+  if (status != Status::ok) fail(result_of(status));
+}
+
 void LookupStore::erase_table(const Disposal& disposal) {
   if (const auto next = staged()) next->abandon();
   compiler_.reset();
@@ -173,16 +188,31 @@ void LookupStore::erase_table(const Disposal& disposal) {
   free_fillers(table_.domain(), shared_);
   if (table_.index()) room_.note_switch(disposal.gate);
   const Table vacant = TableAccess::vacate(table_);
-  const std::shared_ptr<Processor> processor = replica_processor(table_.domain());
-  thread_writers.erase(id_);
-  const WriterLock lock(vacant, *processor, Grip::kFirm, {}, 0);
-  if (!lock) fail(result_of(Status::timed_out));
-  const Guard section(*processor);
-  Editor editor(vacant, lock, *processor);
-  Status status = editor.settle({});
-  drop_compiled_form(vacant, *processor, disposal.gate);
-  if (status == Status::ok) status = editor.clear(disposal);
-  if (status != Status::ok) fail(result_of(status));
+  edit_whole(vacant, [&](Editor& editor, Processor& processor) {
+    thread_writers.erase(id_);
+    drop_compiled_form(vacant, processor, disposal.gate);
+    return editor.clear(disposal);
+  });
+}
+
+// A new compiler starts no thread until it is notified.
+HeldRules LookupStore::lend() {
+  compiler_ = std::make_unique<Compiler>(table_);
+  const std::lock_guard editing(edit_mutex_);
+  free_fillers(table_.domain(), shared_);
+  HeldRules rules;
+  edit_whole(table_, [&](Editor& editor, Processor& /*processor*/) { return editor.lend(rules); });
+  return rules;
+}
+
+void LookupStore::adopt(const HeldRules& rules) {
+  const std::lock_guard editing(edit_mutex_);
+  const std::uint64_t count = shared_.edited.begun += EditedNumbers::kSize;
+  edit_whole(table_, [&](Editor& editor, Processor& /*processor*/) {
+    editor.adopt(rules);
+    return Status::ok;
+  });
+  shared_.edited.ended = count;
 }
 
 void LookupStore::begin_batch(const std::function<void()>& before_waiting) {

@@ -38,6 +38,8 @@ class LookupStore final : public RuleStore {
   void release(cluster::Position through) override;
   void drop_leftovers() override;
   void erase_table(const Disposal& disposal) override;
+  HeldRules lend() override;
+  void adopt(const HeldRules& rules) override;
 
   void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
@@ -69,6 +71,9 @@ class LookupStore final : public RuleStore {
   void pass_on_edited();
   std::shared_ptr<Staged> staged();
   void switch_to(TableBuilder& builder, const Terms& terms);
+  // Outside a batch. Gives `work` an Editor of the settled table, and fails unless it returns Status::ok.
+  template <typename Work>
+  void edit_whole(const Table& table, Work work);
   // A staged table is only a head start, so it gives way to the live one.
   [[noreturn]] void fail(const Result& result);
 

@@ -1,0 +1,48 @@
+// A RuleClient's calls for labels and rollouts.
+//
+// The log knows no host's site, so it cannot judge whom a selector picks. The client does that, by the hosts
+// that its agent knows of and the labels that its replica has.
+#pragma once
+
+#include "classifier/cluster/client/change_encoder.hpp"
+#include "classifier/cluster/records/layout.hpp"
+
+namespace gracetree::classifier {
+
+// Each call is as in RuleClient. The caller has just caught up, and gives its table as the host has it now.
+class LayoutClient {
+ public:
+  // The references must outlast it.
+  LayoutClient(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
+               ChangeEncoder& encoder, std::chrono::milliseconds timeout)
+      : config_(config), host_(host), client_(client), encoder_(encoder), timeout_(timeout) {}
+
+  ChangeReceipt label_host(const Table& table, std::string_view host,
+                           const std::vector<std::string>& changes);
+  // `selector` is for LayoutChange::Kind::kWiden.
+  ChangeReceipt take_step(const Table& table, LayoutChange::Kind kind, std::string_view selector,
+                          std::optional<std::uint64_t> if_revision);
+  // The refusal of a load into this table, for its rollout or for the selector that it is to be staged on.
+  std::optional<ChangeReceipt> check_load(const Table& table, const std::optional<std::string>& stage);
+  RolloutStatus status(const Table& table);
+
+ private:
+  std::vector<HostProfile> known_hosts(const Domain& domain) const;
+  std::optional<ChangeReceipt> check_selector(const Table& table, std::string_view text) const;
+  ChangeReceipt submit(const Table& table, const LayoutChange& change,
+                       std::optional<std::uint64_t> if_revision);
+
+  const cluster::Config& config_;
+  const cluster::MemberIndex host_;
+  cluster::Client& client_;
+  ChangeEncoder& encoder_;
+  const std::chrono::milliseconds timeout_;
+};
+
+// As RuleClient::list(Side).
+RuleClient::Listing list_side(const Table& table, Side side, std::chrono::milliseconds timeout);
+
+// Gives each host the labels that this member has for it.
+void add_labels(std::span<cluster::ListedHost> hosts, const Domain& domain);
+
+}  // namespace gracetree::classifier

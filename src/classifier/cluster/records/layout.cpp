@@ -1,0 +1,183 @@
+#include "classifier/cluster/records/layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "classifier/cluster/records/record.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// Many hosts share each label, so its text comes only once. After that it is known by its number, from 1.
+std::string encode_labels(const HostLabels& hosts) {
+  std::string bytes;
+  Encoder out(bytes);
+  std::map<std::pair<std::string_view, std::string_view>, std::size_t> numbers;
+  out.number(hosts.size());
+  for (const auto& [host, labels] : hosts) {
+    out.text(host);
+    out.number(labels.size());
+    for (const auto& [key, value] : labels) {
+      const auto [known, is_new] = numbers.try_emplace({key, value}, numbers.size() + 1);
+      out.number(is_new ? 0 : known->second);
+      if (!is_new) continue;
+      out.text(key);
+      out.text(value);
+    }
+  }
+  return bytes;
+}
+
+std::string_view decode_word(Decoder& in) {
+  const std::string_view word = in.text();
+  require_format(is_label_word(word), "a label is not valid");
+  return word;
+}
+
+HostLabels decode_labels(Decoder& in) {
+  HostLabels hosts;
+  std::vector<std::pair<std::string_view, std::string_view>> known;
+  for (std::uint32_t hosts_left = in.number(); hosts_left > 0; --hosts_left) {
+    Labels& labels = hosts[std::string(decode_word(in))];
+    for (std::uint32_t left = in.number(); left > 0; --left) {
+      const std::uint32_t number = in.number();
+      require_format(number <= known.size(), "a label is not known");
+      if (number == 0) known.push_back({decode_word(in), decode_word(in)});
+      labels.emplace(number == 0 ? known.back() : known[number - 1]);
+    }
+    require_format(!labels.empty() && labels.size() <= kMaxLabelsOfHost, "a host's labels are not valid");
+  }
+  return hosts;
+}
+
+std::string encode_rollouts(const std::map<TableId, Rollout>& rollouts) {
+  std::string bytes;
+  Encoder out(bytes);
+  out.number(rollouts.size());
+  for (const auto& [table, rollout] : rollouts) {
+    out.number(table);
+    out.number(rollout.second);
+    out.number(rollout.staged_at);
+    out.number(rollout.selectors.size());
+    for (const Selector& selector : rollout.selectors) out.text(selector.text());
+  }
+  return bytes;
+}
+
+template <typename Parsed>
+Parsed decode_text(Decoder& in) try {
+  return Parsed::parse(in.text());
+} catch (const InputError&) {
+  throw_format_error("a label or a selector is not valid");
+}
+
+}  // namespace
+
+bool Rollout::selects(const HostProfile& host) const {
+  return std::ranges::any_of(selectors, [&](const Selector& each) { return each.selects(host); });
+}
+
+bool Rollout::asks_about(std::string_view key) const {
+  return std::ranges::any_of(selectors, [&](const Selector& each) { return each.terms().contains(key); });
+}
+
+void Rollout::widen(const Selector& selector) {
+  std::erase_if(selectors, [&](const Selector& each) { return selector.covers(each); });
+  if (std::ranges::none_of(selectors, [&](const Selector& each) { return each.covers(selector); }))
+    selectors.push_back(selector);
+}
+
+std::vector<std::string> Rollout::selector_texts() const {
+  std::vector<std::string> texts;
+  std::ranges::transform(selectors, std::back_inserter(texts), &Selector::text);
+  return texts;
+}
+
+std::string Layout::encode() const { return encode_labels(labels) + encode_rollouts(rollouts); }
+
+Layout Layout::decode(std::string_view bytes) {
+  Decoder in(bytes);
+  Layout layout{decode_labels(in), {}};
+  for (std::uint32_t rollouts_left = in.number(); rollouts_left > 0; --rollouts_left) {
+    Rollout& rollout = layout.rollouts[in.number()];
+    rollout = {in.number(), in.number<std::uint64_t>()};
+    for (std::uint32_t left = in.number(); left > 0; --left)
+      rollout.selectors.push_back(decode_text<Selector>(in));
+  }
+  require_format(in.done() && layout.fits(), "the layout is not valid");
+  return layout;
+}
+
+bool Layout::fits() const {
+  const auto has_few_selectors = [](const auto& each) {
+    return each.second.selectors.size() <= kMaxSelectorsOfRollout;
+  };
+  const auto has_few_labels = [](const auto& host) { return host.second.size() <= kMaxLabelsOfHost; };
+  return std::ranges::all_of(rollouts, has_few_selectors) && std::ranges::all_of(labels, has_few_labels) &&
+         encode_labels(labels).size() <= kMostBytesOfLabels &&
+         encode_rollouts(rollouts).size() <= kMostBytesOfSelectors;
+}
+
+HostProfile Layout::profile_of(std::string name, std::string site) const {
+  const auto own = labels.find(name);
+  return {std::move(name), std::move(site), own != labels.end() ? own->second : Labels{}};
+}
+
+std::string LayoutChange::encode() const {
+  std::string bytes;
+  Encoder out(bytes);
+  out.byte(static_cast<unsigned>(kind));
+  if (kind == Kind::kLabel) {
+    out.text(host);
+    for (const LabelChange& label : labels) out.text(label.text());
+    return bytes;
+  }
+  if (kind != Kind::kStage) out.number(staged_at);
+  if (kind <= Kind::kWiden) out.text(selector.text());
+  return bytes;
+}
+
+std::string LayoutChange::in_record(Conditions conditions) const {
+  const std::string bytes = encode();
+  conditions.operation = TableOperation::kArrange;
+  conditions.layout = bytes;
+  return encode_change(conditions);
+}
+
+std::optional<LayoutChange> LayoutChange::decode(std::string_view bytes) try {
+  Decoder in(bytes);
+  LayoutChange change{static_cast<Kind>(in.byte())};
+  require_format(change.kind <= Kind::kAbort, "the change is of an unknown kind");
+  if (change.kind == Kind::kLabel) {
+    change.host = decode_word(in);
+    while (!in.done()) change.labels.push_back(decode_text<LabelChange>(in));
+    return change;
+  }
+  if (change.kind != Kind::kStage) change.staged_at = in.number<std::uint64_t>();
+  if (change.kind <= Kind::kWiden) change.selector = decode_text<Selector>(in);
+  require_format(in.done(), "the change is too long");
+  return change;
+} catch (const FormatError&) {
+  return std::nullopt;
+}
+
+std::string LayoutChange::describe() const {
+  switch (kind) {
+    case Kind::kStage:
+      return "staged on " + selector.text();
+    case Kind::kWiden:
+      return "widened to " + selector.text();
+    case Kind::kPromote:
+      return "promoted";
+    case Kind::kAbort:
+      return "aborted";
+    case Kind::kLabel:
+      break;
+  }
+  std::string text = host + " was labelled";
+  for (const LabelChange& label : labels) text += ' ' + label.text();
+  return text;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,198 @@
+// Judges the records that change labels and rollouts, and brings the tables in line with the layout.
+//
+// No verdict depends on which side a host is on, since only that host knows its own site. So a new label
+// gives a revision to every table whose rollout asks about its key, whether or not a host changes sides.
+#include "classifier/cluster/replica/table_set.hpp"
+#include "cluster/agent/apply/resume_state.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Verdict;
+using Kind = LayoutChange::Kind;
+
+}  // namespace
+
+Side TableSet::own_side(const Rollout& rollout) {
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain());
+  const std::string name = own_name();
+  if (name.empty() || !layout_.get()) return Side::kStable;
+  const HostProfile host = layout_.get()->profile_of(name, agent != nullptr ? agent->site.data() : "");
+  return rollout.selects(host) ? Side::kStaged : Side::kStable;
+}
+
+std::string TableSet::own_name() const {
+  if (commons_.options.compact) return {};
+  return !commons_.options.host.empty() ? commons_.options.host : domain().owner().value_or(Owner{}).member;
+}
+
+std::vector<cluster::Tally> TableSet::side_tallies(const TableSlot& hidden, TableId shown) const {
+  return SharedState::of(*domain().get<SlotBlock>(hidden.block.load()))
+      .side_counts.tallies(domain(), shown, own_name());
+}
+
+void TableSet::pair_sides() {
+  for (const auto& [id, table] : tables_) {
+    if (table->is_hidden() && tables_.contains(table->shown_as()))
+      tables_.at(table->shown_as())->pair_with(*table);
+  }
+}
+
+void TableSet::finish_exchange() {
+  StoredExchange* const exchange = layout_.exchange();
+  if (exchange == nullptr || !exchange->is_due) return;
+  TableReplica& shown = *tables_.at(std::min(exchange->baggage[0].receiver, exchange->baggage[1].receiver));
+  shown.finish_exchange(*exchange);
+  for (const Side side : {Side::kStable, Side::kStaged}) shown.side(side).account();
+}
+
+void TableSet::set_layout(std::optional<Layout> layout, LayoutDecision decision) {
+  layout_.set(std::move(layout), std::move(decision));
+  charge_layout();
+}
+
+void TableSet::charge_layout() {
+  const std::uint64_t bytes = layout_.get() ? StoredLayout::kFootprint : 0;
+  const std::uint64_t more = bytes - std::exchange(layout_bytes_, bytes);  // modulo 2^64
+  commons_.bytes_used += more;
+  commons_.main.named_bytes += more;
+}
+
+Verdict TableSet::arrange(const cluster::Record& record, const Conditions& conditions) {
+  const std::optional<LayoutChange> change = LayoutChange::decode(conditions.layout);
+  if (!change || (change->kind == Kind::kStage) != (record.staged != nullptr))
+    return rejected(Rejection::kMalformed, 0);
+  const TableId id = record.staged != nullptr ? record.staged->part : conditions.table;
+  TableReplica* const table = find(id);
+  if (table == nullptr || table->is_hidden()) return rejected(Rejection::kNoTable, 0);
+  finish_exchange();
+  commons_.reclaimed = record.reclaimed;
+  if (!record.interrupted || layout_.last_decision().position != record.position) {
+    const Rejection why = change->kind == Kind::kLabel   ? decide_labels(record, conditions, *change)
+                          : change->kind == Kind::kStage ? decide_staging(record, conditions, *change)
+                                                         : decide_step(record, conditions, *change);
+    if (why != Rejection::kNone) return rejected(why, table->totals().revision);
+  }
+  if (change->kind == Kind::kStage) add_hidden_side(record);
+  for (const RolloutStep& step : layout_.last_decision().steps) take_step(record, conditions, step);
+  return {0, table->totals().revision};
+}
+
+Rejection TableSet::decide_labels(const cluster::Record& record, const Conditions& conditions,
+                                  const LayoutChange& change) {
+  Layout layout = layout_.get().value_or(Layout{});
+  const HostProfile before = layout.profile_of(change.host, {});
+  Labels& labels = layout.labels[change.host];
+  for (const auto& [key, value] : change.labels) {
+    labels.erase(key);
+    if (value) labels.emplace(key, *value);
+  }
+  const HostProfile after{change.host, {}, labels};
+  if (labels.empty()) layout.labels.erase(change.host);
+  if (!layout.fits()) return Rejection::kTooManyLabels;
+  if (!has_room(record, conditions, StoredLayout::kFootprint - layout_bytes_)) return Rejection::kNoRoom;
+  LayoutDecision decision{record.position};
+  for (const auto& [id, rollout] : layout.rollouts) {
+    const auto matters = [&, &asking = rollout](const LabelChange& label) {
+      return asking.asks_about(label.key) && before.value_of(label.key) != after.value_of(label.key);
+    };
+    if (std::ranges::any_of(change.labels, matters))
+      decision.steps.push_back({id, tables_.at(id)->totals().revision + 1, std::nullopt});
+  }
+  set_layout(std::move(layout), std::move(decision));
+  return Rejection::kNone;
+}
+
+Rejection TableSet::decide_staging(const cluster::Record& record, const Conditions& conditions,
+                                   const LayoutChange& change) {
+  const TableId id = record.staged->part;
+  TableReplica& table = *tables_.at(id);
+  const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table();
+  if (table.in_rollout()) return Rejection::kInRollout;
+  if (!for_slot) return Rejection::kTooManyTables;
+  const std::uint64_t revision = table.totals().revision + 1;
+  const TableDirectory* const directory = TableDirectory::find(domain());
+  Layout layout = layout_.get().value_or(Layout{});
+  layout.rollouts[id] = {
+      (directory != nullptr ? directory->last_id.load() : kMainTable) + 1, revision, {change.selector}};
+  if (!layout.fits()) return Rejection::kTooManyLabels;
+  const std::uint64_t more = *for_slot + StoredLayout::kFootprint - layout_bytes_;
+  if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
+  if (const Rejection why = table.judge_staging(record, more); why != Rejection::kNone) return why;
+  set_layout(std::move(layout), {record.position, {{id, revision, std::nullopt}}});
+  return Rejection::kNone;
+}
+
+Rejection TableSet::decide_step(const cluster::Record& record, const Conditions& conditions,
+                                const LayoutChange& change) {
+  Layout layout = layout_.get().value_or(Layout{});
+  const auto rollout = layout.rollouts.find(conditions.table);
+  if (rollout == layout.rollouts.end() || rollout->second.staged_at != change.staged_at)
+    return Rejection::kNoRollout;
+  const std::uint64_t revision = tables_.at(conditions.table)->totals().revision;
+  if (conditions.revision.value_or(revision) != revision) return Rejection::kOtherRevision;
+  RolloutStep step{conditions.table, revision + 1, std::nullopt};
+  if (change.kind == Kind::kWiden) {
+    rollout->second.widen(change.selector);
+    if (!layout.fits()) return Rejection::kTooManyLabels;
+  } else {
+    step.winner = change.kind == Kind::kPromote ? Side::kStaged : Side::kStable;
+    layout.rollouts.erase(rollout);
+  }
+  set_layout(std::move(layout), {record.position, {step}});
+  return Rejection::kNone;
+}
+
+const Rollout* TableSet::rollout_of(TableId id) {
+  const std::optional<Layout>& layout = layout_.get();
+  return layout && layout->rollouts.contains(id) ? &layout->rollouts.at(id) : nullptr;
+}
+
+void TableSet::add_hidden_side(const cluster::Record& record) {
+  const TableId id = record.staged->part;
+  const Rollout& rollout = *rollout_of(id);
+  add_table(TableDirectory::make(domain()), rollout.second, TableName::of_hidden_side(id));
+  tables_.at(id)->fill_hidden_side(record, rollout.staged_at);
+}
+
+void TableSet::take_step(const cluster::Record& record, const Conditions& conditions,
+                         const RolloutStep& step) {
+  TableReplica& table = *tables_.at(step.table);
+  if (!table.in_rollout()) return;  // An earlier try has ended it.
+  const Side wanted = step.winner ? *step.winner : own_side(*rollout_of(step.table));
+  if (!step.winner || !table.has_ended_rollout(step.revision))
+    table.take_step(record, step, wanted, *layout_.exchange());
+  if (step.winner) erase_hidden_side(record, conditions, table);
+}
+
+void TableSet::erase_hidden_side(const cluster::Record& record, const Conditions& conditions,
+                                 TableReplica& table) {
+  TableReplica& hidden = table.hidden_side();
+  hidden.hold_room(record, conditions);
+  erase(*TableDirectory::make(domain()).slot_of(hidden.id()),
+        TableReplica::terms_at(record.position, record.gate()).disposal);
+}
+
+void TableSet::forget_rollout(TableId id) {
+  if (rollout_of(id) == nullptr) return;
+  Layout layout = layout_.get().value_or(Layout{});
+  layout.rollouts.erase(id);
+  set_layout(std::move(layout), {});
+}
+
+// A table that is at the image's revision already keeps its rules, and so its side.
+TableId TableSet::receiver_of_image(TableId id, std::uint64_t revision, TableList& list, bool has_readers) {
+  if (const Rollout* const rollout = rollout_of(id)) {
+    const TableReplica* const own = find(id);
+    const bool stays = has_readers && own != nullptr && own->totals().revision == revision;
+    const Side side = stays ? own->own_side() : own_side(*rollout);
+    if (side == Side::kStable) return id;
+    list.trade_sides(id, rollout->second);
+    return rollout->second;
+  }
+  const std::optional<TableId> shown =
+      id != kMainTable ? TableName::shown_as(list.names.at(id)) : std::nullopt;
+  return shown && list.traded.contains(id) ? *shown : id;
+}
+
+}  // namespace gracetree::classifier
