@@ -36,15 +36,17 @@ class ProtocolQueueDeadline : public testing::Test {
   Time now_ = Time{} + 1h;
 };
 
-TEST_F(ProtocolQueueDeadline, IsHalfASecondLessAnAnswer) {
+TEST_F(ProtocolQueueDeadline, IsHalfASecondWhileAnswersAreEvenThoughTheHostIsDistant) {
   EXPECT_EQ(wait(), 500ms);
   answer_steadily(3000, 1ms, 40ms);
-  EXPECT_EQ(wait(), 461ms);
+  EXPECT_EQ(wait(), 501ms);
+  answer_steadily(5000, 1ms, 300ms);
+  EXPECT_EQ(wait(), 501ms);
 }
 
 TEST_F(ProtocolQueueDeadline, GrowsWithOneStallButEveryRefusalComesWithinTheSecond) {
   answer_in_turn(100, 20ms);
-  EXPECT_EQ(wait_after_a_stall_of(300ms), 780ms);
+  EXPECT_EQ(wait_after_a_stall_of(300ms), 800ms);
   EXPECT_EQ(wait_after_a_stall_of(1s), 930ms);
   answer_in_turn(1, 1500ms);
   EXPECT_GT(wait(), 850ms);
@@ -59,8 +61,9 @@ TEST_F(ProtocolQueueDeadline, TakesTheAnswersThatOneStallHeldForOne) {
 }
 
 TEST_F(ProtocolQueueDeadline, LeavesTimeForAnswersThatKeepStalling) {
+  answer_in_turn(10, 20ms);
   answer_in_turn(2, 400ms);
-  EXPECT_EQ(wait_after_a_stall_of(1s), 550ms);
+  EXPECT_EQ(wait_after_a_stall_of(1s), 170ms);
   answer_in_turn(200, 20ms);
   EXPECT_EQ(wait_after_a_stall_of(1s), 930ms);
 }
@@ -68,7 +71,7 @@ TEST_F(ProtocolQueueDeadline, LeavesTimeForAnswersThatKeepStalling) {
 TEST_F(ProtocolQueueDeadline, LeavesTimeForALongQueueAsSoonAsItShows) {
   answer_steadily(1000, 1ms, 5ms);
   for (Duration took = 100ms; took <= 500ms; took += 100ms) answer_steadily(1, 100ms, took);
-  EXPECT_EQ(wait(), 200ms);
+  EXPECT_EQ(wait(), 155ms);
 }
 
 // Each large record holds the log, and so all answers, for that long.

@@ -1,8 +1,9 @@
 // How long records may wait at their host for room before they are refused. A verdict is due within a second.
 //
-// - A record waits for half of that second, less the time that the host's slowest recent answer took.
-// - One stall, in which no answer came, is no overload. It is left out of that time, and added to the wait as
-//   far as the second allows. A further stall counts like any slow answer.
+// - A record waits for half of that second, and leaves the rest for its answer. It waits less if the host's
+//   recent answers were so slow, or so uneven, that the next one may need more.
+// - One stall, in which no answer came for far longer than answers take, is no overload. It is added to the
+//   wait as far as the second allows. A further stall counts like any slow answer.
 // - From its first refusal until the host next takes all that it has, a client is flooding. Waiting then only
 //   delays the records that are accepted. A pause ends a flood too, unless the client's answers are late.
 // - Nothing here decides what is accepted twice, lost or freed. See journal/fair-queues.md.
@@ -27,6 +28,7 @@ class QueueDeadline {
     second_ = if_recent(second_, now);
     if (now - slowest_.at >= kMemory) slowest_ = std::exchange(second_, {});
     const Answer answer{now - taken_at, now - std::max(taken_at, std::exchange(answered_at_, now)), now};
+    if (answer.took <= quickest_.took || now - quickest_.at >= kMemory) quickest_ = answer;
     if (taken_at < slowest_.at) {
       // The two were on their way together, so one stall may have held both.
       slowest_.took = std::max(slowest_.took, answer.took);
@@ -41,9 +43,11 @@ class QueueDeadline {
   /// `awaited_since` is when the host took the oldest request that has no answer, or `now`.
   [[nodiscard]] Duration longest_wait(Time awaited_since, Time now) const {
     const Answer slowest = if_recent(slowest_, now);
+    const Duration slow = std::max(slowest.took - slowest.stall, if_recent(second_, now).took);
+    const Duration spread = slow - std::min(slow, quickest_.took);
     const Duration stall = std::max(slowest.stall, now - std::max(awaited_since, answered_at_));
-    const Duration usual = std::max(slowest.took - slowest.stall, if_recent(second_, now).took);
-    return std::max(kLeastWait, std::min(kUsualWait + stall, kVerdictDue) - usual);
+    const Duration excused = std::max(stall - 2 * spread, Duration(0));
+    return std::max(kLeastWait, std::min(kUsualWait + excused, kVerdictDue - slow - spread));
   }
 
  private:
@@ -60,6 +64,7 @@ class QueueDeadline {
   }
 
   Time answered_at_ = kLongAgo;
+  Answer quickest_;
   Answer slowest_;
   Answer second_;
 };
