@@ -11,7 +11,7 @@ from functools import cache
 
 from auditor.model import Change, Edit, Rejection
 from history import modules
-from history.model import Table, lines_of, mix, parse
+from history.model import Table, lines_of, parse
 from history.record import APPLIED, NEVER, UNKNOWN
 
 NO_TABLE = re.compile("no such table|there is no table|the table .* has been deleted")
@@ -116,7 +116,7 @@ def after_expiry(table, keys):
 @cache
 def after_switch(table, kind, content, ms):
     after = table.loaded(edits_of(content, ms), ms) if kind == "load" else table.before_load and table.rolled_back(ms)
-    return after, after and sum(mix(*each) for each in after.rules())
+    return after, after and after.sum_of_rules
 
 
 class History:
@@ -130,7 +130,8 @@ class History:
         self.steps = [Step(0, {"main": EMPTY})]
         self.lives = {0: [0]}  # for each table's id, the step of each revision
         self.deaths = {}  # the step that deleted it
-        self.by_tag, self.switches = {}, defaultdict(list)
+        self.by_tag, self.switches, self.by_author = {}, defaultdict(list), {}
+        self.added_writes = modules.merged("WRITES")
         self.events, self.settings = record["events"], record["events"][0]
         for name, entries in record.items():
             if name != "witness":
@@ -162,6 +163,8 @@ class History:
                 (self.own_requests if r.table in self.own_tables else self.requests).append(r)
                 if r.op == "change" and r.lines:
                     self.by_tag[name, parse(r.lines[0]).stated["action"]] = r
+                elif r.op in self.added_writes:
+                    self.by_author[name] = r
                 elif r.is_write():
                     is_anonymous = client.interface == "command" and r.op in ("create", "delete")
                     self.switches["" if is_anonymous else name, r.op, r.table].append(r)
@@ -229,6 +232,8 @@ class History:
     def request_of(self, entry, kind, name):
         """A caller has at most one load, rollback, creation or deletion with no verdict.
         Of such commands that name no author, the earliest is taken."""
+        if entry["author"] in self.by_author:
+            return self.by_author[entry["author"]]
         if kind == "change":
             return self.by_tag.get((entry["author"], entry["edits"][0][1]))
         asked = self.switches[entry["author"], kind, name]
@@ -236,6 +241,8 @@ class History:
 
     def table_after(self, step, id):
         entry, before, r = step.entry, step.before, step.request
+        if r and r.op in self.added_writes:
+            return self.added_writes[r.op](self, step)
         if step.kind == "create":
             return self.expect(id > max(self.lives), "a table's id is new", entry) and new_table(id)
         if step.kind == "change":

@@ -85,6 +85,7 @@ class Command(Caller):
             self.note("done", id=id, **refusal(result.stderr), code=result.returncode)
 
     def stream(self, changes):
+        """Returns the revisions that it made."""
         ids = [self.send("change", **each) for each in changes]
         lines = [line for each in changes for line in ("begin", *lines_of(**each), "commit")]
         result = self.run("rules", "apply", "-", *self.writing, lines=lines)
@@ -95,6 +96,7 @@ class Command(Caller):
             if word == "ok":
                 self.note_wait(id, result)
         self.note("stream", sent=len(ids), verdicts=[word for word, *_ in verdicts], code=result.returncode, reason=result.stderr)
+        return [int(rest) for word, _, rest in verdicts if word == "ok"]
 
     def compare(self, request):
         id = self.send("diff", **request)

@@ -15,7 +15,7 @@ KEYS, MANY = 32, 1000
 QUOTAS = {"remade2": 35_000}  # A table of this name is always made with that many bytes.
 ANY = "0 : 65535 0 : 65535 0x00/0x00"
 LINE = re.compile(
-    r"(?:(insert|replace|delete) )?(\d+)(?: (?P<match>(?:@|dst ).*?))??(?: action (?P<action>\d+))?"
+    r"(?:(insert|replace|delete) )?(\d+)(?: (?P<match>(?:@|dst ).*?))??(?: action (?P<action>\d+))?(?: version (?P<version>\d+))?"
     r'(?: until (?P<until>\S+)| expires-in (?P<expires_in>\d+)ms)?(?: (?P<counter>(?:no-)?counter))?(?: comment "(?P<comment>.*)")?'
 )
 
@@ -54,7 +54,7 @@ def time_value(text):
 @lru_cache(1 << 16)
 def parse(text):
     found = LINE.fullmatch(text)
-    readers = {"action": int, "until": time_value, "expires_in": int, "counter": "counter".__eq__}
+    readers = {"action": int, "version": int, "until": time_value, "expires_in": int, "counter": "counter".__eq__}
     stated = {name: word for name, word in found.groupdict().items() if word is not None}
     return Edit(found[1], int(found[2]), {name.replace("_", "-"): readers.get(name, str)(word) for name, word in stated.items()})
 
@@ -139,6 +139,10 @@ class Table:
     def sum_of_answers(self):
         return sum((packet + 1) * mix(key_of(packet), rule) for packet, rule in self.answers.items())
 
+    @cached_property
+    def sum_of_rules(self):
+        return sum(mix(*each) for each in self.rules())
+
     def judge(self, edits):
         return model.applied(self.rules_of, edits)
 
@@ -157,7 +161,7 @@ class Table:
         return next((place for place, last in enumerate(last_changes) if last > since), None)
 
     def loaded(self, lines, ms):
-        return self._switched(model.loaded(dict(enumerate(rule for _, rule in self.rules())), lines).items(), ms, self)
+        return self.switched(model.loaded(dict(enumerate(rule for _, rule in self.rules())), lines).items(), ms, self)
 
     def difference_from(self, lines):
         """As numbers_in(), for the rules that a load of the lines would change in more than their versions."""
@@ -165,9 +169,9 @@ class Table:
         return digest_of({str(number) for number, _ in plain(self) ^ plain(self.loaded(lines, 0))})
 
     def rolled_back(self, ms):
-        return self._switched(self.before_load.rules(), ms, self.before_load)
+        return self.switched(self.before_load.rules(), ms, self.before_load)
 
-    def _switched(self, rules, ms, before_load):
+    def switched(self, rules, ms, before_load):
         parts = Part(), Part()
         for number, rule in rules:
             if not rule.until or rule.until > ms:

@@ -6,6 +6,8 @@ A module may define any of these:
   FAULTS        {kind: function(faults.Faults)}, each of which makes a fault and repairs it. Name them in `short_faults`
   OWN_TABLES    tables that the common model leaves alone. History keeps their requests in `own_requests`, and the witness's
                 records that change none of the other tables in `own_records`
+  WRITES        {op: function(history, step)} for requests that change a common table in a way of their own, one for each caller.
+                The function gives the table afterwards, or None if the step is wrong
   begin(run)    called once the cluster is up, before the load
   end(run)      called once the clients have ended, while the cluster still runs
   JUDGES        functions of a check.History, which call its expect()

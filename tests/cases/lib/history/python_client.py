@@ -28,9 +28,9 @@ def unreliable(target, pieces, loses_answers):
 
 
 class Program(Caller):
-    def __init__(self, addresses, credentials):
-        super().__init__(None, interface="python", credentials=credentials)
-        self.client = gracetree.Client(addresses, credentials, self.table, self.author, random.choice([0.3, 2, 10]))
+    def __init__(self, addresses, credentials, table=None, timeout=None):
+        super().__init__(None, table, interface="python", credentials=credentials)
+        self.client = gracetree.Client(addresses, credentials, self.table, self.author, timeout or random.choice([0.3, 2, 10]))
         self.revision, self.is_unsure, self.open = 0, False, []
 
     def send(self, op, **request):

@@ -70,10 +70,14 @@ def sections(h):
         h.expect(has_all(h.accepted.before(s["current_at"])), "staleness is true", s)
 
 
+def author_of(step):
+    r = step.request
+    return "expiry" if not r else r.client.name if r.client.host else f"{r.client.credentials}/{r.client.name}"
+
+
 def is_event_of(step, event):
     r, (author, _, host) = step.request, event["author"].rpartition("@")
-    wanted = "expiry" if not r else r.client.name if r.client.host else f"{r.client.credentials}/{r.client.name}"
-    facts = step.kind.replace("change", "edits"), step.entry["ms"], len(step.entry["edits"]), wanted
+    facts = step.kind.replace("change", "edits"), step.entry["ms"], len(step.entry["edits"]), author_of(step)
     if facts != (event["kind"], event["ms"], event["count"], author) or r and r.client.host not in (None, host):
         return False
     if not event["edits"] or len(event["edits"]) < event["count"]:  # Only the first few are recorded.
