@@ -32,7 +32,14 @@ std::uint64_t now_ms() { return ms_of(std::chrono::system_clock::now()); }
 
 BackupWriter::BackupWriter(const Config& config, MemberIndex member, const fs::path& folder,
                            std::chrono::milliseconds timeout)
-    : config_(config), member_(member), timeout_(timeout), recording_(folder, config, kStretchBytes) {}
+    : config_(config), member_(member), timeout_(timeout), recording_(folder, config, kStretchBytes) {
+  // A restore refuses a folder with any damage, so nothing that was added to one could be restored.
+  try {
+    check_files(folder, recording_.index());
+  } catch (const Error& damage) {
+    throw Error(fmt::format("{}; name a new folder", damage.what()));
+  }
+}
 
 Status BackupWriter::confirmed_status() try {
   Session session(config_, member_, {.timeout = timeout_});

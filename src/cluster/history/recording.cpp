@@ -157,6 +157,22 @@ void FolderSource::read_log(const LogPoint& after, const LogPoint& end, const Vi
     throw Error(fmt::format("{} lacks the log after position {}", folder_.string(), point.position.value));
 }
 
+void check_files(const fs::path& folder, const Index& index, const Base* skipped) {
+  refuse_foreign_files(folder, index);
+  for (const Span& span : index.spans) {
+    FolderSource source(folder, index.id, span);
+    const auto check = [&](const FileId& file) {
+      const FileReader reader = source.open(file);
+      for (std::size_t chunk = 0; chunk < reader.manifest.chunks().size(); ++chunk) reader.read_chunk(chunk);
+    };
+    for (const Base& base : span.bases) {
+      if (base.has_file() && &base != skipped) check(base.checkpoint.file);
+    }
+    for (const Stretch& stretch : span.log) std::ranges::for_each(stretch.loaded, check);
+    if (!span.log.empty()) source.read_log(span.log.front().from, span.end, [](const auto&) { return true; });
+  }
+}
+
 Recording::Recording(fs::path folder, const Config& config, std::uint64_t stretch_bytes)
     : folder_(std::move(folder)), stretch_bytes_(stretch_bytes) {
   make_directory(folder_);

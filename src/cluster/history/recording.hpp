@@ -20,6 +20,9 @@ Index decode_index(std::string_view bytes);
 std::optional<Index> read_index(const fs::path& folder);
 /// Throws Error, naming the file, if the folder holds one that belongs to another index.
 void refuse_foreign_files(const fs::path& folder, const Index& index);
+/// Reads all that the index names, but for one checkpoint that the caller reads itself. Throws Error, naming
+/// the file, if any is missing, damaged or foreign.
+void check_files(const fs::path& folder, const Index& index, const Base* skipped = nullptr);
 
 class FolderSource final : public Source {
  public:

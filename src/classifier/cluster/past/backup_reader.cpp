@@ -14,22 +14,6 @@ namespace {
 using namespace cluster::history;
 namespace fs = std::filesystem;
 
-void check_files(const fs::path& folder, const cluster::history::Index& index, const Base& replayed) {
-  refuse_foreign_files(folder, index);
-  for (const Span& span : index.spans) {
-    FolderSource source(folder, index.id, span);
-    const auto check = [&](const FileId& file) {
-      const FileReader reader = source.open(file);
-      for (std::size_t chunk = 0; chunk < reader.manifest.chunks().size(); ++chunk) reader.read_chunk(chunk);
-    };
-    for (const Base& base : span.bases) {
-      if (base.has_file() && &base != &replayed) check(base.checkpoint.file);
-    }
-    for (const Stretch& stretch : span.log) std::ranges::for_each(stretch.loaded, check);
-    if (!span.log.empty()) source.read_log(span.log.front().from, span.end, [](const auto&) { return true; });
-  }
-}
-
 // A checkpoint may hold changes that were logged while it was being made. Unless the log was followed past
 // that, the span has only its end.
 std::pair<LogTime, LogTime> times_of(const Span& span) {
@@ -60,7 +44,7 @@ BackedUpState read_backup(const fs::path& folder, std::optional<LogTime> at_time
   const Span& span = span_at(*index, at_time);
   const Base* base = &span.bases.front();
   for (const Base& later : span.bases) base = !at_time || time_of(later.time_ms) <= *at_time ? &later : base;
-  check_files(folder, *index, *base);
+  check_files(folder, *index, base);
 
   BackedUpState state{std::make_unique<ScratchReplica>(index->heap_bytes), base->settings, index->cluster,
                       base->checkpoint.point,
