@@ -60,9 +60,7 @@ void check_range(const Key&, Reclaim) {}
 
 void validate_member(const Member& member, bool uses_etcd, bool has_tls_directory) {
   validate_address(member);
-  require(has_tls_directory || loopback_address(member.address),
-          fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
-                      member.name));
+  refuse_unprotected_address(member, has_tls_directory);
   require(!member.domain.empty(), fmt::format("domain of {} is empty", member.name));
   require(member.port != 0, fmt::format("port of {} is missing", member.name));
   require(!uses_etcd || (member.etcd_client_port != 0 && member.etcd_peer_port != 0),
@@ -101,10 +99,20 @@ void validate_address(const Member& member) {
                       member.name, kMaxName));
 }
 
+void refuse_unprotected_address(const Member& member, bool has_tls_directory) {
+  require(has_tls_directory || loopback_address(member.address),
+          fmt::format("address {} of {} is not on loopback, so tls_directory must be set", member.address,
+                      member.name));
+}
+
 void refuse_misspelt_address(const Member& member) {
   require(!is_misspelt_ipv4(member.address),
           fmt::format("address {} of {} must be four numbers from 0 to 255, with no leading zeros",
                       member.address, member.name));
+  asio::error_code is_name;
+  const auto address = asio::ip::make_address(member.address, is_name);
+  require(is_name || !(address.is_unspecified() || address.is_multicast()),
+          fmt::format("address {} of {} is not that of one machine", member.address, member.name));
 }
 
 Config Config::loopback(std::size_t hosts, const fs::path& directory, std::size_t coordinators) {

@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kGiB = std::uint64_t{1} << 30;
 bool is_plain_name(std::string_view name);
 /// Throws Error unless the member's name, address and site are well formed.
 void validate_address(const Member& member);
+void refuse_unprotected_address(const Member& member, bool has_tls_directory);
 /// For a new member only, since a cluster may be running with such an address.
 void refuse_misspelt_address(const Member& member);
 

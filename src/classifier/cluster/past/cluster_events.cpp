@@ -13,6 +13,8 @@ namespace {
 // Gives nothing for the log's own upkeep, or for a repeat or a rival that the ledger has ignored.
 class ControlText {
  public:
+  explicit ControlText(const MemberNames& members) : members_(members) {}
+
   std::string operator()(const protocol::Join& join) {
     const protocol::Identity& host = join.identity;
     if (!names_.try_emplace(host.incarnation, host.name).second) return {};
@@ -34,6 +36,12 @@ class ControlText {
   std::string operator()(const protocol::Unlist& unlist) const {
     return fmt::format("host {} was removed", unlist.name);
   }
+  std::string operator()(const protocol::Readdress& move) const {
+    const auto host = members_.find(move.id);
+    return fmt::format("host {} was given the address {}",
+                       host != members_.end() ? host->second : fmt::format("member-{}", move.id),
+                       move.location);
+  }
   std::string operator()(const protocol::Set& set) {
     if (set.sets_before < sets_) return {};
     sets_ = set.sets_before + 1;
@@ -53,6 +61,7 @@ class ControlText {
                        name != names_.end() ? " of " + name->second : "");
   }
 
+  const MemberNames& members_;
   std::map<protocol::Incarnation, std::string> names_;
   std::set<protocol::Incarnation> removed_;
   std::uint64_t sets_ = 0;
@@ -82,7 +91,7 @@ std::string text_of(const TableReplay::Candidate& change, const Domain& domain) 
 std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::LogPoint& end,
                                         const MemberNames& names) {
   std::vector<ClusterEvent> events;
-  ControlText words;
+  ControlText words(names);
   const auto batch = [&](const protocol::Delivery& delivery) {
     for (const protocol::Control& control : delivery.batch()->controls) {
       if (std::string text = std::visit(words, control); !text.empty())

@@ -135,6 +135,7 @@ json set_address(const Context& context, Coordinator& coordinator, const std::st
   const Member moved{.name = name, .address = address, .port = host->second.port};
   validate_address(moved);
   refuse_misspelt_address(moved);
+  refuse_unprotected_address(moved, !context.config.tls_directory.empty());
   const protocol::Readdress change{host->first, address};
   if (!ledger.accepts(change)) return true;
   std::vector<Member> others = context.directory().hosts();
