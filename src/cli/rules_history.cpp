@@ -91,10 +91,14 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 
 }  // namespace
 
-LogTime parse_past_time(const std::string& text) {
+LogTime parse_past_time(const std::string& text) try {
   if (text.find('-') != std::string::npos || text.empty()) return parse_deadline(text);
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()) -
          parse_duration(text);
+} catch (const InputError&) {
+  throw InputError(fmt::format(
+      "{:?} is neither a time with its zone, such as 2027-01-10T06:00:00Z, nor a length of time, such as 10m",
+      text));
 }
 
 void add_rules_history_commands(CLI::App& rules) {

@@ -51,8 +51,8 @@ struct Moment {
 struct Undo {
   std::string conflict;         // If a later change has touched the same rules, this says which.
   std::vector<RuleEdit> edits;  // Each has its condition.
-  // A load or a rollback is undone by loading the rules of this revision, if the table is still at the one
-  // that is being undone.
+  // A load, a rollback, or a change whose undoing would not fit in one change is undone by loading the rules
+  // of this revision, if the table is still at the one that is being undone.
   std::optional<std::uint64_t> revision_to_load;
   std::uint32_t rule_bytes = kMinRuleBytes;
 

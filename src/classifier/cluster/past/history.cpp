@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/past/cluster_events.hpp"
+#include "classifier/cluster/records/record.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/text/times.hpp"
 #include "cluster/client/session.hpp"
@@ -64,6 +65,20 @@ std::vector<RuleEdit> edits_back(const std::vector<NewRule>& old, const std::vec
   return edits;
 }
 
+bool fit_one_change(std::span<const RuleEdit> edits) {
+  constexpr std::size_t kBytesForConditions = 1024;
+  return edits.size() <= kMaxEditsInRecord &&
+         encode_change({}, edits).size() + kBytesForConditions <= cluster::kMaxRecordBytes;
+}
+
+// A load leaves out the rules that have expired.
+bool has_live_rule(const RuleClient::Listing& listing, LogTime now) {
+  for (std::size_t index = 0; index < listing.rules.size(); ++index) {
+    if (!has_expired(listing.line(index).details.get(), now)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // One call's view of the history, and of the table as the host has it now.
@@ -92,12 +107,13 @@ class RuleHistory::Inquiry {
   }
   const MemberNames& names() const { return names_; }
   const protocol::LogPoint& end() const { return kept_.span.end; }
+  LogTime end_time() const { return time_of(kept_.span.end_time_ms); }
 
   // From the last base that is no later than the time. If the history has the whole log, `is_since` takes any
   // earlier time too.
   TableReplay replay_from(std::optional<LogTime> time, bool is_since) const {
     const std::vector<Base>& bases = kept_.span.bases;
-    const LogTime first = time_of(bases.front().time_ms), last = time_of(kept_.span.end_time_ms);
+    const LogTime first = time_of(bases.front().time_ms), last = end_time();
     if (time && (is_since ? *time < first && bases.front().has_file() : *time < first || *time > last)) {
       throw InputError(fmt::format("the history does not have that time; it goes from {} to {}",
                                    format_time(first), format_time(last)));
@@ -121,6 +137,10 @@ class RuleHistory::Inquiry {
   }
 
   [[noreturn]] void refuse(std::uint64_t revision, std::uint64_t oldest) const {
+    if (oldest > table().revision) {
+      throw InputError(
+          fmt::format("the history has no change of {}, which is at revision {}", name_, table().revision));
+    }
     throw InputError(fmt::format("the history does not have revision {} of {}; it has revisions {} to {}",
                                  revision, name_, oldest, table().revision));
   }
@@ -165,6 +185,8 @@ RuleHistory::RuleHistory(cluster::Config config, cluster::MemberIndex host, std:
 
 void RuleHistory::changes(const HistoryQuery& query,
                           const std::function<bool(const PastChange&)>& visit) const {
+  if (query.number && (*query.number == 0 || *query.number > kMaxRuleNumber))
+    throw InputError(fmt::format("a rule's number is from 1 to {}", kMaxRuleNumber));
   std::optional<TableId> id;
   std::optional<std::uint64_t> seen_through;  // so that a second try repeats nothing, and leaves nothing out
   Inquiry::run(*this, [&](const Inquiry& inquiry) {
@@ -238,14 +260,15 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
     std::vector<std::uint32_t> numbers;
     std::vector<NewRule> old, present;
     std::uint64_t previous = 0;
-    bool was_empty = false;
+    bool was_empty = true;  // A table is empty before its restore, which skips revisions.
     std::vector<NewRule> old_staged;
     const auto before = [&](const Candidate& change) {
       if (replay->revision() >= revision) return;
       previous = replay->revision();
-      if (change.is_switch()) was_empty = replay->stored().rules == 0;
-      if (change.is_switch()) undo.rule_bytes = replay->smallest_block();
       if (previous + 1 != revision) return;
+      if (const auto listing = change.is_switch() ? replay->list(table_, Side::kStable) : std::nullopt)
+        was_empty = !has_live_rule(*listing, inquiry.end_time());
+      undo.rule_bytes = replay->smallest_block();
       old = replay->rules_numbered(numbers = numbers_of(change.edits));
       old_staged = replay->rules_numbered(numbers, Side::kStaged);
     };
@@ -282,12 +305,22 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
     replay->run(inquiry.end(), {.before = before, .changed = changed});
     if (undo.revision_to_load && was_empty) {
       throw InputError(fmt::format(
-          "the table had no rule before revision {}, so a revert would empty it; to do that, load an "
-          "empty file with --allow-empty",
+          "the table had no rule before revision {}, or all of those have expired, so a revert would empty "
+          "it; to do that, load an empty file with --allow-empty",
           revision));
     }
-    if (undo.conflict.empty())
-      undo.edits = edits_back(unmatched(old, present), unmatched(present, old), replay->revision());
+    if (!undo.conflict.empty()) return undo;
+    undo.edits = edits_back(unmatched(old, present), unmatched(present, old), replay->revision());
+    if (fit_one_change(undo.edits)) return undo;
+    if (replay->revision() != revision) {
+      throw InputError(
+          fmt::format("undoing revision {0} takes more edits or bytes than one change may have, and a load "
+                      "would lose the later changes; `gracetree rules list --at-revision {1}` gives the old "
+                      "rules",
+                      revision, previous));
+    }
+    undo.edits.clear();
+    undo.revision_to_load = previous;
     return undo;
   });
 }
