@@ -7,4 +7,4 @@
 
 **Fix** `through` is what is in force, or else the awaited position, together with the names.
 
-**Test** None. The window is the few milliseconds between a timeout and the next result.
+**Test** The case `healthy-wait-gave-a-position-without-its-stragglers` pauses a host, and asks for a position that is in force and for one that never comes.

@@ -186,7 +186,8 @@ def after_revert(h, step):
                   for number, rule in rules if not is_gone or (number, rule.match) not in kept)
     touched = {number: {rule.match: rule for rule in undone.before.rules_of(number)} for number, *_ in made}
     edits = [Edit("delete" if is_gone else "replace", number, {}) for number, *_, is_gone in made]
-    return h.expect(made == sorted(entry["edits"]), "a revert puts the old rules back", r, made[:5]) and before.edited(edits, Change(touched, []))
+    is_right = h.expect(made == sorted(entry["edits"]), "a revert puts the old rules back", r, made[:5])
+    return is_right and before.edited(edits, Change(touched, []))
 
 
 def lives_met(h, r):
@@ -246,6 +247,7 @@ def forgeries(f):
     revert = lambda test: f.request("revert", lambda r: r.landed and test(f.h.steps[r.landed]))
     of_rules, of_table = lambda: revert(lambda step: not is_switch(step)), lambda: revert(is_switch)
     barred = lambda: f.request("revert", lambda r: CONFLICT.search(r.reason), REFUSED)
+    lacked = lambda: f.request("at-revision", lambda r: RANGE.search(r.reason), UNKNOWN)
     return {
         "a revert undoes no later change": [lambda: f.entry_of("send", of_rules(), value=1)],
         "a revert puts the old rules back": [lambda: f.witnessed(f.h.steps[of_rules().landed], "edit", rule=[1, 0, 0, 0])],
@@ -254,9 +256,7 @@ def forgeries(f):
         "a revert is refused only for a later change": [lambda: f.receipt(barred(), reason="revision 1, by nobody has touched")],
         "a list at a revision": [lambda: f.entry_of("send", r := f.request("at-revision", lambda r: r.value), value=r.value - 1)],
         "a list at a time": [lambda: f.entry_of("send", f.request("at-time", lambda r: r.answer), value=0)],
-        "only a revision outside the kept range is refused": [
-            lambda: f.entry_of("send", r := f.request("at-revision", lambda r: RANGE.search(r.reason), UNKNOWN), value=int(RANGE.search(r.reason)[2]))
-        ],
+        "only a revision outside the kept range is refused": [lambda: f.entry_of("send", r := lacked(), value=int(RANGE.search(r.reason)[2]))],
         "a history has each change once": [
             lambda: f.receipt(r := f.request("history", lambda r: r.answer), answer=r.answer[1:]),
             lambda: f.receipt(r := f.request("history", lambda r: r.answer), answer=[[*each[:4], each[5], each[5] + 1] for each in r.answer]),

@@ -1,0 +1,2 @@
+gracetree_add_test(backup_reader_test SOURCES backup_reader_test.cpp
+  LIBRARIES gracetree_classifier gracetree_cluster gracetree_protocol)
