@@ -65,6 +65,18 @@ std::vector<RuleEdit> edits_back(const std::vector<NewRule>& old, const std::vec
   return edits;
 }
 
+void keep_only_expired(std::vector<std::uint32_t>& numbers, std::vector<NewRule>& old,
+                       std::vector<NewRule>& present) {
+  numbers.clear();
+  for (const NewRule& each : unmatched(old, present)) numbers.push_back(each.rule.key.number);
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+  const auto is_spared = [&](const NewRule& each) {
+    return !std::ranges::binary_search(numbers, each.rule.key.number);
+  };
+  std::erase_if(old, is_spared);
+  std::erase_if(present, is_spared);
+}
+
 bool fit_one_change(std::span<const RuleEdit> edits) {
   constexpr std::size_t kBytesForConditions = 1024;
   return edits.size() <= kMaxEditsInRecord &&
@@ -262,6 +274,10 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
     std::uint64_t previous = 0;
     bool was_empty = true;  // A table is empty before its restore, which skips revisions.
     std::vector<NewRule> old_staged;
+    std::size_t rules_left = 0;
+    const auto count_rules = [&] {
+      return replay->rules_numbered(numbers).size() + replay->rules_numbered(numbers, Side::kStaged).size();
+    };
     const auto before = [&](const Candidate& change) {
       if (replay->revision() >= revision) return;
       previous = replay->revision();
@@ -285,18 +301,24 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
         if (change.is_switch()) undo.revision_to_load = previous;
         present = replay->rules_numbered(numbers);
         const std::vector<NewRule> staged = replay->rules_numbered(numbers, Side::kStaged);
-        if (as_lines(unmatched(old, present)) == as_lines(unmatched(old_staged, staged)) &&
-            as_lines(unmatched(present, old)) == as_lines(unmatched(staged, old_staged)))
-          return true;
-        undo.conflict = "the change was made during a rollout, whose two sides had different rules there";
-        return false;
+        if (as_lines(unmatched(old, present)) != as_lines(unmatched(old_staged, staged)) ||
+            as_lines(unmatched(present, old)) != as_lines(unmatched(staged, old_staged))) {
+          undo.conflict = "the change was made during a rollout, whose two sides had different rules there";
+          return false;
+        }
+        if (change.is_expiry()) keep_only_expired(numbers, old, present);
+        rules_left = count_rules();
+        return true;
       }
       if (previous + 1 < revision && !undo.revision_to_load) inquiry.refuse(revision, replay->revision());
       const auto is_touched = [&](const RuleEdit& edit) {
         return std::ranges::binary_search(numbers, edit.number);
       };
-      if (!undo.revision_to_load && !change.is_switch() && std::ranges::none_of(change.edits, is_touched))
-        return true;
+      const auto spares_them = [&] {
+        return std::ranges::none_of(change.edits, is_touched) ||
+               (change.is_expiry() && count_rules() == rules_left);
+      };
+      if (!undo.revision_to_load && !change.is_switch() && spares_them()) return true;
       const PastChange later = describe(change, replay->revision(), inquiry.names());
       undo.conflict = fmt::format("revision {}, by {} at {}, has touched the same rules since",
                                   later.revision, later.author, format_time(later.time));

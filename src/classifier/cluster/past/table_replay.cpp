@@ -101,7 +101,7 @@ PastChange describe(const TableReplay::Candidate& change, std::uint64_t revision
     past.rollout = change.layout->describe();
   } else if (change.is_switch()) {
     past.kind = change.record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad;
-  } else if (change.conditions.operation == TableOperation::kExpire) {
+  } else if (change.is_expiry()) {
     past.kind = ChangeKind::kExpiry;
     past.author = "expiry@";
   }

@@ -22,6 +22,8 @@ class TableReplay {
 
     // Whether it replaces all the rules, for any host but those that join a rollout's staged side later.
     bool is_switch() const { return record.staged != nullptr || (layout && layout->ends_rollout()); }
+    // Its edits may also name rules that have been deleted or given more time since it was proposed.
+    bool is_expiry() const { return conditions.operation == TableOperation::kExpire; }
   };
   // Each may be empty.
   struct Hooks {

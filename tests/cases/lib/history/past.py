@@ -21,7 +21,7 @@ QUIET = range(100, 104)  # Only the clients of this module edit these rules, so 
 STILL = "still"  # Only they use this table, too.
 TABLES = LASTING + PASSING + [STILL] * 4
 CONFLICT = re.compile(r"revision (\d+), by .* has touched")
-RACE = re.compile("has changed since|is at revision")
+RACE = re.compile("has changed since|table is at revision")
 RANGE = re.compile(r"it has revisions (\d+) to (\d+)")
 
 
