@@ -17,6 +17,7 @@
 #include "gracetree/classifier/frame.hpp"
 #include "gracetree/classifier/rule.hpp"
 #include "gracetree/classifier/rule_file.hpp"
+#include "gracetree/classifier/sets.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/classifier/watch.hpp"
 #include "gracetree/classifier/writer.hpp"

@@ -25,6 +25,8 @@ enum class LoadId : std::uint64_t {};
 using Part = std::uint32_t;
 /// How many parts that exist may have had a load, part 0 among them.
 inline constexpr std::size_t kMaxParts = 257;
+/// For a load that cannot be rolled back, and so needs no part. It needs FeatureLevel::k0_8.
+inline constexpr Part kNoPart = 0xFFFF'FFFF;
 
 /// The most that a load's header may hold.
 inline constexpr std::size_t kMaxLoadHeaderBytes = 4096;

@@ -13,6 +13,7 @@ from typing import Any, Literal, TypeVar
 import grpc
 
 from .link import Link, ends_watch, message, value_of
+from .sets import Sets
 from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
                      RolloutSide, Table, Upgrade, Waited)
 
@@ -113,6 +114,7 @@ class Client:
             raise ValueError("a client needs a server and a table")
         addresses = [each.strip() for each in servers.split(",")] if isinstance(servers, str) else servers
         self._link = Link(addresses, Path(credentials), table, author, timeout)
+        self.sets = Sets(self._link, lambda steps: self._switch(steps, own_table=False), rule_file)
 
     def close(self) -> None:
         self._link.close()

@@ -126,6 +126,32 @@ class Rollout:
 
 
 @dataclass(frozen=True)
+class AddressSet:
+    name: str
+    revision: int
+    ipv4_prefixes: int
+    ipv6_prefixes: int
+    size_bytes: int = field(default=0, compare=False)
+    quota_bytes: int | None = None
+
+
+@dataclass(frozen=True)
+class SetListing:
+    revision: int
+    entries: list[str]
+
+
+@dataclass(frozen=True)
+class PastSetChange:
+    revision: int
+    kind: Literal["edit", "creation", "quota", "deletion"]
+    time_ms: int
+    author: str
+    removed: list[str]
+    added: list[str]
+
+
+@dataclass(frozen=True)
 class Host:
     name: str
     address: str

@@ -38,6 +38,10 @@ void print(const Arguments& arguments, std::string_view lead, const BackupConten
     json["tables"].push_back({{"name", table.name}, {"revision", table.revision}, {"rules", table.rules}});
     text += fmt::format("table {}: {} rules at revision {}\n", table.name, table.rules, table.revision);
   }
+  for (const SetInfo& set : contents.sets) {
+    json["sets"].push_back({{"name", set.name}, {"revision", set.revision}, {"prefixes", set.prefixes()}});
+    text += fmt::format("set {}: {} prefixes at revision {}\n", set.name, set.prefixes(), set.revision);
+  }
   write_output(arguments.json ? json.dump() + '\n' : text);
 }
 

@@ -166,7 +166,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add("rotate", "Take the next of the three steps that replace the authority", rotate);
   auto* command = add("client", "Issue the credentials of a remote client; needs ca.key", client);
   command->add_option("name", arguments->rights.name, "The client, which may read every table")->required();
-  command->add_option("--write", arguments->rights.tables, "A table that it may change; may be repeated")
+  command
+      ->add_option("--write", arguments->rights.tables,
+                   "A table that it may change, or @NAME for an address set; may be repeated")
       ->allow_extra_args(false);
   command->add_flag("--admin", arguments->rights.administers,
                     "Let it change every table, the settings and the hosts");

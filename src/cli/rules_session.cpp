@@ -129,11 +129,11 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
   if (receipt) return;
   const std::string message = fmt::format("{}: {}", what, receipt.reason);
   const Rejection why = receipt.rejection;
-  const bool is_mistake = why == Rejection::kMalformed || why == Rejection::kExists ||
-                          why == Rejection::kAbsent || why == Rejection::kAmbiguous ||
-                          why == Rejection::kNoRoom || why == Rejection::kOverQuota ||
-                          (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters) ||
-                          (why >= Rejection::kInRollout && why <= Rejection::kTooManyLabels);
+  const bool is_mistake =
+      why == Rejection::kMalformed || why == Rejection::kExists || why == Rejection::kAbsent ||
+      why == Rejection::kAmbiguous || why == Rejection::kNoRoom || why == Rejection::kOverQuota ||
+      (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters) ||
+      (why >= Rejection::kInRollout && why <= Rejection::kTooManyLabels) || why >= Rejection::kNoSet;
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);
 }

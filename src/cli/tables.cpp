@@ -7,6 +7,7 @@
 #include "classifier/cluster/client/room_words.hpp"
 #include "classifier/text/fields.hpp"
 #include "cli/command.hpp"
+#include "cli/quota_option.hpp"
 #include "cli/rules_session.hpp"
 
 namespace gracetree::cli {
@@ -55,16 +56,11 @@ std::string use_of_quota(const TableInfo& table) {
 }
 
 CLI::Option* add_quota(CLI::App& command, TableSettings& settings) {
-  const auto none_or_size = [](std::string& text) {
-    if (text == "none") text = std::to_string(kNoQuota);
-    return text.find('-') != std::string::npos ? "a size cannot be negative" : CLI::AsSizeValue(true)(text);
-  };
-  return command
-      .add_option("--quota", settings.quota_bytes,
-                  fmt::format("The most that the table may hold, such as 100MB, or none. A rule counts as "
-                              "its block and {} bytes",
-                              kIndexBytesOfRule))
-      ->transform(CLI::Validator(none_or_size, "SIZE"));
+  return add_quota_option(
+      command, settings.quota_bytes,
+      fmt::format("The most that the table may hold, such as 100MB, or none. A rule counts as "
+                  "its block and {} bytes",
+                  kIndexBytesOfRule));
 }
 
 void list(const Arguments& arguments) {

@@ -14,6 +14,7 @@ target_link_libraries(gracetree_messages PUBLIC PkgConfig::GRPC)
 target_compile_options(gracetree_messages PUBLIC -Wno-cpp)
 
 add_library(gracetree_remote STATIC apply.cpp callers.cpp calls.cpp change_stream.cpp client.cpp connection.cpp convert.cpp
-            link.cpp listener.cpp loads.cpp memory_budget.cpp rollouts.cpp serve.cpp served_host.cpp server.cpp sockets.cpp)
+            link.cpp listener.cpp loads.cpp memory_budget.cpp rollouts.cpp serve.cpp served_host.cpp server.cpp sets.cpp
+            sockets.cpp)
 gracetree_configure(gracetree_remote)
 target_link_libraries(gracetree_remote PUBLIC gracetree_service PRIVATE gracetree_messages gracetree_observe)

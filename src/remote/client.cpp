@@ -9,6 +9,7 @@
 #include "cluster/client/settings.hpp"
 #include "remote/change_stream.hpp"
 #include "remote/rollouts.hpp"
+#include "remote/sets.hpp"
 
 namespace gracetree::remote {
 namespace {
@@ -301,6 +302,7 @@ class GrpcClient final : public Client {
     link_.bind_to_table_of(out);
     return value_of(out);
   }
+  service::SetService& sets() override { return *sets_; }
 
   std::vector<cluster::ListedHost> list_hosts() override {
     return value_of(ask(&Stub::ListHosts, link_.scope()));
@@ -379,7 +381,6 @@ class GrpcClient final : public Client {
   }
 
  private:
-  using SwitchStream = grpc::ClientReaderWriter<v1::SwitchRequest, v1::SwitchReply>;
   template <typename In, typename Out>
   using Method = grpc::Status (Stub::*)(ClientContext*, const In&, Out*);
 
@@ -494,6 +495,8 @@ class GrpcClient final : public Client {
 
   Link link_;
   ChangeStream stream_{link_};
+  const std::unique_ptr<service::SetService> sets_ =
+      sets_of_servers(link_, std::bind_front(&GrpcClient::switch_table, this));
 };
 
 }  // namespace

@@ -7,15 +7,12 @@
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/table/directory.hpp"
 #include "remote/rollouts.hpp"
+#include "remote/sets.hpp"
 
 namespace gracetree::remote {
 namespace {
 
 using namespace classifier;
-
-// Returns once the client has shown that it still wants the change.
-using Confirm = std::function<void()>;
-using Switch = std::function<ChangeReceipt(const LoadOptions&)>;
 
 // With a vector's spare room.
 constexpr std::uint64_t kBytesOfLine = 2 * sizeof(RuleLine);
@@ -24,10 +21,9 @@ class NoRoom : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// `piece` is the first. The text goes through a file in memory, so that it is read as any rule file is.
-std::vector<RuleLine> receive_rules(std::uint64_t heap_bytes, Call& call, v1::LoadPiece piece,
-                                    const ReadPiece& read) {
-  const std::uint32_t step = std::max(piece.options().step(), 1U);
+// `piece` is the first. The text goes through a file in memory, so that it is read as any file is.
+void receive_text(std::uint64_t heap_bytes, Call& call, v1::LoadPiece piece, const ReadPiece& read,
+                  std::string_view name, const std::function<void(const std::string& path)>& take) {
   const std::chrono::milliseconds timeout = timeout_of(piece.options().scope());
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(fdopen(memfd_create("rules", MFD_CLOEXEC), "w"),
                                                              std::fclose);
@@ -52,33 +48,27 @@ std::vector<RuleLine> receive_rules(std::uint64_t heap_bytes, Call& call, v1::Lo
   }
   const std::string path = fmt::format("/proc/self/fd/{}", fileno(file.get()));
   try {
-    return read_rule_file(path, step, [&](std::uint64_t rules) {
+    take(path);
+  } catch (const InputError& error) {
+    const std::string why = error.what();
+    throw InputError(why.starts_with(path) ? std::string(name) + why.substr(path.size()) : why);
+  }
+}
+
+std::vector<RuleLine> receive_rules(std::uint64_t heap_bytes, Call& call, const v1::LoadPiece& first,
+                                    const ReadPiece& read) {
+  const std::chrono::milliseconds timeout = timeout_of(first.options().scope());
+  std::vector<RuleLine> lines;
+  receive_text(heap_bytes, call, first, read, "rules", [&](const std::string& path) {
+    const std::uint64_t bytes = std::filesystem::file_size(path);
+    lines = read_rule_file(path, std::max(first.options().step(), 1U), [&](std::uint64_t rules) {
       if (rules * kMinRuleBytes > heap_bytes)
         throw NoRoom("the rules are larger than the host's heap; raise heap_bytes in the cluster file");
       call.require_wanted();
       call.hold_memory(bytes + rules * kBytesOfLine, timeout);  // The text's share stays, for the details.
     });
-  } catch (const InputError& error) {
-    const std::string why = error.what();
-    throw InputError(why.starts_with(path) ? "rules" + why.substr(path.size()) : why);
-  }
-}
-
-// Runs a load or a rollback for as long as the call is wanted.
-ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confirm,
-                           const Switch& change) try {
-  options.progress = [&](const cluster::LoadProgress&) {
-    call.require_wanted();
-    call.note_progress();
-  };
-  options.confirm = [&] {
-    confirm();
-    call.require_wanted();
-  };
-  call.begin_change();
-  return change(options);
-} catch (const Stranger& error) {
-  return {.effect = Effect::kUnknown, .reason = error.what()};  // The switch may have been on its way.
+  });
+  return lines;
 }
 
 // Confirms until the answer is newer than the last change to the table of that name. Nothing holds the
@@ -193,6 +183,29 @@ v1::Receipt roll_back(ServedHost& host, Call& call, const v1::RollBackRequest& r
 
 }  // namespace
 
+ChangeReceipt while_wanted(Call& call, LoadOptions options, const Confirm& confirm,
+                           const Switch& change) try {
+  options.progress = [&](const cluster::LoadProgress&) {
+    call.require_wanted();
+    call.note_progress();
+  };
+  options.confirm = [&] {
+    confirm();
+    call.require_wanted();
+  };
+  call.begin_change();
+  return change(options);
+} catch (const Stranger& error) {
+  return {.effect = Effect::kUnknown, .reason = error.what()};  // The switch may have been on its way.
+}
+
+void receive_file(ServedHost& host, Call& call, const v1::LoadPiece& first, const ReadPiece& read,
+                  std::string_view name, const std::function<void(const std::string& path)>& take) try {
+  receive_text(host.heap_bytes(), call, first, read, name, take);
+} catch (const NoRoom& error) {
+  throw InputError(error.what());
+}
+
 std::vector<RuleLine> receive_rules_to_compare(ServedHost& host, Call& call, const v1::LoadPiece& first,
                                                const ReadPiece& read) try {
   return receive_rules(host.heap_bytes(), call, first, read);
@@ -235,6 +248,8 @@ void switch_table(ServedHost& host, Call& call,
   } else if (first.has_delete_table()) {
     *loaded.mutable_receipt() =
         change_tables(host, call, first.delete_table(), confirm, TableOperation::kDelete);
+  } else if (first.has_change_set()) {
+    loaded = change_set(host, call, first.change_set(), read, confirm);
   } else if (first.has_set_table()) {
     *loaded.mutable_receipt() = set_table(host, call, first.set_table(), confirm);
   } else {

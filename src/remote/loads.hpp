@@ -20,4 +20,15 @@ std::vector<classifier::RuleLine> receive_rules_to_compare(ServedHost& host, Cal
 void switch_table(ServedHost& host, Call& call,
                   grpc::ServerReaderWriter<v1::SwitchReply, v1::SwitchRequest>& stream);
 
+// Gives `take` the text of the pieces as a file. An InputError calls that `name`.
+void receive_file(ServedHost& host, Call& call, const v1::LoadPiece& first, const ReadPiece& read,
+                  std::string_view name, const std::function<void(const std::string& path)>& take);
+
+// Returns once the client has shown that it still wants the change.
+using Confirm = std::function<void()>;
+using Switch = std::function<classifier::ChangeReceipt(const classifier::LoadOptions&)>;
+// Runs a load or a rollback for as long as the call is wanted.
+classifier::ChangeReceipt while_wanted(Call& call, classifier::LoadOptions options, const Confirm& confirm,
+                                       const Switch& change);
+
 }  // namespace gracetree::remote

@@ -41,7 +41,8 @@ RuleScope admit(const Call& call, const v1::Scope& scope, Need need) {
   require(need != Need::kWriteAny || !rights.tables.empty(),
           "is not an administrator, and may change no table");
   require(need != Need::kWrite || std::ranges::count(rights.tables, table) != 0,
-          fmt::format("may not change the table {:?}", table.substr(0, kMaxTableNameBytes)));
+          fmt::format("may not change the {} {:?}", table.starts_with('@') ? "set" : "table",
+                      table.substr(0, kMaxTableNameBytes)));
   return {table, scope.author().empty() ? rights.name : rights.name + '/' + scope.author(), scope.session()};
 }
 

@@ -19,6 +19,7 @@
 #include "remote/convert.hpp"
 #include "remote/loads.hpp"
 #include "remote/rollouts.hpp"
+#include "remote/sets.hpp"
 #include "service/new_hosts.hpp"
 
 namespace gracetree::remote {
@@ -92,6 +93,7 @@ ServedHost::Service with_room_for_replay(Call& call, const v1::Scope& scope, Ser
   constexpr std::uint64_t kBytesOfEmptyReplay = 64 << 20;
   std::uint64_t bytes = kBytesOfEmptyReplay;
   for (const TableInfo& table : service->tables_here()) bytes += table.size_bytes;
+  for (const SetInfo& set : service->sets().list()) bytes += set.used_bytes + set.size_bytes();
   call.hold_memory(bytes, timeout_of(scope));
   return service;
 }
@@ -322,6 +324,20 @@ class Server final : public v1::Rules::Service {
     });
   }
 
+  grpc::Status ListSets(ServerContext* context, const v1::Scope* scope, v1::Sets* out) override {
+    return answer(context, [&](Call& call) { list_sets(host_, call, *scope, *out); });
+  }
+
+  grpc::Status ShowSet(ServerContext* context, const v1::SetRequest* in,
+                       grpc::ServerWriter<v1::SetPiece>* writer) override {
+    return answer(context, [&](Call& call) { show_set(host_, call, *in, replaying(call), *writer); });
+  }
+
+  grpc::Status SetHistory(ServerContext* context, const v1::SetRequest* in,
+                          grpc::ServerWriter<v1::PastSetChanges>* writer) override {
+    return answer(context, [&](Call& call) { send_set_history(call, *in, replaying(call), *writer); });
+  }
+
   grpc::Status GetSettings(ServerContext* context, const v1::Scope* scope, v1::Settings* out) override {
     return answer(context, [&](Call& call) {
       cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
@@ -439,6 +455,12 @@ class Server final : public v1::Rules::Service {
  private:
   grpc::Status answer(ServerContext* context, const Work& work) {
     return answer_among(calls_, *context, work);
+  }
+
+  OpenForReplay replaying(Call& call) {
+    return [this, &call](const v1::Scope& scope) {
+      return with_room_for_replay(call, scope, host_.open_main(call, scope, Need::kRead));
+    };
   }
 
   // Only a host that gets the changes can say that a position is not reached.

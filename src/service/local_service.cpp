@@ -180,6 +180,7 @@ class LocalService final : public HostService {
                                                     : client_.abort_rollout(step.if_revision);
   }
   RolloutStatus rollout_status() override { return client_.rollout_status(); }
+  SetService& sets() override { return *sets_; }
 
  private:
   static std::string processor_name() { return fmt::format("rules-command/{}", getpid()); }
@@ -206,6 +207,7 @@ class LocalService final : public HostService {
   const cluster::Config config_;
   const cluster::MemberIndex host_;
   const std::stop_token stop_;
+  const std::unique_ptr<SetService> sets_ = sets_of_host(client_, history_of(kMainTableName));
 };
 
 }  // namespace

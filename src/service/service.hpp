@@ -6,6 +6,7 @@
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/history.hpp"
 #include "gracetree/classifier/watch.hpp"
+#include "service/sets.hpp"
 
 namespace gracetree::service {
 
@@ -106,6 +107,7 @@ class Service {
   virtual ChangeReceipt label_host(std::string_view host, const std::vector<std::string>& changes) = 0;
   virtual ChangeReceipt step_rollout(const RolloutStep& step) = 0;
   virtual classifier::RolloutStatus rollout_status() = 0;
+  virtual SetService& sets() = 0;
 };
 
 // A watch that needs its service no more.

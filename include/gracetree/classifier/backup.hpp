@@ -3,12 +3,12 @@
 //   create_backup(config, config.index_of("host0"), "/backups/monday");
 //   restore_backup(new_config, new_config.index_of("host0"), "/backups/monday");
 //
-// A backup has every table with its revision, as of one position of the log, and the cluster's settings. It
-// has no keys and no hosts. Costs: a coordinator writes one checkpoint. Verifying and restoring build the
-// tables in this process, in about 50 bytes a rule.
+// A backup has every table and address set with its revision, as of one position of the log, and the
+// cluster's settings. It has no keys and no hosts. Costs: a coordinator writes one checkpoint. Verifying and
+// restoring build the tables in this process, in about 50 bytes a rule.
 #pragma once
 
-#include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/sets.hpp"
 
 namespace gracetree::classifier {
 
@@ -37,6 +37,7 @@ BackupEnd create_backup(const cluster::Config& config, cluster::MemberIndex memb
 struct BackupContents {
   BackupEnd end;
   std::vector<TableInfo> tables;
+  std::vector<SetInfo> sets = {};
 };
 
 // Reads all of the backup, and builds the tables as a restore would. Throws InputError, naming the file, if

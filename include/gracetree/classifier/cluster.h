@@ -56,7 +56,8 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_SESSION_ENDED, /* this client has an outdated table, so connect again */
   GRACETREE_REJECTED_CHANGED,
   GRACETREE_REJECTED_TOO_OLD,
-  GRACETREE_REJECTED_OVER_QUOTA
+  GRACETREE_REJECTED_OVER_QUOTA,
+  GRACETREE_REJECTED_NO_SET = 32
 } gracetree_rejection;
 
 /* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.

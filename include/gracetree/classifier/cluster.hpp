@@ -50,6 +50,10 @@ enum class Rejection : std::uint8_t {
   kNoRollout = 18,        // it is in none, or the one that the step was meant for has ended
   kNoHost = 19,           // no host has that name, or matches that selector
   kTooManyLabels = 20,    // see kMaxLabelsOfHost and kMaxSelectorsOfRollout
+  kNoSet = 32,            // the set does not exist, or a rule names one that does not
+  kSetExists = 33,        // a set has the new name
+  kSetInUse = 34,         // a rule names the set
+  kTooManySets = 35,      // see kMaxSets
 };
 
 enum class Effect : std::uint8_t {
@@ -272,6 +276,10 @@ class RuleClient {
   static ChangeReceipt interpret(const cluster::Receipt& receipt);
 
  private:
+  friend class SetClient;
+  struct Parts;
+  Parts parts();
+
   class Impl;
   std::unique_ptr<Impl> impl_;
 };

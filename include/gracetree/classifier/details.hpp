@@ -66,6 +66,12 @@ struct Prefix {
   bool operator==(const Prefix&) const = default;
 };
 
+inline constexpr std::size_t kMaxSetNameBytes = 63;
+// A letter or digit, and then letters, digits, '.', '_' and '-'.
+bool is_set_name(std::string_view name);
+// What lookups know a set by. It has 62 bits, and is not 0.
+std::uint64_t key_of_set(std::string_view name);
+
 // Any set of packets that a rule can be for. The default holds all packets of both families.
 struct WideMatch {
   Family family = Family::kAny;  // a prefix needs one family
@@ -76,6 +82,12 @@ struct WideMatch {
   std::uint8_t tcp_flags = 0;
   std::uint8_t tcp_flags_mask = 0;
   std::array<Values, kFields.size()> lists = {};  // in any order; an empty list asks for nothing
+  // In place of a prefix, the name of one of the cluster's sets; see sets.hpp.
+  std::string source_set = {};
+  std::string destination_set = {};
+  // The address must lie outside the prefix or the set.
+  bool source_negated = false;
+  bool destination_negated = false;
 
   Values& operator[](Field field) { return lists[static_cast<std::size_t>(field)]; }
   const Values& operator[](Field field) const { return lists[static_cast<std::size_t>(field)]; }
@@ -141,8 +153,13 @@ struct PackedDetails {
   // In order, or none if the match does not ask for the field.
   std::span<const Range> values(Field field) const noexcept;
 
-  // Whether the packet matches. False if there are only notes.
+  // Whether the packet matches. False if there are only notes, or if the match names a set, which only a
+  // lookup can ask.
   bool contains(const WidePacket& packet) const noexcept {
+    return contains_but_for_sets(packet) && (list_entries == 0 || !names_set());
+  }
+  bool names_set() const noexcept;
+  bool contains_but_for_sets(const WidePacket& packet) const noexcept {
     const auto shares = [](auto a, auto b) { return (static_cast<int>(a) & static_cast<int>(b)) != 0; };
     const Packet& basic = packet.basic;
     const bool needs_transport_header = bound(Field::kSourcePort) != Range{} ||

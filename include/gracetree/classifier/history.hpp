@@ -9,6 +9,7 @@
 #pragma once
 
 #include "gracetree/classifier/cluster.hpp"
+#include "gracetree/classifier/sets.hpp"
 #include "gracetree/classifier/watch.hpp"
 
 namespace gracetree::classifier {
@@ -24,6 +25,16 @@ struct PastChange {
   // For a step of a rollout, which counts as a load: what it was, such as "widened to 10%". During a rollout,
   // `before` and `after` are of the stable side.
   std::string rollout{};
+};
+
+struct PastSetChange {
+  enum class Kind : std::uint8_t { kEdit, kCreation, kQuota, kDeletion };
+
+  std::uint64_t revision = 0;  // of the set, or 0 for its deletion
+  Kind kind = Kind::kEdit;
+  LogTime time{};
+  std::string author;
+  Prefixes removed = {}, added = {};  // A deletion lists none.
 };
 
 // A change of the cluster's tables, settings or hosts.
@@ -75,6 +86,10 @@ class RuleHistory {
   // Oldest first, until `visit` returns false.
   void changes(const HistoryQuery& query, const std::function<bool(const PastChange&)>& visit) const;
   RuleClient::Listing list(const Moment& moment) const;
+  // The same two for the address sets that have had the name, whichever the table is.
+  void set_changes(std::string_view name, std::optional<LogTime> since,
+                   const std::function<bool(const PastSetChange&)>& visit) const;
+  SetListing set_at(std::string_view name, const Moment& moment) const;
   // Of the whole cluster, oldest first.
   std::vector<ClusterEvent> events(std::optional<LogTime> since = {}) const;
   Undo undo_of(std::uint64_t revision) const;

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "classifier/details/address_terms.hpp"
 #include "gracetree/classifier/rule.hpp"
 
 namespace gracetree::classifier {
@@ -59,8 +60,10 @@ inline bool expires(const PackedDetails* details) {
   return details != nullptr && details->expiry >= PackedDetails::Expiry::kUntil;
 }
 
-// Only a cluster's replica acts on these notes.
-inline bool needs_cluster(const PackedDetails* details) { return expires(details) || has_counter(details); }
+// Only a cluster's replica acts on these notes, or has sets.
+inline bool needs_cluster(const PackedDetails* details) {
+  return expires(details) || has_counter(details) || (details != nullptr && details->names_set());
+}
 
 // How many of a table's rules have the notes that a replica acts on.
 struct NoteCounts {

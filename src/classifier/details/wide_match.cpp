@@ -6,9 +6,11 @@
 
 #include <functional>
 
+#include "classifier/details/address_terms.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/index/wide_shape.hpp"
 #include "classifier/packets/frame.hpp"
+#include "classifier/table/directory.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -51,6 +53,47 @@ void narrow_protocols(WideMatch& match, Values allowed, const char* otherwise) {
   protocols = std::move(allowed);
 }
 
+// What a match asks of one of a packet's addresses.
+struct AskedOfAddress {
+  bool needs_term() const { return negated || !set.empty(); }
+  // In a rule's lists.
+  std::size_t entries() const {
+    const std::size_t tail = set.empty() ? sizeof prefix.address.low : set.size();
+    return needs_term() ? 1 + (sizeof(AddressTerm) + tail + sizeof(Range) - 1) / sizeof(Range) : 0;
+  }
+  // All that the head of the details can say of it.
+  Prefix plain() const { return needs_term() ? Prefix{} : prefix; }
+
+  AddressSide side;
+  const Prefix& prefix;
+  const std::string& set;
+  bool negated;
+};
+
+std::array<AskedOfAddress, 2> addresses_of(const WideMatch& match) {
+  return {{{AddressSide::kSource, match.source, match.source_set, match.source_negated},
+           {AddressSide::kDestination, match.destination, match.destination_set, match.destination_negated}}};
+}
+
+bool needs_address_terms(const WideMatch& match) {
+  return std::ranges::any_of(addresses_of(match), &AskedOfAddress::needs_term);
+}
+
+void append_term(const AskedOfAddress& asked, Values& lists) {
+  const std::size_t first = lists.size();
+  lists.resize(first + asked.entries(), Range{0, 0});
+  lists[first] = {AddressTerm::kField, static_cast<std::uint16_t>(asked.entries() - 1)};
+  const AddressTerm term{asked.side, asked.negated, static_cast<std::uint8_t>(asked.set.size()),
+                         asked.prefix.length,
+                         std::bit_cast<std::array<std::byte, 8>>(asked.set.empty() ? asked.prefix.address.high
+                                                                                   : key_of_set(asked.set))};
+  auto* const bytes = reinterpret_cast<char*>(&lists[first + 1]);
+  std::memcpy(bytes, &term, sizeof term);
+  asked.set.copy(bytes + sizeof term, asked.set.size());
+  if (asked.set.empty())
+    std::memcpy(bytes + sizeof term, &asked.prefix.address.low, sizeof asked.prefix.address.low);
+}
+
 void put_lists_in_order(WideMatch& match) {
   for (const Field field : kFields) {
     Values& values = match[field];
@@ -67,6 +110,7 @@ void put_lists_in_order(WideMatch& match) {
     narrow_protocols(match, icmp, "icmp-type and icmp-code need proto icmp for IPv4, or icmpv6 for IPv6");
   }
   std::size_t ranges = 0;
+  for (const AskedOfAddress& asked : addresses_of(match)) ranges += asked.entries();
   for (const Field field : kFields) {
     Values& values = match[field];
     // Of the other fields, even a list of every value asks that the packet have one.
@@ -74,8 +118,9 @@ void put_lists_in_order(WideMatch& match) {
     ranges += values.size();
   }
   if (ranges > kMaxRangesInRule) {
-    throw InputError(fmt::format("the rule's lists have {} numbers and ranges, and may have {}", ranges,
-                                 kMaxRangesInRule));
+    throw InputError(fmt::format("the rule's lists have {} numbers and ranges, and may have {}{}", ranges,
+                                 kMaxRangesInRule,
+                                 needs_address_terms(match) ? "; a set or a `not` counts for up to 20" : ""));
   }
 }
 
@@ -87,6 +132,12 @@ void make_canonical(WideMatch& match) {
   for (Prefix* prefix : {&match.source, &match.destination}) {
     require(prefix->length <= longest, "a prefix is longer than an address of the match's one family");
     prefix->address = prefix->address.first_bits(prefix->length);
+  }
+  for (const AskedOfAddress& asked : addresses_of(match)) {
+    require(asked.set.empty() || is_set_name(asked.set), kSetNameRule);
+    require(asked.set.empty() || asked.prefix.length == 0,
+            "an address takes a prefix or a set, and not both");
+    require(!asked.negated || !asked.set.empty() || asked.prefix.length != 0, "`not` leaves no address");
   }
   match.tcp_flags &= match.tcp_flags_mask;
   put_lists_in_order(match);
@@ -126,7 +177,7 @@ bool fits_ipv6_columns(const WideMatch& match) {
     return values.empty() || (is_bounded(field) && values.size() == 1 &&
                               (field != Field::kProtocol || values[0].low == values[0].high));
   };
-  return match.family == Family::kIpv6 && match.fragment == Fragment::kAny &&
+  return match.family == Family::kIpv6 && match.fragment == Fragment::kAny && !needs_address_terms(match) &&
          std::ranges::all_of(kFields, fits);
 }
 
@@ -137,7 +188,8 @@ std::optional<Match> as_plain(const WideMatch& wide) {
     return values.empty() ||
            (values.size() == 1 && field <= Field::kIcmpCode && (is_port || values[0].low == values[0].high));
   };
-  if (wide.family != Family::kIpv4 || wide.fragment != Fragment::kAny || !std::ranges::all_of(kFields, fits))
+  if (wide.family != Family::kIpv4 || wide.fragment != Fragment::kAny ||
+      !std::ranges::all_of(kFields, fits) || needs_address_terms(wide))
     return std::nullopt;
   const auto ports = [&](Field field) { return wide[field].empty() ? PortRange{} : wide[field][0]; };
   Match match{.source = wide.source.address.ipv4(),
@@ -180,6 +232,13 @@ std::array<std::uint32_t, 4> digest_of(const WideMatch& match) {
     put(static_cast<std::size_t>(field) << 12 | match[field].size(), 2);
     for (const Range range : match[field]) put(std::uint32_t{range.low} << 16 | range.high, 4);
   }
+  // No list begins with such a byte.
+  for (const AskedOfAddress& asked : addresses_of(match)) {
+    if (!asked.needs_term()) continue;
+    put(0x80 | static_cast<unsigned>(asked.side) << 1 | (asked.negated ? 1 : 0), 1);
+    put(asked.set.size(), 1);
+    end = std::ranges::copy(asked.set, end).out;
+  }
   // These calls need no state of OpenSSL's or of the thread's, so they also work while either is ending.
   SHA256_CTX context;
   std::array<std::uint32_t, 8> digest{};
@@ -196,11 +255,13 @@ Match::Narrowness narrowness_of(const WideMatch& match) {
     return values;
   };
   const auto is_other = [&](Field field) { return field >= Field::kIcmpCode && !match[field].empty(); };
-  return {.prefix_bits = match.source.length + match.destination.length,
+  const auto [source, destination] = addresses_of(match);
+  return {.prefix_bits = source.plain().length + destination.plain().length,
           .more_ports = count(Field::kSourcePort) + count(Field::kDestinationPort) - 2,
           .protocol_mask = 256 - count(Field::kProtocol),
           .flags_mask = match.tcp_flags_mask | (256 - count(Field::kIcmpType)),
           .other_terms = int{match.family != Family::kAny} + int{match.fragment != Fragment::kAny} +
+                         int{needs_address_terms(match)} +
                          static_cast<int>(std::ranges::count_if(kFields, is_other))};
 }
 
@@ -208,6 +269,7 @@ Match::Narrowness narrowness_of(const WideMatch& match) {
 template <typename Visit>
 bool all_lists(std::span<const Range> entries, Visit visit) {
   for (; !entries.empty(); entries = entries.subspan(1 + std::size_t{entries[0].high})) {
+    if (entries[0].low == AddressTerm::kField) continue;
     if (!visit(static_cast<Field>(entries[0].low), entries.subspan(1, entries[0].high))) return false;
   }
   return true;
@@ -225,6 +287,21 @@ int value_in(const WidePacket& packet, Field field) {
 }
 
 }  // namespace
+
+bool is_set_name(std::string_view name) {
+  static_assert(kMaxSetNameBytes == kMaxTableNameBytes);
+  return TableName::is_valid(name);
+}
+
+// Stored rules do not hold it, but every member must find the same two names to have one key.
+std::uint64_t key_of_set(std::string_view name) {
+  SHA256_CTX context;
+  std::array<std::uint64_t, 4> digest{};
+  SHA256_Init(&context);
+  SHA256_Update(&context, name.data(), name.size());
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);
+  return std::max<std::uint64_t>(le64toh(digest[0]) >> 2, 1);
+}
 
 Values all_but(std::span<const Range> values, Field field) {
   Values ordered(values.begin(), values.end());
@@ -251,15 +328,19 @@ Packed pack(WideMatch match, const Notes& notes, Written written) {
   const std::optional<Match> plain = as_plain(match);
   if (written == Written::kInWords || !(plain || fits_ipv6_columns(match))) require_real_packet(match);
   if (plain) return {*plain, Details(notes)};
-  PackedDetails head{.source = match.source.address,
-                     .destination = match.destination.address,
-                     .source_length = match.source.length,
-                     .destination_length = match.destination.length,
+  const auto [source, destination] = addresses_of(match);
+  PackedDetails head{.source = source.plain().address,
+                     .destination = destination.plain().address,
+                     .source_length = source.plain().length,
+                     .destination_length = destination.plain().length,
                      .tcp_flags = match.tcp_flags,
                      .tcp_flags_mask = match.tcp_flags_mask,
                      .family = match.family,
                      .fragment = match.fragment};
   Values lists;
+  for (const AskedOfAddress& asked : {source, destination}) {
+    if (asked.needs_term()) append_term(asked, lists);
+  }
   for (const Field field : kFields) {
     const Values& values = match[field];
     if (is_bounded(field)) {
@@ -286,13 +367,22 @@ std::span<const Range> PackedDetails::values(Field field) const noexcept {
   return found;
 }
 
+bool PackedDetails::names_set() const noexcept {
+  return !all_address_terms(*this, [](const AddressTerm& term) { return !term.names_set(); });
+}
+
 bool PackedDetails::lists_contain(const WidePacket& packet) const noexcept {
-  return all_lists(lists(), [&](Field field, std::span<const Range> list) {
-    if (is_in_transport_header(field) && packet.basic.later_fragment) return false;
-    const int value = value_in(packet, field);
-    if (field != Field::kIcmpType && field != Field::kIcmpCode) return holds(list, value);
-    return packet.is_icmp() && (value < 0 || holds(list, value));
-  });
+  const auto is_outside = [&](const AddressTerm& term) {
+    return term.names_set() ||
+           term.address_in(packet).first_bits(term.prefix_length) != term.prefix().address;
+  };
+  return all_address_terms(*this, is_outside) &&
+         all_lists(lists(), [&](Field field, std::span<const Range> list) {
+           if (is_in_transport_header(field) && packet.basic.later_fragment) return false;
+           const int value = value_in(packet, field);
+           if (field != Field::kIcmpType && field != Field::kIcmpCode) return holds(list, value);
+           return packet.is_icmp() && (value < 0 || holds(list, value));
+         });
 }
 
 WideMatch PackedDetails::match() const {
@@ -302,6 +392,13 @@ WideMatch PackedDetails::match() const {
     const std::span<const Range> list = values(field);
     wide[field].assign(list.begin(), list.end());
   }
+  all_address_terms(*this, [&](const AddressTerm& term) {
+    const bool is_source = term.side == AddressSide::kSource;
+    (is_source ? wide.source_negated : wide.destination_negated) = term.negated;
+    (is_source ? wide.source_set : wide.destination_set) = term.name();
+    if (!term.names_set()) (is_source ? wide.source : wide.destination) = term.prefix();
+    return true;
+  });
   return wide;
 }
 

@@ -123,7 +123,40 @@ bool ForestDraft::sift(const Index& index, Ref held) {
   return hashed.has_value();
 }
 
+void ForestDraft::note_terms(const StoredRule& version, std::size_t place, SetTerms& terms) {
+  if (const auto own = SetSigns::terms_of(version.details()); (own[0] | own[1]) != 0)
+    terms.emplace_back(place, own);
+}
+
+// Comes while each entry's score is still its rule's place.
+void ForestDraft::give_signs_to_sets() {
+  if (set_terms_.empty()) return;
+  std::map<SetSigns::Term, std::size_t> uses;
+  for (const auto& [place, own] : set_terms_) {
+    for (const SetSigns::Term term : own) ++uses[term];
+  }
+  uses.erase(0);
+  std::vector<std::pair<SetSigns::Term, std::size_t>> by_use(uses.begin(), uses.end());
+  std::ranges::stable_sort(by_use, std::greater{}, &decltype(by_use)::value_type::second);
+  SetSigns& signs = set_signs_.emplace();
+  by_use.resize(std::min(by_use.size(), signs.terms.size()));
+  std::ranges::sort(by_use);
+  std::ranges::transform(by_use, signs.terms.begin(), &decltype(by_use)::value_type::first);
+  bytes_ += sizeof signs;
+  for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
+    auto next = set_terms_.begin();
+    for (Entry<kWords>& entry : family.copied) {
+      while (next != set_terms_.end() && next->first < entry.score) ++next;
+      const bool names_set = next != set_terms_.end() && next->first == entry.score;
+      entry.forbidden_signs =
+          signs.forbidden(entry.forbidden_signs, names_set ? next->second : std::array<SetSigns::Term, 2>{});
+    }
+  });
+  set_terms_ = {};
+}
+
 void ForestDraft::copy(const Index& index, const IndexEntry& indexed) {
+  note_terms(index.stored(indexed.held), keys_.size(), set_terms_);
   for_each_entry(index.stored(indexed.held), static_cast<Score>(keys_.size()), indexed.position,
                  [this](const auto& entry) { family_of(entry).copied.push_back(entry); });
   keys_.push_back(index.rule(indexed.held)->key);
@@ -152,6 +185,7 @@ bool ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
     Scratch<IndexEntry> indexed;
     std::array<std::size_t, 2> entries{};  // of each family: how many, and then where the next goes
     std::size_t first_key = 0;
+    SetTerms set_terms;
   };
   std::vector<Part> parts(threads_for(threads, rules / kRulesWorthAThread));
   in_parallel(parts.size(), {}, [&](unsigned number) {
@@ -184,12 +218,15 @@ bool ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
         prefetch_line(index.rule(part.indexed[i + kRulesAhead].held));
       const StoredRule& version = index.stored(part.indexed[i].held);
       keys_[part.first_key + i] = version.rule.key;
+      note_terms(version, part.first_key + i, part.set_terms);
       for_each_entry(version, static_cast<Score>(part.first_key + i), part.indexed[i].position,
                      [&]<std::size_t kWords>(const Entry<kWords>& entry) {
                        family_of(entry).copied[part.entries[Forest::family_of(kWords)]++] = entry;
                      });
     }
   });
+  for (const Part& part : parts)
+    set_terms_.insert(set_terms_.end(), part.set_terms.begin(), part.set_terms.end());
   rules_ = rules;
   takes_updates_ = false;
   return true;
@@ -197,6 +234,7 @@ bool ForestDraft::copy_all(const Index& index, std::uint64_t rules, unsigned thr
 
 void ForestDraft::plan(const KeepGoing& keep_going, unsigned threads) {
   threads_ = threads;
+  give_signs_to_sets();
   scoring_ = scoring_for(keys_, threads);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     in_parallel_runs(threads, family.copied.size(), 4 * kEntriesWorthAThread,
@@ -222,6 +260,8 @@ Forest& ForestDraft::write(std::byte* block, std::uint64_t capacity) {
   Forest& forest = *new (block) Forest{.scoring = scoring_, .index_id = index_id_, .division = division_};
   std::uninitialized_copy(cells_.begin(), cells_.end(), reinterpret_cast<HashedSet*>(&forest + 1));
   std::uint64_t used = sizeof forest + cells_.size();
+  forest.has_set_signs = set_signs_.has_value();
+  if (set_signs_) new (block + std::exchange(used, used + sizeof(SetSigns))) SetSigns(*set_signs_);
   for_each_family([&]<std::size_t kWords>(Family<kWords>& family) {
     std::vector<Edge> roots;
     for (const TreePlan<kWords>& tree : family.plans)

@@ -46,6 +46,11 @@ class ForestDraft {
     std::multimap<SlotPosition, Entry<kWords>> added;
   };
 
+  // The rules that name sets, by their places in keys_.
+  using SetTerms = std::vector<std::pair<std::size_t, std::array<SetSigns::Term, 2>>>;
+
+  static void note_terms(const StoredRule& version, std::size_t place, SetTerms& terms);
+  void give_signs_to_sets();
   bool may_fit(std::array<std::size_t, 2> entries) const;
   bool sift(const Index& index, Ref held);
   void copy(const Index& index, const IndexEntry& indexed);
@@ -64,6 +69,8 @@ class ForestDraft {
   const Division division_;
   std::vector<PrefixSieve::Cell> cells_;
   Scoring scoring_;
+  SetTerms set_terms_;
+  std::optional<SetSigns> set_signs_;
   unsigned threads_ = 1;
   bool takes_updates_ = true;
   Scratch<RuleKey> keys_;  // until plan(), a copied entry's score is its rule's place here

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "classifier/forest/division.hpp"
+#include "classifier/forest/set_signs.hpp"
 #include "classifier/forest/tree.hpp"
 #include "classifier/index/search.hpp"
 
@@ -29,6 +30,11 @@ struct alignas(64) Forest {
   // Its cells follow this header.
   PrefixSieve sieve() const {
     return {division.sieve(), reinterpret_cast<PrefixSieve::Cell*>(const_cast<Forest*>(this) + 1)};
+  }
+  // If has_set_signs. They follow the cells.
+  const SetSigns& set_signs() const {
+    return *reinterpret_cast<const SetSigns*>(reinterpret_cast<const std::byte*>(this + 1) +
+                                              division.sieve().cells());
   }
   static constexpr std::size_t family_of(std::size_t words) { return words == kIpv4Words ? 0 : 1; }
 
@@ -65,8 +71,16 @@ struct alignas(64) Forest {
   template <typename Visit>
   void for_each_entry_of(const Index& index, const IndexEntry& indexed, Visit visit) const {
     if (!is_block(indexed.held) || division.place_of(index, indexed.held)) return;
-    for_each_entry(index.stored(indexed.held), scoring.of(index.rule(indexed.held)->key), indexed.position,
-                   visit);
+    for_each_signed_entry(index.stored(indexed.held), indexed.position, visit);
+  }
+  template <typename Visit>
+  void for_each_signed_entry(const StoredRule& version, SlotPosition position, Visit visit) const {
+    for_each_entry(version, scoring.of(version.rule.key), position, [&](auto entry) {
+      if (has_set_signs) [[unlikely]]
+        entry.forbidden_signs =
+            set_signs().forbidden(entry.forbidden_signs, SetSigns::terms_of(version.details()));
+      visit(entry);
+    });
   }
 
   // As for_each_entry_of(), but a hashed rule is admitted to the sieve.
@@ -76,7 +90,12 @@ struct alignas(64) Forest {
     const RuleKey& key = index.rule(indexed.held)->key;
     if (const std::optional<unsigned> hashed = division.place_of(index, indexed.held))
       return sieve().admit(key.match, *hashed);
-    for_each_entry(index.stored(indexed.held), scoring.of(key), indexed.position, insert);
+    // The next plan gives a new term a bit, if one is left.
+    for (const SetSigns::Term term : SetSigns::terms_of(index.stored(indexed.held).details())) {
+      if (term != 0 && (!has_set_signs || (set_signs().bit_of(term) == 0 && set_signs().terms.back() == 0)))
+        has_strays = true;
+    }
+    for_each_signed_entry(index.stored(indexed.held), indexed.position, insert);
   }
 
   // Calls `visit(block)` for each version that may have the score. False if there are too many to try.
@@ -96,7 +115,9 @@ struct alignas(64) Forest {
   Ref log;                     // the table's LinkLog
   std::uint64_t index_id = 0;  // in any other index the positions are wrong, and rules are found by number
 
-  bool is_large = false;            // for a core's own cache
+  // In a forest of release 0.7.0 these two are one whole byte, which is 0 or 1.
+  bool is_large : 1 = false;  // for a core's own cache
+  bool has_set_signs : 1 = false;
   bool lists_ipv6_sources = false;  // as planned; answers do not depend on it
 
   host::Word missing = kLost;  // 0, or the count of the log that `applied` must reach before lookups may come

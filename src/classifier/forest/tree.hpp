@@ -132,6 +132,7 @@ struct alignas(64) Leaf {
     }
     const auto signs = std::bit_cast<std::array<std::uint8_t, 4>>(forbidden_signs[lane].load(host::kRelaxed));
     set_signs(entry, signs[3], signs[0] | signs[3], signs[2], signs[1] | signs[2]);
+    entry.forbidden_signs = std::bit_cast<std::uint32_t>(signs);  // with any of SetSigns
     return entry;
   }
 

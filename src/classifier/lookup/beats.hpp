@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "classifier/lookup/with_sets.hpp"
 #include "classifier/table/stored_rule.hpp"
 
 namespace gracetree::classifier {
@@ -70,8 +71,10 @@ inline bool outranks(const Rule& rule, const Rule* winner) {
 }
 
 template <typename AnyPacket>
-bool beats(const StoredRule& version, const AnyPacket& packet, const Rule* winner) {
+bool beats(const StoredRule& version, const AnyPacket& packet, const Rule* winner, const sets::Moment& sets) {
   if (winner != nullptr && version.rule.key.number > winner->key.number) return false;
+  if (sets && version.rule.key.match.is_wide()) [[unlikely]]
+    return matches_with_sets(version.wide_terms(), {packet}, sets) && outranks(version.rule, winner);
   return matches(version, packet) && outranks(version.rule, winner);
 }
 

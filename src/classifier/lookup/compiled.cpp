@@ -49,7 +49,7 @@ void ForestSearch::prefetch_hashed(std::span<const WidePacket> packets) const {
 }
 
 // For the packets at `places(0)` to `places(count - 1)`, which are of one family.
-template <std::size_t kWords, typename AnyPacket, typename Places>
+template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Places>
 [[gnu::noinline, gnu::flatten]] void ForestSearch::search_family(const AnyPacket* packets,
                                                                  const Rule** answers, Places places,
                                                                  std::size_t count) const {
@@ -61,6 +61,8 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
       keys[i] = ipv6_key(packets[places(i)]);
     }
   }
+  const SetSigns* const signs = kWithSets && forest_.has_set_signs ? &forest_.set_signs() : nullptr;
+  if (signs != nullptr) sign_keys<kWords>(*signs, sets_, std::span(keys).first(count));
   Candidates found;
   find_candidates<kWords>(forest_, &index_.slot({}), std::span(keys).first(count), found);
   if (!has_positions_) [[unlikely]]
@@ -71,12 +73,18 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
   for_each_below(count, [&](std::size_t i) {
     versions[i] = version_at(index, found.positions[i]);
     prefetch_line(versions[i]);
-    if (kWords == kIpv6Words && versions[i] != nullptr) prefetch_line(versions[i] + 1);
+    if ((kWords == kIpv6Words || kWithSets) && versions[i] != nullptr) prefetch_line(versions[i] + 1);
   });
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
     const auto one = [&](std::size_t i) {
-      if (is_answer(versions[i], scoring, found.scores[i], packets[places(i)])) [[likely]] {
+      const StoredRule* const version = versions[i];
+      const AnyPacket& packet = packets[places(i)];
+      const bool may_name_set = kWithSets && version != nullptr && version->rule.key.match.is_wide();
+      if (may_name_set
+              ? scoring.of(version->rule.key) == found.scores[i] &&
+                    matches_with_sets(version->wide_terms(), {packet}, sets_, signs, signs_of(keys[i].back()))
+              : is_answer(version, scoring, found.scores[i], packet)) [[likely]] {
         answers[places(i)] = &versions[i]->rule;
       } else {
         unsettled |= host::bit(i);
@@ -116,7 +124,7 @@ template <std::size_t kWords, typename AnyPacket, typename Places>
 
 template <typename AnyPacket>
 [[gnu::flatten]] const Rule* ForestSearch::find_alone(const AnyPacket& packet) const {
-  if (!hashed_.empty() || !has_positions_) return find(packet, kAnyVersion);
+  if (!hashed_.empty() || !has_positions_ || sets_ || forest_.has_set_signs) return find(packet, kAnyVersion);
   const auto [score, position] = with_key(packet, [&]<std::size_t kWords>(const Key<kWords>& key) {
     if (kWords == kIpv4Words && forest_.is_large && index_.is_large()) prefetch_alone(basic_part(packet));
     return find_candidate(forest_, key);

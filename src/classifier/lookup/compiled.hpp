@@ -18,9 +18,10 @@ auto with_key(const WidePacket& packet, Work work) {
 
 class ForestSearch {
  public:
-  ForestSearch(const Index& index, const Forest& forest)
+  ForestSearch(const Index& index, const Forest& forest, sets::Moment sets)
       : index_(index),
         forest_(forest),
+        sets_(sets),
         hashed_(forest.division.hashed()),
         has_positions_(forest.index_id == index.id()) {}
 
@@ -28,7 +29,7 @@ class ForestSearch {
   [[gnu::noinline]] const Rule* find(const AnyPacket& packet, Wanted wanted) const {
     const Rule* winner = hashed_.empty() ? nullptr : hash_search().find(packet, wanted);
     const auto consider = [&](Ref held) {
-      if (is_block(held) && beats(index_.stored(held), packet, winner) && wanted(index_.stored(held)))
+      if (is_block(held) && beats(index_.stored(held), packet, winner, sets_) && wanted(index_.stored(held)))
         winner = index_.rule(held);
     };
     bool found_all = true;
@@ -40,8 +41,11 @@ class ForestSearch {
       }
       return winner != nullptr ? forest_.scoring.of(winner->key) : kWorstScore;
     };
-    with_key(packet, [&](const auto& key) { for_each_candidate(forest_, key, std::ref(best_score)); });
-    return found_all ? winner : HashSearch(index_, {}).find(packet, wanted);
+    with_key(packet, [&]<std::size_t kWords>(Key<kWords> key) {
+      if (forest_.has_set_signs) sign_keys<kWords>(forest_.set_signs(), sets_, {&key, 1});
+      for_each_candidate(forest_, key, std::ref(best_score));
+    });
+    return found_all ? winner : HashSearch(index_, {}, {}, sets_).find(packet, wanted);
   }
 
   // Takes up to kBatch packets, and searches among all versions.
@@ -60,7 +64,7 @@ class ForestSearch {
   static constexpr std::size_t kInBoth =
       kSiftedBatch;  // packets at once; more would take a signal handler's stack
 
-  HashSearch hash_search() const { return {index_, hashed_, forest_.sieve()}; }
+  HashSearch hash_search() const { return {index_, hashed_, forest_.sieve(), sets_}; }
 
   // These ask for the first lines that hashing will read.
   void prefetch_hashed(std::span<const Packet> packets) const;
@@ -86,11 +90,17 @@ class ForestSearch {
   void prefetch_alone(const Packet& packet) const;
 
   template <std::size_t kWords, typename AnyPacket, typename Places>
+  void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const {
+    sets_ || forest_.has_set_signs ? search_family<kWords, true>(packets, answers, places, count)
+                                   : search_family<kWords, false>(packets, answers, places, count);
+  }
+  template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Places>
   void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;
   void find_positions(Candidates& found) const;
 
   const Index& index_;
   const Forest& forest_;
+  const sets::Moment sets_;
   const std::span<const HashedTuple> hashed_;
   const bool has_positions_;
 };

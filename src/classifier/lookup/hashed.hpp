@@ -11,8 +11,13 @@ namespace gracetree::classifier {
 class HashSearch {
  public:
   // Searches `only` those tuples, or if there are none, all tuples and the wide rules.
-  HashSearch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve = {})
-      : index_(index), only_(only), sieve_(sieve), has_wide_rules_(only.empty() && index.has_wide_rules()) {}
+  HashSearch(const Index& index, std::span<const HashedTuple> only, PrefixSieve sieve = {},
+             sets::Moment sets = {})
+      : index_(index),
+        only_(only),
+        sieve_(sieve),
+        sets_(sets),
+        has_wide_rules_(only.empty() && index.has_wide_rules()) {}
 
   template <typename AnyPacket, typename Wanted>
   [[gnu::flatten]] const Rule* find(const AnyPacket& whole, Wanted wanted) const {
@@ -24,7 +29,8 @@ class HashSearch {
     const auto search_from = [&](Probe home) {
       index_.for_each_bucket(home, [&](Bucket& bucket, Probe probe, std::uint32_t) {
         bucket.for_each_of(bucket.slots_with(probe.fingerprint), [&](Ref held) {
-          if (is_block(held) && beats(index_.stored(held), whole, winner) && wanted(index_.stored(held)))
+          if (is_block(held) && beats(index_.stored(held), whole, winner, sets_) &&
+              wanted(index_.stored(held)))
             winner = index_.rule(held);
         });
         return false;
@@ -82,6 +88,7 @@ class HashSearch {
   const Index& index_;
   const std::span<const HashedTuple> only_;
   const PrefixSieve sieve_;
+  const sets::Moment sets_;
   const bool has_wide_rules_;
 };
 

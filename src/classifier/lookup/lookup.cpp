@@ -9,32 +9,43 @@ namespace {
 
 // Calls `work(search)` with the quickest means of searching the view's index, which must exist.
 template <typename AnyView, typename Work>
-auto with_search(const AnyView& view, Work work) {
+auto with_search(const AnyView& view, const sets::Moment& sets, Work work) {
   const Index& index = view.index();
   if (const Ref block = view.root().forest.load()) {
     const auto& forest = *reinterpret_cast<const Forest*>(index.heap + block.offset());
-    if (forest.is_current() && forest.serves(index)) return work(ForestSearch(index, forest));
+    if (forest.is_current() && forest.serves(index)) return work(ForestSearch(index, forest, sets));
   }
-  return work(HashSearch(index, {}));
+  return work(HashSearch(index, {}, {}, sets));
+}
+
+// Gives a view that has just been made its sets, if it needs any. False if it must be made again.
+template <typename AnyView>
+bool take_sets(const TableHeader& header, const AnyView& view, sets::Moment& sets) {
+  if (header.sets.load() == 0 || !view.index()) [[likely]]
+    return true;
+  const auto found = sets_for_view(header, view.index().heap, view.phase().epoch(), &view.root());
+  sets = found.value_or(sets);
+  return found.has_value();
 }
 
 template <typename AnyView, typename AnyPacket>
-const Rule* find_visible(AnyView& view, const AnyPacket& packet) {
-  return with_search(view, [&](const auto& search) {
+const Rule* find_visible(AnyView& view, const sets::Moment& sets, const AnyPacket& packet) {
+  return with_search(view, sets, [&](const auto& search) {
     return search.find(packet, [&](const StoredRule& version) { return view.sees(version); });
   });
 }
 
 // Turns the winners among all the index's versions into those among the view's. False if the view is lost.
 template <typename AnyPacket>
-[[gnu::noinline]] bool correct(View& view, std::span<const AnyPacket> packets, const Rule** answers) {
+[[gnu::noinline]] bool correct(View& view, sets::Moment sets, std::span<const AnyPacket> packets,
+                               const Rule** answers) {
   for (std::size_t i = 0; i < packets.size(); ++i) {
     if (answers[i] != nullptr && !view.sees(version_of(*answers[i])))
-      answers[i] = find_visible(view, packets[i]);
+      answers[i] = find_visible(view, sets, packets[i]);
   }
   return view.complete([&](const StoredRule& version) {
     for (std::size_t i = 0; i < packets.size(); ++i) {
-      if (beats(version, packets[i], answers[i])) answers[i] = &version.rule;
+      if (beats(version, packets[i], answers[i], sets)) answers[i] = &version.rule;
     }
   });
 }
@@ -43,28 +54,33 @@ template <typename AnyPacket>
 bool answer_quickly(const TableHeader& header, std::byte* heap, std::span<const AnyPacket> packets,
                     std::span<const Rule*> answers) {
   View view(header, heap);
+  sets::Moment sets;
+  if (!take_sets(header, view, sets)) return false;
   if (view.index()) [[likely]] {
-    with_search(view, [&](const auto& search) { search.find_all(packets, answers.data()); });
+    with_search(view, sets, [&](const auto& search) { search.find_all(packets, answers.data()); });
   } else {
     std::ranges::fill(answers, nullptr);
   }
-  return (view.undisturbed() || correct(view, packets, answers.data())) && confirm(view, answers);
+  return (view.undisturbed() || correct(view, sets, packets, answers.data())) && confirm(view, answers);
 }
 
 // A packet at a time, so that the unlink log can be followed between them.
 template <typename AnyPacket>
-bool answer_slowly(LongView view, std::span<const AnyPacket> packets, std::span<const Rule*> answers) {
+bool answer_slowly(const TableHeader& header, LongView view, std::span<const AnyPacket> packets,
+                   std::span<const Rule*> answers) {
+  sets::Moment sets;
+  if (!take_sets(header, view, sets)) return false;
   std::ranges::fill(answers, nullptr);
   if (!view.index()) return view.holds();
   const auto offer = [&](const StoredRule& version) {
     for (std::size_t i = 0; i < packets.size(); ++i) {
-      if (beats(version, packets[i], answers[i]) && view.was_born(version.lifetime()))
+      if (beats(version, packets[i], answers[i], sets) && view.was_born(version.lifetime()))
         answers[i] = &version.rule;
     }
   };
   for (std::size_t i = 0; i < packets.size() && !view.lost(); ++i) {
-    const Rule* const found = find_visible(view, packets[i]);
-    if (found != nullptr && beats(version_of(*found), packets[i], answers[i])) answers[i] = found;
+    const Rule* const found = find_visible(view, sets, packets[i]);
+    if (found != nullptr && beats(version_of(*found), packets[i], answers[i], sets)) answers[i] = found;
     if (view.is_behind()) view.follow(offer);
   }
   view.follow(offer);
@@ -78,7 +94,7 @@ template <typename AnyPacket>
   const UnlinkLog* const unlink_log = header.unlink_log_in(heap);
   for (unsigned tries = 0;; ++tries) {
     ask_for_staging(header, tries);
-    if (unlink_log != nullptr ? answer_slowly({header, heap, *unlink_log}, packets, answers)
+    if (unlink_log != nullptr ? answer_slowly(header, {header, heap, *unlink_log}, packets, answers)
                               : answer_quickly(header, heap, packets, answers))
       return;
   }

@@ -135,6 +135,7 @@ Table TableAccess::occupy(const Table& main, const TableSlot& slot, TableId id) 
   table.locks_->forest.unlock();
   table.locks_->pruning.unlock();
   back_indexes(table);
+  if (header.occupant != id) header.sets = header.earlier_sets_for = 0;
   header.occupant = id;
   return table;
 }

@@ -229,6 +229,8 @@ class Binding {
 
 struct TableHeader {
   static constexpr std::uint64_t kFormat = 4;
+  // That of `main` once any table has had a rule with an AddressTerm, which an earlier release would misread.
+  static constexpr std::uint64_t kFormatWithAddressTerms = 5;
 
   // The format (8 bits), a hash seed (24) and the expected rules (32). The first to set it creates the table.
   std::atomic<std::uint64_t> identity;
@@ -246,6 +248,10 @@ struct TableHeader {
   std::atomic<TableId> occupant;        // changes before another table's first rule is linked here
   std::uint32_t workspaces_left_out;    // the last ones, in whose place the tail then lies
   std::atomic<std::uint64_t> counters;  // the offset of the domain's counters, once this table has had one
+  std::atomic<std::uint64_t> sets;      // the same for the SetStore, once a rule has named a set
+  // During a restore: while the table's root has the first offset, its sets are those of the second, an Edge.
+  std::atomic<std::uint64_t> earlier_sets_for;
+  std::atomic<std::uint32_t> earlier_sets;
 
   struct Tail {
     Leftover old_index, old_forest;

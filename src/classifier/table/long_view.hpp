@@ -36,6 +36,7 @@ class LongView {
 
   const Index& index() const { return index_; }
   const TableRoot& root() const { return root_in(index_.heap); }  // if there is an index
+  Phase phase() const { return phase_; }
   bool lost() const { return lost_; }
 
   bool was_born(Lifetime life) {

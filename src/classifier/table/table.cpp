@@ -127,9 +127,10 @@ void find_all(TableHeader& header, std::byte* heap, std::vector<const Rule*>& fo
 
 Table::Table(Domain domain, TableHeader& header)
     : header_(&header), domain_(std::move(domain)), retired_limit_(domain_.counters().retired_limit) {
-  if (const std::uint64_t format = header.identity.load() >> 56; format > TableHeader::kFormat) {
+  if (const std::uint64_t format = header.identity.load() >> 56;
+      format > TableHeader::kFormatWithAddressTerms) {
     throw Error(fmt::format("the rule table has format {}, and this release reads up to format {}", format,
-                            TableHeader::kFormat));
+                            TableHeader::kFormatWithAddressTerms));
   }
   const std::string name = std::string(host::kLocksRegion) + to_string(domain_.id());
   if (domain_.find_region(name).empty()) back_indexes(domain_, header);

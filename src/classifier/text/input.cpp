@@ -11,6 +11,8 @@
 
 #include "classifier/in_order.hpp"
 #include "classifier/packets/capture.hpp"
+#include "classifier/sets/feed.hpp"
+#include "classifier/text/fields.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "host/os/cancellation.hpp"
 
@@ -57,6 +59,13 @@ Opened open_file(const std::filesystem::path& path) {
 }
 
 constexpr std::size_t kLeastBlock = 512 * 1024;
+constexpr const char* kRemarkOfFeed =
+    "; a remark begins with # here, and a list of addresses goes in a set, with `gracetree sets sync NAME "
+    "FILE`";
+constexpr const char* kBareAddresses =
+    "this line has only addresses, and is no rule; put such a list in a set with `gracetree sets sync NAME "
+    "FILE`, "
+    "and write a rule with `src @NAME`";
 
 // The rules of one block, as far as its first bad line.
 struct ParsedBlock {
@@ -75,7 +84,9 @@ ParsedBlock parse_block(std::string_view block, bool cut_short) {
   try {
     while (const auto record = records.next()) parsed.rules.push_back(parse_rule_line(*record));
   } catch (const InputError& error) {
-    parsed.error = error.what();
+    Fields fields(records.text().substr(0, records.text().find(';')));
+    parsed.error = is_set_entry(fields.rest()) ? kBareAddresses : error.what();
+    if (fields.done() && records.text().find(';') != std::string_view::npos) *parsed.error += kRemarkOfFeed;
   }
   parsed.lines = records.lines();
   parsed.open_lists = records.open_lists();

@@ -140,18 +140,19 @@ class LineWriter {
          .tcp_flags_mask = wide.tcp_flags_mask});
   }
 
+  void add_addresses(std::string_view word, Family family, const Prefix& prefix, std::string_view set,
+                     bool negated) {
+    if (prefix.length == 0 && set.empty()) return;
+    add(FMT_COMPILE("{} {}"), word, negated ? "not " : "");
+    set.empty() ? add_prefix(family, prefix.address, prefix.length) : add(FMT_COMPILE("@{} "), set);
+  }
+
   void add_words(const WideMatch& wide) {
     const char* const start = end_;
     if (wide.family != Family::kAny && wide.source.length == 0 && wide.destination.length == 0)
       add(FMT_COMPILE("ipv{} "), wide.family == Family::kIpv4 ? 4 : 6);
-    if (wide.source.length != 0) {
-      add(FMT_COMPILE("src "));
-      add_prefix(wide.family, wide.source.address, wide.source.length);
-    }
-    if (wide.destination.length != 0) {
-      add(FMT_COMPILE("dst "));
-      add_prefix(wide.family, wide.destination.address, wide.destination.length);
-    }
+    add_addresses("src", wide.family, wide.source, wide.source_set, wide.source_negated);
+    add_addresses("dst", wide.family, wide.destination, wide.destination_set, wide.destination_negated);
     for (const Field field : kFields) add_values(field, wide[field]);
     if (wide.tcp_flags_mask != 0) {
       add(FMT_COMPILE("tcp-flags "));

@@ -117,9 +117,11 @@ class WordReader {
   void read(Term term) {
     switch (term) {
       case kSource:
-        return read_prefix("src address", "src prefix length", match.source);
+        return read_addresses("src address", "src prefix length", match.source, match.source_set,
+                              match.source_negated);
       case kDestination:
-        return read_prefix("dst address", "dst prefix length", match.destination);
+        return read_addresses("dst address", "dst prefix length", match.destination, match.destination_set,
+                              match.destination_negated);
       case kFlags:
         return read_flags();
       case kFragment:
@@ -173,6 +175,18 @@ class WordReader {
                                    family == Family::kIpv4 ? 4 : 6));
     }
     match.family = family;
+  }
+
+  void read_addresses(std::string_view what, std::string_view what_length, Prefix& prefix, std::string& set,
+                      bool& negated) {
+    negated = fields_.skip_word("not");
+    const bool names_set = fields_.rest().starts_with('@');
+    if (subject_ == Subject::kPacket && (negated || names_set))
+      throw InputError(fmt::format("a packet has one {}", what));
+    if (!names_set) return read_prefix(what, what_length, prefix);
+    const std::string_view word = fields_.word_before("", what);
+    set = word.substr(1);
+    if (!is_set_name(set)) throw InputError(fmt::format("{} names no set: {}", quoted(word), kSetNameRule));
   }
 
   void read_prefix(std::string_view what, std::string_view what_length, Prefix& prefix) {

@@ -61,7 +61,8 @@ std::optional<ClientRights> ClientRights::of(const X509& certificate) {
 x509::Extensions ClientRights::extensions() const {
   std::string uris = fmt::format("URI:{}", kReads);
   for (const std::string& table : tables) {
-    if (!is_plain_name(table)) throw Error(fmt::format("{:?} cannot be a table's name", table));
+    if (!is_plain_name(table.substr(table.starts_with('@') ? 1 : 0)))
+      throw Error(fmt::format("{:?} cannot be a table's name", table));
     uris += fmt::format(",URI:{}{}", kWrites, table);
   }
   if (administers) uris += fmt::format(",URI:{}", kAdministers);

@@ -12,7 +12,7 @@ namespace gracetree::cluster {
 
 struct ClientRights {
   std::string name;
-  std::vector<std::string> tables{};  ///< Those that it may change.
+  std::vector<std::string> tables{};  ///< Those that it may change, and address sets as @NAME.
   bool administers = false;
 
   /// Nothing unless the certificate is a client's.

@@ -1,9 +1,7 @@
 // A replica in a process of its own, killed at random moments.
-#include <csignal>
-#include <thread>
-
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/counters/keeper.hpp"
+#include "killed_agents.hpp"
 #include "layout_support.hpp"
 
 namespace gracetree::classifier {
@@ -30,19 +28,6 @@ std::vector<RuleEdit> edits_at(std::uint64_t position) {
           replace};
 }
 
-struct Progress {
-  std::atomic<std::uint64_t> position;
-  std::atomic<std::uint64_t> verdicts[2];  // a digest of those up to an even position, and an odd one
-};
-
-std::uint64_t digest(std::uint64_t before, const Verdict& verdict) {
-  return mix(before + verdict.cause) + verdict.value;
-}
-
-Progress& progress_in(const Domain& domain) {
-  return *reinterpret_cast<Progress*>(domain.region("progress", sizeof(Progress)).data());
-}
-
 void serve_changes(const Domain& domain, Progress& progress, std::uint64_t last) {
   Member member(domain);
   for (bool interrupted = true; progress.position < last; interrupted = false) {
@@ -62,37 +47,6 @@ void serve_changes(const Domain& domain, Progress& progress, std::uint64_t last)
     progress.position = position;
     member.replica->release(Position{position});
   }
-}
-
-// Gives the domain, after a last agent has made one more record.
-template <typename Serve>
-Domain kill_agents(Serve serve) {
-  const std::string name = "rules-crash-" + std::to_string(getpid());
-  Options without_threads = small_options();
-  without_threads.housekeeping = false;
-  const Domain domain = Domain::open(name, without_threads);
-  Progress& progress = progress_in(domain);
-  Crowd crowd(1);
-  for (int round = 0; round < 200 && !testing::Test::HasFailure(); ++round) {
-    const std::uint64_t before = progress.position;
-    const pid_t agent = fork();
-    if (agent == 0) {
-      serve(Domain::open(name, small_options()), progress, UINT64_MAX);
-      _exit(0);
-    }
-    int status = 0;
-    while (progress.position == before && waitpid(agent, &status, WNOHANG) == 0) std::this_thread::yield();
-    std::this_thread::sleep_for(std::chrono::microseconds(crowd.below(round % 2 == 0 ? 300 : 5000)));
-    EXPECT_EQ(status, 0);
-    if (status != 0) break;
-    kill(agent, SIGKILL);
-    waitpid(agent, &status, 0);
-    EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "status " << status;
-  }
-  Domain tended = Domain::open(name, small_options());
-  Domain::remove(name);
-  serve(tended, progress, progress.position + 1);
-  return tended;
 }
 
 TEST(Crash, AKilledAgentsSuccessorMakesEachChangeOnceWithTheSameVerdict) {

@@ -146,10 +146,14 @@ RuleClient::Encoded ChangeEncoder::encode(std::span<const RuleEdit> edits, const
   // Old blocks take no more of the heap, so they never make a change too large.
   if (counted.retired_beyond != 0)
     bytes = std::max(bytes, std::min(bytes + counted.retired_beyond, figures.limits.cap_now()));
-  return {
-      encode_change(conditions, edits),
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)),
-      std::ranges::any_of(edits, is_conditional) ? cluster::FeatureLevel::k0_8 : cluster::FeatureLevel::k0_7};
+  return {encode_change(conditions, edits),
+          static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)),
+          std::ranges::any_of(edits,
+                              [](const RuleEdit& edit) {
+                                return is_conditional(edit) || has_address_terms(edit.details.get());
+                              })
+              ? cluster::FeatureLevel::k0_8
+              : cluster::FeatureLevel::k0_7};
 }
 
 }  // namespace gracetree::classifier

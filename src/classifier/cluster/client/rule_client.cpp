@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "classifier/cluster/client/change_encoder.hpp"
+#include "classifier/cluster/client/client_parts.hpp"
 #include "classifier/cluster/client/difference.hpp"
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/layout_client.hpp"
@@ -14,6 +14,7 @@
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
+#include "gracetree/classifier/sets.hpp"
 #include "gracetree/classifier/watch.hpp"
 #include "host/os/clock.hpp"
 
@@ -74,6 +75,14 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
           "that revision is too old to tell whether the rule has changed; read the rule again, at revision "
           "{} or later",
           revision);
+    case Rejection::kNoSet:
+      return "a rule names a set that does not exist; see `gracetree sets list`";
+    case Rejection::kSetExists:
+      return "a set has that name already";
+    case Rejection::kSetInUse:
+      return "a rule names the set";
+    case Rejection::kTooManySets:
+      return fmt::format("a cluster has at most {} sets", kMaxSets);
     default:
       return "the change is not valid";
   }
@@ -91,15 +100,6 @@ void name_side(ChangeReceipt& receipt) {
   if (receipt.side)
     receipt.reason =
         fmt::format("on the {} side of the rollout, {}", to_string(*receipt.side), receipt.reason);
-}
-
-// For a load or a rollback whose host could not catch up first.
-ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
-  return {.effect = Effect::kRefused,
-          .rejection = catching_up.rejection,
-          .outcome = catching_up.outcome,
-          .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
-                                                           : catching_up.reason};
 }
 
 Table open_when_joined(const cluster::Member& member, cluster::Client& client,
@@ -181,6 +181,14 @@ std::uint32_t first_invalid(std::span<const RuleEdit> edits) {
 
 }  // namespace
 
+ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
+  return {.effect = Effect::kRefused,
+          .rejection = catching_up.rejection,
+          .outcome = catching_up.outcome,
+          .reason = catching_up.effect == Effect::kUnknown ? "the cluster did not answer in time"
+                                                           : catching_up.reason};
+}
+
 ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
   switch (receipt.outcome) {
     case cluster::LoadOutcome::kSwitched:
@@ -235,6 +243,8 @@ class RuleClient::Impl {
     if (auto refused = layout.check_load(current, options.stage)) return *std::move(refused);
     if (options.if_revision && options.if_revision != live.revision)
       return refusal(Rejection::kOtherRevision, live.revision);
+    if (auto refused = check_address_terms(current.domain(), lines, live.revision))
+      return *std::move(refused);
     const LineCounts counts =
         count_lines(lines, time_of_catch_up(current), options.allow_empty.value_or(true));
     now.expired = counts.expired;
@@ -403,6 +413,7 @@ RuleClient::RuleClient(const cluster::Config& config, cluster::MemberIndex host,
 
 RuleClient::~RuleClient() = default;
 
+RuleClient::Parts RuleClient::parts() { return {impl_->encoder, impl_->loader, impl_->timeout}; }
 const Table& RuleClient::table() const { return impl_->table; }
 bool RuleClient::has_latest_table() const { return impl_->has_latest_table; }
 cluster::Client& RuleClient::cluster() { return impl_->client; }

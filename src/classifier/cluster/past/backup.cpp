@@ -13,6 +13,8 @@
 #include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/details/details.hpp"
+#include "classifier/sets/moment.hpp"
+#include "classifier/sets/room.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/history/backup_writer.hpp"
 #include "host/os/bulk_work.hpp"
@@ -33,12 +35,13 @@ class Restore {
       : config_(config),
         host_(host),
         options_{.timeout = timeout, .wait_for_room = true},
-        main_(config, host, options_) {}
+        main_(config, host, options_, {.author = "restore"}) {}
 
   // Cheap, so that a cluster with data is refused before the backup is read.
   void refuse_data() {
     const std::vector<TableInfo> tables = current_tables();
-    if ((tables.size() > 1 || tables.front().revision != 0) && !tables.front().unfinished_restore)
+    if ((tables.size() > 1 || tables.front().revision != 0 || !list_sets(main_.table().domain()).empty()) &&
+        !tables.front().unfinished_restore)
       throw InputError(kHasData);
     if (cluster::applied_feature_level(main_.table().domain()) < cluster::FeatureLevel::k0_8)
       throw InputError(std::string(cluster::describe(cluster::Outcome::kNeedsUpgrade)));
@@ -58,13 +61,16 @@ class Restore {
       refuse_other_rules(table.name, state.tables->domain());
       restored.insert(table.name);
     }
-    refuse_shortage(wanted);
+    const std::vector<SetInfo> missing_sets =
+        sets_to_restore(state.tables->domain(), found.front().unfinished_restore);
+    refuse_shortage(state.tables->domain());
     const protocol::Settings settings = fitted(state.settings);
 
     log(RestoreMark::Step::kBegin, mark);
     set(settings);
     const LayoutRestore layout(config_, host_, options_);
     require_applied(layout.restore_labels(host_labels(state.tables->domain())), "restore the labels");
+    for (const SetInfo& set : missing_sets) restore_set(set.name, state.tables->domain());
     for (const TableInfo& table : wanted) {
       if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
       if (table.quota_bytes)
@@ -123,9 +129,28 @@ class Restore {
     if (matched != has.rules.size()) throw InputError(kHasData);
   }
 
-  void refuse_shortage(std::span<const TableInfo> wanted) const {
-    std::uint64_t needed = 0;
-    for (const TableInfo& table : wanted) needed += table.used_bytes;
+  // Each set is restored by one change, so one that is there must be whole.
+  std::vector<SetInfo> sets_to_restore(const Domain& backup, bool goes_on) const {
+    std::vector<SetInfo> wanted = list_sets(backup);
+    for (const SetInfo& set : list_sets(main_.table().domain())) {
+      const auto has = read_set(main_.table().domain(), set.name), own = read_set(backup, set.name);
+      if (!goes_on || !has || !own || has->set.revision != own->set.revision ||
+          has->prefixes != own->prefixes)
+        throw InputError(kHasData);
+      std::erase_if(wanted, [&](const SetInfo& each) { return each.name == set.name; });
+    }
+    return wanted;
+  }
+
+  void restore_set(const std::string& name, const Domain& backup) {
+    if (const auto listing = read_set(backup, name))
+      require_applied(SetClient(main_).restore(*listing), "restore set " + name);
+  }
+
+  void refuse_shortage(const Domain& backup) const {
+    const sets::Moment sets(sets::SetStore::find(backup));
+    std::uint64_t needed = sets && sets.root().sets != 0 ? footprint(sets.root()) : 0;
+    for (const TableInfo& table : list_tables(backup)) needed += table.used_bytes;
     const std::uint64_t room =
         table_status(main_.table().domain(), config_).value_or(TableStatus{}).room_bytes;
     if (needed <= room) return;

@@ -15,7 +15,9 @@ struct BackedUpState {
   LogTime time{};
 
   BackupContents contents() const {
-    return {{cluster::Position{point.position.value}, time}, list_tables(tables->domain())};
+    return {{cluster::Position{point.position.value}, time},
+            list_tables(tables->domain()),
+            list_sets(tables->domain())};
   }
 };
 

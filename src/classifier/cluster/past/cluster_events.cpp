@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "classifier/cluster/past/set_history.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
@@ -103,6 +104,9 @@ std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::Log
     events.push_back({change.record.position, change.record.time, describe(change, 0, names).author,
                       text_of(change, replay.domain())});
   };
+  replay.observe_sets([&](const SetEvent& change) {
+    if (auto event = as_cluster_event(change, names)) events.push_back(*std::move(event));
+  });
   replay.run(end, {.batch = batch, .changed_tables = changed_tables});
   std::ranges::stable_sort(events, {}, &ClusterEvent::position);
   return events;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "classifier/cluster/past/cluster_events.hpp"
+#include "classifier/cluster/past/set_history.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/text/times.hpp"
@@ -251,6 +252,24 @@ RuleClient::Listing RuleHistory::list(const Moment& moment) const {
     // A restore skips revisions.
     if (replay->revision() != revision) inquiry.refuse(revision, replay->revision());
     return replay->list(table_, moment.side).value_or(RuleClient::Listing{});
+  });
+}
+
+void RuleHistory::set_changes(std::string_view name, std::optional<LogTime> since,
+                              const std::function<bool(const PastSetChange&)>& visit) const {
+  cluster::Position seen_through{};
+  Inquiry::run(*this, [&](const Inquiry& inquiry) {
+    TableReplay replay = inquiry.replay_from(since, true);
+    replay_set_changes(replay, inquiry.end(), inquiry.names(), name, since, seen_through, visit);
+  });
+}
+
+SetListing RuleHistory::set_at(std::string_view name, const Moment& moment) const {
+  if (moment.revision.has_value() == moment.time.has_value())
+    throw InputError("give either a revision or a time");
+  return Inquiry::run(*this, [&](const Inquiry& inquiry) {
+    TableReplay replay = inquiry.replay_from(moment.time, false);
+    return replay_set_to(replay, inquiry.end(), name, moment);
   });
 }
 

@@ -45,6 +45,9 @@ class TableReplay {
   // Call it once.
   void run(const protocol::LogPoint& end, const Hooks& hooks);
 
+  const protocol::LogPoint& start() const { return start_; }
+  void observe_sets(SetObserver observer) { tables_.replica().observe_sets(std::move(observer)); }
+
   std::uint64_t revision() const { return revision_; }
   const Domain& domain() const { return tables_.domain(); }
   // Of the table, as it is now.

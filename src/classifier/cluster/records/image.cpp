@@ -193,6 +193,7 @@ void ImageNotes::take(std::vector<ImageRule>& rules) {
       return true;
     }
     counts.add(details);
+    address_terms.add(details);
     if (deadlines && expires(details)) deadlines->push_back({details->deadline(), rule.line.key, rule.bytes});
     if (has_counter(details) && counted.size() < kMaxCounters) counted.push_back(rule.line.key);
     return false;
@@ -212,7 +213,7 @@ std::vector<ImageRule> ImagePiece::decode() const {
       decode_rule(in, last, rule);
       require_format(last.step != 0 || (i != 0 && rules.end()[-2].line.key < rule.line.key),
                      "the rules are out of order");
-      has_notes = has_notes || rule.line.details.has_notes();
+      has_notes = has_notes || rule.line.details.has_notes() || has_address_terms(rule.line.details.get());
     }
     require_format(in.done() && last.number == block.last_number, "a block is not what its header says");
   }

@@ -61,6 +61,7 @@ struct ImageNotes {
   NoteCounts counts;
   std::vector<RuleKey> counted;  // no more than kMaxCounters
   std::uint64_t expired_bytes = 0;
+  AddressTerms address_terms;
   std::optional<std::vector<DueKey>> deadlines;  // only after ImageReader::gather_deadlines()
 };
 

@@ -193,7 +193,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
     Decoder in(record);
     const unsigned has = in.byte();
     const unsigned format = has & ~(kHasRevision | kHasRoom);
-    require_format(format >= kFormat && format <= kFormatWithConditions, "the record has another format");
+    if (format < kFormat || format > kFormatWithConditions) return false;
     if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
     if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
     if (format >= kFormatWithSizes) {

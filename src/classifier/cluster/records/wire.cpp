@@ -22,6 +22,7 @@ constexpr unsigned kWide = 16;  // the whole second byte
 
 // A wide match's first byte has its family, its fragments times 4, and this.
 constexpr unsigned kWideHasFlags = 32;
+constexpr unsigned kWideHasAddressTerms = 64;  // from FeatureLevel::k0_8
 // The first byte of notes has their expiry, their counter times 4, and this.
 constexpr unsigned kHasComment = 16;
 
@@ -77,14 +78,26 @@ PortRange get_ports(Decoder& in, unsigned code) {
 }  // namespace
 
 [[gnu::noinline]] void Encoder::wide_match(const PackedDetails& wide) {
+  std::array prefixes{Prefix{wide.source, wide.source_length},
+                      Prefix{wide.destination, wide.destination_length}};
+  std::array<const AddressTerm*, 2> terms{};
+  all_address_terms(wide, [&](const AddressTerm& term) {
+    terms[static_cast<std::size_t>(term.side)] = &term;
+    if (!term.names_set()) prefixes[static_cast<std::size_t>(term.side)] = term.prefix();
+    return true;
+  });
   byte(static_cast<unsigned>(wide.family) | static_cast<unsigned>(wide.fragment) << 2 |
-       (wide.tcp_flags_mask != 0 ? kWideHasFlags : 0));
+       (wide.tcp_flags_mask != 0 ? kWideHasFlags : 0) |
+       (has_address_terms(&wide) ? kWideHasAddressTerms : 0));
   byte(kWide);
-  for (const Prefix& prefix :
-       {Prefix{wide.source, wide.source_length}, Prefix{wide.destination, wide.destination_length}}) {
+  for (const Prefix& prefix : prefixes) {
     byte(prefix.length);
     const std::array<std::uint64_t, 2> halves = {htobe64(prefix.address.high), htobe64(prefix.address.low)};
     bytes_.append(reinterpret_cast<const char*>(halves.data()), (prefix.length + 7U) / 8);
+  }
+  for (const AddressTerm* term : std::span(terms).first(has_address_terms(&wide) ? 2 : 0)) {
+    byte(term != nullptr && term->negated ? 1 : 0);
+    text(term != nullptr ? term->name() : "");
   }
   if (wide.tcp_flags_mask != 0) {
     byte(wide.tcp_flags);
@@ -106,13 +119,22 @@ PortRange get_ports(Decoder& in, unsigned code) {
 }
 
 [[gnu::noinline]] Match Decoder::wide_match(unsigned shape, Details& details) try {
-  require_format(shape < 2 * kWideHasFlags, "a match has an unknown field");
+  require_format(shape < 2 * kWideHasAddressTerms, "a match has an unknown field");
   WideMatch wide{.family = static_cast<Family>(shape & 3), .fragment = static_cast<Fragment>(shape >> 2 & 7)};
   for (Prefix* prefix : {&wide.source, &wide.destination}) {
     prefix->length = byte();
     require_format(prefix->length <= 128, "a prefix is longer than an address");
     for (unsigned bits = 0; bits < prefix->length; bits += 8)
       (bits < 64 ? prefix->address.high : prefix->address.low) |= std::uint64_t{byte()} << (56 - bits % 64);
+  }
+  if ((shape & kWideHasAddressTerms) != 0) {
+    wide.source_negated = byte() != 0;
+    wide.source_set = text();
+    wide.destination_negated = byte() != 0;
+    wide.destination_set = text();
+    require_format(wide.source_negated || wide.destination_negated ||
+                       wide.source_set.size() + wide.destination_set.size() != 0,
+                   "a match has an unknown field");
   }
   if ((shape & kWideHasFlags) != 0) {
     wide.tcp_flags = byte();

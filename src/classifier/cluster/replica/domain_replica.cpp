@@ -4,6 +4,7 @@
 #include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/table_set.hpp"
+#include "classifier/cluster/sets/set_replica.hpp"
 #include "classifier/counters/tallies.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "cluster/agent/apply/replica_failure.hpp"
@@ -24,7 +25,8 @@ class DomainReplica final : public InspectableReplica {
 
   std::string_view application() const override { return "classifier"; }
   bool has_data() const override {
-    return tables_.main().totals() != Totals{} || TableDirectory::find(tables_.domain()) != nullptr;
+    return tables_.main().totals() != Totals{} || TableDirectory::find(tables_.domain()) != nullptr ||
+           sets::SetStore::find(tables_.domain()) != nullptr;
   }
 
   void begin_batch(std::span<const cluster::Record> records) override {
@@ -36,7 +38,7 @@ class DomainReplica final : public InspectableReplica {
       Decoded& decoded = *next++;
       decoded.position = record.position;
       decoded.first = edits_.size();
-      decoded.is_change = !record.legacy && record.staged == nullptr && !RestoreMark::takes(record.update) &&
+      decoded.is_change = !record.legacy && record.staged == nullptr &&
                           decode_change(record.update, decoded.conditions, edits_);
       decoded.end = edits_.size();
       if (!decoded.is_change)
@@ -66,22 +68,29 @@ class DomainReplica final : public InspectableReplica {
     decoded_.clear();
     run_ = {};
     end_tables_batches();
+    sets_.end_batch();
   }
 
   // All the tables retire through one processor.
-  void release(Position through) override { tables_.main().release(through); }
+  void release(Position through) override {
+    tables_.main().release(through);
+    sets_.release();
+  }
 
   void snapshot(std::ostream& out) override {
     RestoreMark::write(out, restore_mark_.state());
+    sets_.image().write(out);
     tables_.snapshot(out);
   }
   std::function<void(std::ostream&)> freeze() override {
     std::function<void(std::ostream&)> tables = tables_.freeze();
     if (!tables) return {};
-    return [mark = restore_mark_.state(), tables = std::move(tables)](std::ostream& out) {
-      RestoreMark::write(out, mark);
-      tables(out);
-    };
+    return
+        [mark = restore_mark_.state(), sets = sets_.image(), tables = std::move(tables)](std::ostream& out) {
+          RestoreMark::write(out, mark);
+          sets.write(out);
+          tables(out);
+        };
   }
   void snapshot_part(cluster::Part part, std::ostream& out) override {
     if (TableReplica* table = tables_.find(part)) return table->side(Side::kStable).snapshot(out);
@@ -91,7 +100,7 @@ class DomainReplica final : public InspectableReplica {
   void restore(std::istream& in) override {
     proposal_due_ = LogTime{};
     restore_mark_.restore(in);
-    tables_.restore(in);
+    sets_.restore(in, false, [&] { tables_.restore(in); });
   }
   bool has_private_blocks() const override { return true; }
   // A checkpoint ends a batch, whose last position has no record. The one before it may be released between
@@ -99,12 +108,13 @@ class DomainReplica final : public InspectableReplica {
   void advance_to(std::istream& in, Position position) override {
     proposal_due_ = LogTime{};
     restore_mark_.restore(in);
-    tables_.restore(in, Position{static_cast<std::uint64_t>(position) - 1});
+    sets_.restore(in, true, [&] { tables_.restore(in, Position{static_cast<std::uint64_t>(position) - 1}); });
   }
 
   // If this replica has yet to make the table, the switch finds nothing staged, and the call is repeated.
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents,
                            std::stop_token stop) override {
+    if (is_set_record(file.header)) return sets_.stage(file, contents);
     if (decode_header(file.header).operation == TableOperation::kDelete) return cluster::Readiness::kReady;
     const std::shared_ptr<TableReplica> table = tables_.share(file.part);
     return table ? table->stage(file, contents, std::move(stop)) : cluster::Readiness::kReady;
@@ -124,6 +134,7 @@ class DomainReplica final : public InspectableReplica {
   }
   void discard(cluster::LoadId /*load*/) override {
     for (const auto& [id, table] : tables_.all()) table->discard();
+    sets_.discard();
   }
 
   LogTime proposal_due() const override { return proposal_due_; }
@@ -183,6 +194,7 @@ class DomainReplica final : public InspectableReplica {
         std::ranges::find_if(sizes->sizes(), [](const BlockSizes::Size& size) { return size.rules != 0; });
     return used != sizes->sizes().end() ? used->bytes : kMinRuleBytes;
   }
+  void observe_sets(SetObserver observer) override { sets_.observer = std::move(observer); }
 
  private:
   // A record of the batch, and its part of edits_.
@@ -221,6 +233,11 @@ class DomainReplica final : public InspectableReplica {
   }
 
   Verdict route(const cluster::Record& record, const Decoded& decoded) {
+    if (!decoded.is_change && !record.legacy && is_set_record(record.update)) [[unlikely]] {
+      run_ = {};
+      end_tables_batches();
+      return sets_.decide(record);
+    }
     const Conditions& conditions = decoded.conditions;
     if (conditions.session != 0) {
       if (conditions.ends_session) return end_session(conditions, record.position);
@@ -288,6 +305,7 @@ class DomainReplica final : public InspectableReplica {
   }
 
   mutable TableSet tables_;
+  SetReplica sets_{tables_};
   RestoreMark restore_mark_{SharedState::of(tables_.domain()).restore_mark};
 
   std::atomic<LogTime> proposal_due_{};

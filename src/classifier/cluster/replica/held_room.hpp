@@ -23,6 +23,7 @@ class HeldRoom {
   void add_old_tables(const cluster::Record& record, std::span<const BlockSizes> tables);
   // Follows each change of a live table's BlockSizes::held.
   void set_old_blocks(TableId table, std::span<const HeldSpans> held);
+  std::uint64_t bytes(cluster::Position reclaimed) const;
   // Brings StoredHeldRoom::bytes_now() up to date.
   void tell_writers(cluster::Position reclaimed);
 
@@ -31,7 +32,6 @@ class HeldRoom {
 
  private:
   std::span<const HeldSpans> old_tables() const { return stored_.old_tables[stored_.current].get(); }
-  std::uint64_t bytes(cluster::Position reclaimed) const;
 
   StoredHeldRoom& stored_;
   std::map<TableId, std::vector<HeldSpans>> old_blocks_;  // none is empty

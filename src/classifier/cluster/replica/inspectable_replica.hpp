@@ -1,6 +1,7 @@
 // What make_replica() gives, as a replay sees it.
 #pragma once
 
+#include "classifier/cluster/sets/set_record.hpp"
 #include "gracetree/classifier/builder.hpp"
 #include "gracetree/classifier/rollout.hpp"
 #include "gracetree/cluster.hpp"
@@ -16,6 +17,7 @@ class InspectableReplica : public cluster::Replica {
   virtual void write_side(TableId table, Side side, std::uint64_t revision, std::ostream& out) = 0;
   // kMinRuleBytes if the table has no rule, or does not count its sizes.
   virtual std::uint32_t smallest_block(TableId table) = 0;
+  virtual void observe_sets(SetObserver observer) = 0;
 };
 
 }  // namespace gracetree::classifier

@@ -234,6 +234,7 @@ Verdict TableReplica::decide_change(const cluster::Record& record, const Conditi
   }
   if (edits.empty()) shared_.caught_up_at = record.time;
   if (const auto refusal = find_changed(conditions, edits)) return *refusal;
+  if (const auto refusal = admit_address_terms(record, edits)) return *refusal;
   const auto has_notes = [](const RuleEdit& edit) { return needs_cluster(edit.details.get()); };
   if ((conditions.retired_reserve || std::ranges::any_of(edits, has_notes)) && !sizes_.get()) {
     sizes_.begin_counting();

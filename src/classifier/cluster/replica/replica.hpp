@@ -81,6 +81,11 @@ class TableReplica {
   // In no order, and a rule may come twice.
   std::vector<NewRule> rules_numbered(std::uint32_t number);
 
+  // The lowest number of a rule that names the set, or 0. It reads the whole table, if that has ever named a
+  // set.
+  std::uint32_t first_rule_with_set(std::string_view name);
+  const std::optional<Table>& for_lookups() const { return for_lookups_; }
+
   // No rule expires before this.
   Deadline next_deadline();
   // Some may be stale, and there are none if this replica keeps no index of them.
@@ -163,6 +168,7 @@ class TableReplica {
     std::uint64_t footprint = 0;
     bool malformed = false;
     NoteCounts notes = {};
+    AddressTerms address_terms = {};
     std::vector<RuleKey> counted = {};
     std::shared_ptr<const std::vector<DueKey>> deadlines = {};  // under stage_mutex_
   };
@@ -203,6 +209,13 @@ class TableReplica {
   void add_counter(const RuleKey& key, std::uint64_t revision);
   // The same for a change's steps. A count that one step ends and a later one begins starts from 0.
   void add_counters(std::span<const Step> steps, std::uint64_t revision);
+  // The refusal for the first edit whose rule names a missing set, if any. Otherwise prepares for the edits'
+  // terms.
+  std::optional<cluster::Verdict> admit_address_terms(const cluster::Record& record,
+                                                      std::span<const RuleEdit> edits);
+  // Comes before rules with these terms enter either side of the table, and may be repeated.
+  void prepare_for_terms(const AddressTerms& terms);
+  void show_sets();
   // The refusal for the first edit that fails its RuleEdit::if_unchanged_since, if any.
   std::optional<cluster::Verdict> find_changed(const Conditions& conditions, std::span<const RuleEdit> edits);
   // Follows the change that has given `revision`, but precedes an expiry, whose edits could not be found

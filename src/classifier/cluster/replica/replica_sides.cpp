@@ -13,6 +13,7 @@
 #include "classifier/cluster/replica/replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/replica/stored_layout.hpp"
+#include "classifier/cluster/sets/set_uses.hpp"
 #include "cluster/protocol/invariant.hpp"
 
 namespace gracetree::classifier {
@@ -29,6 +30,11 @@ void TableReplica::pair_with(TableReplica& hidden) {
   other_side_ = &hidden;
   hidden.other_side_ = this;
   shared_.hidden_side = hidden.id_;
+  // The two may trade their rules.
+  if (shared_.has_named_sets || hidden.shared_.has_named_sets) {
+    show_sets();
+    hidden.show_sets();
+  }
 }
 
 void TableReplica::unpair() {
@@ -119,6 +125,7 @@ Verdict TableReplica::decide_on_sides(const cluster::Record& record, const Condi
   if (edits.empty()) return decide_change(record, conditions, edits);
   if (!stable.has_taken_effect(record)) {
     if (const auto refusal = find_changed(conditions, edits)) return *refusal;
+    if (const auto refusal = admit_address_terms(record, edits)) return *refusal;
   }
   fix_deadlines(record, edits);
   const Verdict verdict = change_sides(record, conditions, {edits, edits}, [] {});
@@ -137,6 +144,9 @@ Rejection TableReplica::judge_staging(const cluster::Record& record, std::uint64
   const Totals live = totals();
   if (const Rejection why = judge_load(conditions, live, *stage); why != Rejection::kNone) return why;
   if (stage->malformed) return Rejection::kMalformed;
+  if (const Rejection why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
+      why != Rejection::kNone)
+    return why;
   if (!stage->rules->finish()) throw Error("the loaded rules must be built again");
   if (!may_have(counters_charged_ + stage->notes.counters)) return Rejection::kTooManyCounters;
   const std::uint64_t next = stage->footprint + footprint_of_counters(stage->notes.counters);
@@ -162,6 +172,7 @@ void TableReplica::fill_hidden_side(const cluster::Record& record, std::uint64_t
     hidden.sizes_.propose(sizes, revision);
     Terms terms = terms_at(record.position, record.position);
     terms.revision = revision;
+    prepare_for_terms(stage->address_terms);
     stage->rules->publish_in(*hidden.store_, terms);
     hidden.sizes_.commit();
     hidden.account();

@@ -3,6 +3,7 @@
 #include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/replica.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/sets/set_uses.hpp"
 #include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
@@ -57,6 +58,7 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
     // The counters may be the hidden side's, and readers may come to that side later.
     if (for_lookups_ && (!image.notes().counted.empty() || in_rollout()))
       commons_.counters.show_to(shown().for_lookups_.value_or(*for_lookups_));
+    prepare_for_terms(image.notes().address_terms);
     publish(*next, terms);
   }
   std::optional<BlockSizes> sizes = image.sizes();
@@ -151,6 +153,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     require_a_rule(image.notes().expired_bytes < image.totals().bytes);
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
+    stage->address_terms = image.notes().address_terms;
     shared_.largest_staged_block = stage->rules->sizes().largest();
     if (auto all = image.take_deadlines()) {
       const std::lock_guard lock(stage_mutex_);
@@ -210,6 +213,8 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     account();
     Rejection why = judge_load(conditions, live, *stage);
     if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
+    if (why == Rejection::kNone)
+      why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
     if (why == Rejection::kNone) why = judge_counters(conditions, live, *stage);
     if (why != Rejection::kNone) return rejected(why, live.revision);
     shared_.superseded =
@@ -245,6 +250,7 @@ void TableReplica::switch_to(Stage& stage, const Conditions& conditions, const c
   sizes_.propose(sizes_.get() ? std::optional(sizes) : std::nullopt, revision);
   Terms terms = terms_at(position, position);
   terms.revision = revision;
+  prepare_for_terms(stage.address_terms);
   publish(*stage.rules, terms);
   sizes_.commit();
   tell_observer(position, store_->totals().revision);

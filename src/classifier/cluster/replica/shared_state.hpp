@@ -151,6 +151,7 @@ struct SharedState {
   std::atomic<Side> side;
   std::atomic<std::uint64_t> sides_taken;  // rises after each store to `side`
   StoredSideCounts side_counts;
+  std::atomic<bool> has_named_sets;  // false only if no rule of the table names one
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

@@ -5,6 +5,8 @@
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/overdraft.hpp"
+#include "classifier/sets/moment.hpp"
+#include "classifier/sets/room.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "host/os/clock.hpp"
 
@@ -24,8 +26,9 @@ void TableSet::open() {
   const std::lock_guard lock(mutex_);
   if (is_open_) return;
   main_->account();
-  if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_ + layout_bytes_;
+  if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_ + layout_bytes_ + set_bytes_;
   charge_layout();
+  if (const sets::Moment sets(sets::SetStore::find(domain())); sets) charge_sets(footprint(sets.root()));
   if (TableDirectory* const directory = TableDirectory::find(domain())) {
     charge_directory(directory->peak);
     for (const TableSlot& slot : directory->slots) adopt(slot);
@@ -46,6 +49,13 @@ void TableSet::adopt(const TableSlot& slot) {
 void TableSet::charge_directory(std::uint32_t peak) {
   const std::uint64_t bytes = TableDirectory::footprint(peak);
   const std::uint64_t more = bytes - std::exchange(directory_bytes_, bytes);  // modulo 2^64
+  commons_.bytes_used += more;
+  commons_.main.named_bytes += more;
+}
+
+void TableSet::charge_sets(std::uint64_t bytes) {
+  if (bytes == set_bytes_) return;
+  const std::uint64_t more = bytes - std::exchange(set_bytes_, bytes);  // modulo 2^64
   commons_.bytes_used += more;
   commons_.main.named_bytes += more;
 }

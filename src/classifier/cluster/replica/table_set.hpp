@@ -20,6 +20,9 @@ class TableSet {
   const Domain& domain() const { return commons_.domain; }
   TableReplica& main() const { return *main_; }
   EndedSessions& ended_sessions() { return ended_sessions_; }
+  Commons& commons() { return commons_; }
+  // The address sets share the room, and now take this much of it.
+  void charge_sets(std::uint64_t bytes);
   const Tables& all();
   // These two give null if there is no such table.
   TableReplica* find(TableId id);
@@ -102,6 +105,7 @@ class TableSet {
   StoredLayout layout_{commons_.domain};
   std::uint64_t directory_bytes_ = 0;
   std::uint64_t layout_bytes_ = 0;
+  std::uint64_t set_bytes_ = 0;
   std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.
   bool lacked_only_new_tables_ = false;              // at the end of the last restore
 

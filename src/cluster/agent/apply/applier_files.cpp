@@ -90,7 +90,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
   if (!was_gone) {
     stager_.advance();
     await_checkpoint();
-    if (!file.is_rollback && !record.interrupted) keep_image(position, stage.part);
+    if (!file.is_rollback && stage.part != kNoPart && !record.interrupted) keep_image(position, stage.part);
   }
   auto moved_at = std::chrono::steady_clock::now();
   std::uint64_t arrivals = 0;
@@ -118,7 +118,7 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
     lookout = {};
     give_records([&](const Record& switching) {
       const Verdict verdict = replica_.decide(switching);
-      if (verdict.took_effect() && !file.is_rollback) {
+      if (verdict.took_effect() && !file.is_rollback && stage.part != kNoPart) {
         forget_deleted_parts();
         set_last_load(loads_.next.get(stage.part));
       }

@@ -18,7 +18,8 @@ std::string question_of_state() { return pack(FileQuestion::kCheckpointerState, 
 
 bool has_room_for_part(const LastLoads& loads, Part part) {
   const auto is_another = [&](const LastLoad& load) { return load.part != 0 && load.part != part; };
-  return part == 0 || std::cmp_less(std::ranges::count_if(loads, is_another), kMaxParts - 1);
+  return part == 0 || part == kNoPart ||
+         std::cmp_less(std::ranges::count_if(loads, is_another), kMaxParts - 1);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/lookup/packer.hpp"
 #include "classifier/cluster/replica/lookup/staged_table.hpp"
+#include "classifier/cluster/sets/set_uses.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "classifier/threads.hpp"
@@ -223,6 +224,7 @@ void LookupStore::begin_batch(const std::function<void()>& before_waiting) {
   }
   end_edits();
   free_fillers(table_.domain(), shared_);
+  part_from_set_changes(TableAccess::header(table_));
   in_batch_ = &thread_writer();
   in_batch_->section.emplace(in_batch_->processor);
   editing_ = std::move(editing);

@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+pkg_check_modules(DPDK REQUIRED libdpdk)
+find_library(DPDK_LPM rte_lpm REQUIRED)
+find_library(DPDK_EAL rte_eal REQUIRED)
+
+add_executable(sets-bench main.cpp)
+gracetree_configure(sets-bench)
+target_include_directories(sets-bench SYSTEM PRIVATE ${DPDK_INCLUDE_DIRS})
+target_link_libraries(sets-bench PRIVATE gracetree_classifier CLI11::CLI11 fmt::fmt ${DPDK_LPM} ${DPDK_EAL})

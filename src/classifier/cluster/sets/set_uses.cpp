@@ -1,0 +1,63 @@
+#include "classifier/cluster/sets/set_uses.hpp"
+
+#include "classifier/cluster/replica/replica.hpp"
+#include "classifier/sets/moment.hpp"
+
+namespace gracetree::classifier {
+
+Rejection judge_terms(const Domain& domain, const AddressTerms& terms, cluster::FeatureLevel level) {
+  if (!terms.any) return Rejection::kNone;
+  if (level < cluster::FeatureLevel::k0_8) return Rejection::kMalformed;
+  const sets::Moment now(sets::SetStore::find(domain));
+  const auto exists = [&](const std::string& name) { return now.named(name) != nullptr; };
+  return std::ranges::all_of(terms.sets, exists) ? Rejection::kNone : Rejection::kNoSet;
+}
+
+void TableReplica::prepare_for_terms(const AddressTerms& terms) {
+  if (!terms.any || shared_.has_named_sets) return;
+  if (for_lookups_) {
+    // Every other table is opened through `main`.
+    TableHeader& main = TableAccess::header(TableAccess::create(commons_.domain));
+    main.identity += (TableHeader::kFormatWithAddressTerms - main.format()) << 56;
+  }
+  if (terms.sets.empty()) return;
+  if (other_side_ != nullptr) other_side_->show_sets();
+  show_sets();
+}
+
+void TableReplica::show_sets() {
+  if (for_lookups_) {
+    TableHeader& header = TableAccess::header(*for_lookups_);
+    header.sets = commons_.domain.root(sets::SetStore::kName).load().offset();
+    part_from_set_changes(header);
+  }
+  shared_.has_named_sets = true;
+}
+
+std::optional<cluster::Verdict> TableReplica::admit_address_terms(const cluster::Record& record,
+                                                                  std::span<const RuleEdit> edits) {
+  for (std::uint32_t index = 0; index < edits.size(); ++index) {
+    if (!has_address_terms(edits[index].details.get())) [[likely]]
+      continue;
+    AddressTerms terms;
+    terms.add(edits[index].details.get());
+    if (const Rejection why = judge_terms(commons_.domain, terms, record.feature_level);
+        why != Rejection::kNone)
+      return rejected(why, store_->totals_in_batch().revision, why == Rejection::kNoSet ? index : 0);
+    prepare_for_terms(terms);
+  }
+  return std::nullopt;
+}
+
+std::uint32_t TableReplica::first_rule_with_set(std::string_view name) {
+  std::uint32_t first = 0;
+  if (!shared_.has_named_sets) return first;
+  const auto is_other = [name](const AddressTerm& term) { return term.name() != name; };
+  store_->read_in_order([&](const ImageRule& rule) {
+    if (first == 0 && rule.line.details && !all_address_terms(*rule.line.details, is_other))
+      first = rule.line.key.number;
+  });
+  return first;
+}
+
+}  // namespace gracetree::classifier
