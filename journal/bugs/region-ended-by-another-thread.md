@@ -11,6 +11,8 @@ A processor checks its thread in each read and at each end of a section, in C++ 
 
 **Test.** `tests/cases/host/region-ended-by-another-thread`, in twelve ways.
 
+**Still open.** A call by hand is not stopped at once, so the second worker's object is unprotected until its own unlock. The case is `unlock-by-hand-on-another-thread-is-stopped-late`.
+
 **On the way.** A domain object for each thread would catch calls by hand at once. But the standard requires one object, and programs keep references to it.
 
 **Cost.** None without `GRACETREE_CHECKED`. Calls by hand, and liburcu's calls, can still free early before they are stopped.
