@@ -21,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 using namespace cluster;
 using etcd::Coordinator;
-using etcd::kCoordinators;
+constexpr etcd::Coordinator kCoordinators = 3;
 using Clock = std::chrono::steady_clock;
 
 struct Options {

@@ -243,6 +243,10 @@ struct AgentOptions {
   Events events;
   /// For fault drills: while this returns false, nothing passes to or from that member.
   std::function<bool(MemberIndex)> link_up;
+  /// The `gracetree` program. A coordinator runs it beside etcd, so that its disk is known to be whole after
+  /// this process is killed. It is empty because a library cannot know where that program is; set it on any
+  /// coordinator, as `gracetree agent` does. See journal/keeper.md.
+  std::filesystem::path gracetree_program;
 };
 
 /// Runs one member. On a coordinator it also starts and tends etcd, as a child that dies with this process.

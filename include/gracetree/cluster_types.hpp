@@ -225,6 +225,10 @@ struct NodeStatus {
   std::uint64_t history_since_ms = 0;
   std::uint64_t history_bytes = 0;
   std::string history_problem;  ///< Why it is shorter than Config::history_bytes allows, for people.
+  /// Coordinators: its etcd reaches no majority, so it could not take over.
+  bool lacks_quorum = false;
+  /// Coordinators: it votes again only once an absent one returns, or after `gracetree coordinators vouch`.
+  bool needs_vouch = false;
 
   /// Whether a coordinator leads, and whether a host's processors may read.
   [[nodiscard]] bool is_root() const { return state == "root"; }

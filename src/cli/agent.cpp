@@ -90,7 +90,7 @@ void run_member(const cluster::Config& config, const std::string& file, cluster:
   cluster::refuse_first_start_as_root(config, file, self);
   auto domain = open_own_domain(config, self);
   const auto replica = classifier::make_replica(domain, {.compact = is_coordinator});
-  cluster::Agent agent(config, self, domain, *replica);
+  cluster::Agent agent(config, self, domain, *replica, {.gracetree_program = "/proc/self/exe"});
   if (!uses_etcd) grow_arenas_in_large_steps();  // The agent has lowered the threshold.
   leave_signposts(file);
   const std::jthread stopper([&](const std::stop_token& finished) {

@@ -27,9 +27,9 @@ struct Arguments {
 
 void refuse_if_useless(Vouching vouching, const std::string& name) {
   if (vouching != Vouching::kNoCopy && vouching != Vouching::kOutdated) return;
-  throw Broken(fmt::format("the disk of {} {}, so it cannot vote until all three coordinators run", name,
+  throw Broken(fmt::format("the disk of {} {}, so it cannot vote until every coordinator runs", name,
                            vouching == Vouching::kNoCopy ? "has no copy of etcd's data"
-                                                         : "is in the middle of a restart of all three"));
+                                                         : "is in the middle of a restart of all of them"));
 }
 
 void vouch(const Arguments& arguments) {
@@ -51,10 +51,11 @@ void vouch(const Arguments& arguments) {
     taken = taken || vouching == Vouching::kTaken;
     if (answer.at("serving")) return fmt::print("{} {}\n", name, taken ? "votes again" : "votes already");
   }
-  throw Broken(taken ? name +
-                           " has your word, but no quorum yet; start a second coordinator, or vouch for that "
-                           "too. If it was killed while it rejoined, the third coordinator must return"
-                     : name + " does not answer, or has no quorum; see `gracetree status`");
+  throw Broken(taken
+                   ? name +
+                         " has your word, but no quorum yet; start a majority of the coordinators, and vouch "
+                         "for each one that `gracetree status` names"
+                   : name + " does not answer, or has no quorum; see `gracetree status`");
 }
 
 std::string hand_over(const Arguments& arguments) {
@@ -73,9 +74,9 @@ std::string hand_over(const Arguments& arguments) {
 const CommandRegistration kRegistration([](CLI::App& app) {
   auto* parent = app.add_subcommand("coordinators", "Move the root, or help the coordinators to a quorum")
                      ->require_subcommand(1);
-  auto* command = parent->add_subcommand(
-      "vouch",
-      "Let a killed coordinator vote while a third is away. Only do this if its disk was not rolled back");
+  auto* command = parent->add_subcommand("vouch",
+                                         "Let a coordinator vote from its disk while another is away. Only "
+                                         "do this if its disk was not rolled back");
   const auto arguments = std::make_shared<Arguments>();
   command->add_option("name", arguments->name, "The coordinator, whose agent must be running")->required();
   command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();

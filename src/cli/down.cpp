@@ -18,6 +18,7 @@
 #include "cluster/config/revocations.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/local/spare_replicas.hpp"
+#include "cluster/store/etcd/mark.hpp"
 #include "cluster/store/lone/lone_log.hpp"
 #include "host/os/clock.hpp"
 
@@ -127,15 +128,21 @@ void remove_domains(const cluster::Config& config, std::span<const MemberIndex> 
   std::vector<std::string> last_copies;
   const auto settle = [&](MemberIndex member) {
     const auto& name = config.members[member].domain;
-    if (std::ranges::count(segments, name, &SegmentInfo::name) == 0) return true;
+    const auto drop_mark = [&] {
+      std::error_code anothers;
+      fs::remove(cluster::etcd::mark_file(kDefaultDirectory, name), anothers);
+      return true;
+    };
+    if (std::ranges::count(segments, name, &SegmentInfo::name) == 0) return drop_mark();
     if (const auto [other, is_empty, id] = examine(config, member); other) {
       fmt::print("domain {} {}, and is left alone\n", name, *other);
     } else if (!arguments.erase && !arguments.drop_replicas && !is_empty && !confirmed.contains(member)) {
       last_copies.push_back(config.members[member].name);
     } else if (!Domain::remove_if_abandoned(name)) {
       return false;
-    } else if (id && !arguments.erase) {
-      note_removal(config, member, *id);
+    } else {
+      if (id && !arguments.erase) note_removal(config, member, *id);
+      return drop_mark();
     }
     return true;
   };

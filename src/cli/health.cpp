@@ -13,6 +13,7 @@ constexpr std::chrono::milliseconds kBriefTimeout{400};
 std::string problem_of(const cluster::NodeStatus& member) {
   if (member.joined())
     return member.segment_removed ? "its segment was removed, so new readers cannot find it" : "";
+  if (member.state == "standby" && member.lacks_quorum) return "its etcd has no quorum";
   if (member.is_root() || member.state == "standby") return {};
   return fmt::format("its state is {}{}{}", member.state, member.detail.empty() ? "" : ": ", member.detail);
 }

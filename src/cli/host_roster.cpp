@@ -99,8 +99,8 @@ void forget_here(const Arguments& arguments, cluster::MemberId removed) {
   const auto host = config.index_of(name);
   if (config.ids()[host] > removed) return;
   if (std::ranges::count(cluster::running_members(config), host) != 0) stop_removed_agent(config, host);
-  // The file of a cluster with one coordinator always has its one host.
-  if (config.coordinator_count() > 1)
+  // Release 0.7.0 reads the file of a cluster with one coordinator only if that has its one host.
+  if (config.coordinator_count() > 1 || config.members.size() > 2)
     edit_own_file(arguments,
                   [&](const std::string& file) { cluster::edit_hosts(file, std::span(&name, 1), {}); });
 }

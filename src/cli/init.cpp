@@ -103,7 +103,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->add_option("folder", arguments->folder,
                    "Where to write; if it has a cluster.toml, issue what is missing")
       ->required();
-  command->add_option("--coordinators", arguments->coordinators, "Three addresses")->delimiter(',');
+  command->add_option("--coordinators", arguments->coordinators, "One, three or five addresses")
+      ->delimiter(',');
   command->add_option("--hosts", arguments->hosts, "The hosts' addresses")->delimiter(',');
   command->add_option("--port", arguments->port, "Every member's port; etcd takes the next two")
       ->capture_default_str();

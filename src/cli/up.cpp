@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 struct Arguments {
   std::string file;
   std::size_t hosts = 0;
+  std::size_t coordinators = 0;
   std::uint64_t heap_bytes = 0;
   std::uint32_t max_processors = 0;
   std::optional<cluster::Reclaim> reclaim;
@@ -27,8 +28,9 @@ struct Arguments {
 
 cluster::Config make_config(const Arguments& arguments) {
   const auto folder = fs::absolute(arguments.file).parent_path();
-  auto config = arguments.hosts == 0 ? cluster::Config::loopback(1, folder, 1)
-                                     : cluster::Config::loopback(arguments.hosts, folder);
+  const std::size_t usual = arguments.hosts == 0 ? 1 : 3;
+  auto config = cluster::Config::loopback(std::max<std::size_t>(arguments.hosts, 1), folder,
+                                          arguments.coordinators != 0 ? arguments.coordinators : usual);
   if (arguments.heap_bytes != 0) config.heap_bytes = arguments.heap_bytes;
   config.max_processors = arguments.max_processors;
   config.reclaim = arguments.reclaim.value_or(config.reclaim);
@@ -59,7 +61,9 @@ void up(const Arguments& arguments) {
   cluster::refuse_lost_certificates(config, arguments.file);
   const auto coordinators = config.coordinator_count();
   const auto hosts = config.members.size() - coordinators;
-  if ((arguments.hosts != 0 && (arguments.hosts != hosts || coordinators == 1)) ||
+  if ((arguments.hosts != 0 &&
+       (arguments.hosts != hosts || (coordinators == 1 && arguments.coordinators == 0))) ||
+      (arguments.coordinators != 0 && arguments.coordinators != coordinators) ||
       (arguments.heap_bytes != 0 && arguments.heap_bytes != config.heap_bytes) ||
       (arguments.max_processors != 0 && arguments.max_processors != config.max_processors) ||
       (arguments.never_cloned && !config.machines_are_never_cloned) ||
@@ -72,10 +76,11 @@ void up(const Arguments& arguments) {
   cluster::start_members(config, arguments.file, fs::read_symlink("/proc/self/exe"),
                          std::chrono::seconds(arguments.timeout_s));
   if (arguments.reclaim) cluster::Client(config, 0).set_setting("reclaim", to_string(*arguments.reclaim));
-  if (coordinators == 1) {
+  if (coordinators == 1 && hosts == 1) {
     fmt::print("1 host is up, with domain {}\n", config.members.back().domain);
   } else {
-    fmt::print("{} host{} and {} coordinators are up\n", hosts, hosts == 1 ? "" : "s", coordinators);
+    fmt::print("{} host{} and {} coordinator{} are up\n", hosts, hosts == 1 ? "" : "s", coordinators,
+               coordinators == 1 ? "" : "s");
   }
   fmt::print("cluster file: {}\n", arguments.file);
 }
@@ -84,8 +89,11 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command =
       app.add_subcommand("up", "Start one host, or a whole cluster, in the background on this machine");
   const auto arguments = std::make_shared<Arguments>();
-  command->add_option("--hosts", arguments->hosts, "Start this many hosts, and three coordinators with etcd")
-      ->check(CLI::Range(1, 1000));
+  command->add_option("--hosts", arguments->hosts, "Start this many hosts")->check(CLI::Range(1, 1000));
+  command
+      ->add_option("--coordinators", arguments->coordinators,
+                   "Start this many coordinators. The default is 3 with --hosts, and otherwise 1")
+      ->check(CLI::IsMember({1, 3, 5}));
   add_cluster_file(*command, arguments->file, "The cluster file; made if it is missing");
   add_heap(*command, arguments->heap_bytes);
   add_max_processors(*command, arguments->max_processors);

@@ -1,6 +1,7 @@
 #include "observe/advice.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace gracetree::observe {
 namespace {
@@ -19,13 +20,15 @@ void add_for_no_root(Advice& advice, const std::vector<cluster::NodeStatus>& coo
     advice.push_back(
         fmt::format("start the agent of {}, or mend this member's link to it", coordinator.name));
   }
-  if (away.size() != 1) return;
+  if (away.empty() || 2 * away.size() >= coordinators.size()) return;
   for (const auto& coordinator : coordinators) {
-    if (coordinator.detail != "etcd has no quorum: waiting for " + away.front()) continue;
+    // Release 0.7.0 says it only in words.
+    if (!coordinator.needs_vouch && coordinator.detail != "etcd has no quorum: waiting for " + away.front())
+      continue;
     advice.push_back(
         fmt::format("if {0} cannot return, and the disk of {1} has not been rolled back, run `gracetree "
                     "coordinators vouch {1}`",
-                    away.front(), coordinator.name));
+                    fmt::join(away, " and "), coordinator.name));
   }
 }
 

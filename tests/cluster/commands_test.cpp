@@ -136,7 +136,7 @@ TEST_F(Commands, InitWritesAClusterThatRunsOverTls) {
   const auto folder = fs::path(file_).parent_path();
   const auto port = std::to_string(Config::loopback(1, folder).members[0].port);
   EXPECT_THAT(run_alone({"init", folder, "--coordinators", "127.0.0.2,127.0.0.3", "--hosts", "127.0.0.5"}),
-              HasSubstr("needs 3 coordinators"));
+              HasSubstr("begins with 1, 3 or 5 coordinators"));
   ASSERT_THAT(run_alone({"init", folder, "--coordinators", "127.0.0.2,127.0.0.3,127.0.0.4", "--hosts",
                          "127.0.0.5,127.0.0.6", "--port", port, "--state", folder / "data"}),
               HasSubstr("certificates of 5 members"));

@@ -109,7 +109,9 @@ class Agent::Impl {
                  [this] { poll_soon(); },
                  verdicts_,
                  std::string(replica_.application()),
-                 replica_.has_private_blocks()},
+                 replica_.has_private_blocks(),
+                 domain.directory(),
+                 fmt::format("{:x}.{:x}", domain.id().words[0], domain.id().words[1])},
         gateway_(context_, folder_.path()),
         host_(context_, domain, replica_, claim_.resume, folder_, gateway_),
         surveyor_(context_, domain, replica_) {

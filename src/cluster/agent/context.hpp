@@ -56,6 +56,8 @@ struct Context {
   Verdicts& verdicts;
   const std::string application;
   const bool private_blocks;  ///< As Replica::has_private_blocks().
+  const std::filesystem::path domain_directory;
+  const std::string domain_id;
   /// As of the last tick. Any thread may read it.
   std::atomic<bool> is_root{false};
   /// For a while no change has come and no link has broken, so polls can be rare. Any thread may read it.

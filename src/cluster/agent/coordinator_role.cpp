@@ -127,6 +127,8 @@ void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const
   status.holds_data = status.disk_lacks.empty();
   status.store_bytes = health.database_bytes;
   status.etcd_pid = health.pid;
+  status.lacks_quorum = !health.has_quorum && !status_.is_root;
+  status.needs_vouch = health.needs_word;
   if (!status_.problem.empty()) status.detail = status_.problem;
   if (!health.detail.empty()) status.detail = health.detail;
   status.progress.accepted = std::max(status.progress.accepted, to_public(status_.committed));

@@ -221,7 +221,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, detail,
                                                 traffic, batches, store_bytes, etcd_pid, refused,
                                                 certificate_expires, failed_handshakes, times, retire_to_free,
                                                 checkpoint_written, segment_removed, holds_data, disk_lacks,
-                                                history_since_ms, history_bytes, history_problem)
+                                                history_since_ms, history_bytes, history_problem,
+                                                lacks_quorum, needs_vouch)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,

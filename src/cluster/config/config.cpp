@@ -160,10 +160,8 @@ void Config::validate() const {
   require(id != 0, "id is missing");
   require(!state_directory.empty(), "state_directory is empty");
   require(members.size() <= kMaxMembers, fmt::format("a cluster has at most {} members", kMaxMembers));
-  require(coordinators == 3 || (coordinators == 1 && members.size() == 2),
-          fmt::format("a cluster needs 3 coordinators, or 1 if it has a single host; this has {}. Once it "
-                      "has run, that number cannot change",
-                      coordinators));
+  require(coordinators == 1 || coordinators == 3 || coordinators == 5,
+          fmt::format("a cluster begins with 1, 3 or 5 coordinators; this has {}", coordinators));
   for_each_setting(*this, [](const Key& key, const auto& value) { check_range(key, value); });
   require(checkpoint_bytes <= log_limit_bytes / 2,
           "checkpoint_bytes must be at most half of log_limit_bytes");

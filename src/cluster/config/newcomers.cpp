@@ -97,8 +97,6 @@ std::vector<Member> parse_newcomers(std::string_view text) {
 }
 
 void complete_newcomers(const Config& config, std::span<Member> hosts) {
-  if (config.coordinator_count() == 1)
-    throw Error("a cluster with one coordinator has one host, and cannot grow; start one with three");
   if (hosts.size() > kMaxMembers) throw Error(fmt::format("a cluster has at most {} members", kMaxMembers));
   choose_ports(config, hosts);
   for (Member& host : hosts) {

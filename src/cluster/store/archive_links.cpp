@@ -9,14 +9,12 @@
 
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
-#include "cluster/store/etcd/types.hpp"
 
 namespace gracetree::cluster {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-using etcd::kCoordinators;
 
 constexpr std::uint8_t kData = 0;
 /// For each step of a transfer, not for the whole.
@@ -40,31 +38,34 @@ std::shared_ptr<const protocol::Batch> receive_batch(Stream& stream) {
       stream.receive([](std::size_t) { return Clock::now() + kSourceTimeout; }).share());
 }
 
-/// Shared by several tries. The result is null if the last lets go of it before any has succeeded.
-class FirstSuccess {
+/// Shared by several tries. The result is null if the last lets go of it before enough have succeeded.
+class Successes {
  public:
-  FirstSuccess() = default;
-  FirstSuccess(const FirstSuccess&) = delete;
-  FirstSuccess& operator=(const FirstSuccess&) = delete;
-  ~FirstSuccess() { settle(nullptr); }
+  explicit Successes(std::size_t needed) : needed_(needed) {}
+  Successes(const Successes&) = delete;
+  Successes& operator=(const Successes&) = delete;
+  ~Successes() {
+    if (count_ < needed_) promise_.set_value(nullptr);
+  }
 
   std::future<protocol::Frame> result() { return promise_.get_future(); }
-  void settle(const protocol::Frame& frame) {
-    if (!settled_.exchange(true)) promise_.set_value(frame);
+  void add(const protocol::Frame& frame) {
+    if (++count_ == needed_) promise_.set_value(frame);
   }
 
  private:
   std::promise<protocol::Frame> promise_;
-  std::atomic<bool> settled_{false};
+  const std::size_t needed_;
+  std::atomic<std::size_t> count_{0};
 };
 
 }  // namespace
 
 ArchiveLinks::ArchiveLinks(Context& context, const StopFlag& stop, Own own)
-    : context_(context), stop_(stop), own_(std::move(own)), source_((context.self + 1) % kCoordinators) {
+    : context_(context), stop_(stop), own_(std::move(own)), source_(context.id() + 1) {
   context.transport.serve_streams(
       StreamKind::kArchive, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
-        if (from >= kCoordinators) return;
+        if (!context_.coordinators().is_one(from)) return;
         senders_.start("gt-archive-send", [this, from, stream = std::move(stream)] {
           try {
             stream->cancel_when([&] { return is_cut_off(from); });
@@ -89,10 +90,8 @@ std::unique_ptr<Stream> ArchiveLinks::ask(MemberIndex peer, Ask what, std::strin
 
 bool ArchiveLinks::fetch(std::uint64_t after, std::uint64_t through, const Take& take,
                          const std::optional<protocol::LogPoint>& proof) {
-  const MemberIndex first = source_;
-  for (MemberIndex tried = 0; tried < kCoordinators; ++tried) {
-    const MemberIndex peer = (first + tried) % kCoordinators;
-    if (peer == context_.self || (proof && !holds(peer, *proof))) continue;
+  for (const MemberId peer : context_.coordinators().round_from(source_)) {
+    if (peer == context_.id() || (proof && !holds(peer, *proof))) continue;
     if (fetch_from(peer, after, through, take) == after) continue;
     source_ = peer;
     return true;
@@ -124,16 +123,17 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
   return after;
 }
 
-std::future<protocol::Frame> ArchiveLinks::try_both_peers(
-    const std::function<protocol::Frame(MemberIndex)>& attempt) {
-  const auto outcome = std::make_shared<FirstSuccess>();
+std::future<protocol::Frame> ArchiveLinks::try_peers(
+    std::size_t needed, const std::function<protocol::Frame(MemberIndex)>& attempt) {
+  const auto outcome = std::make_shared<Successes>(needed);
   auto result = outcome->result();
-  MemberIndex peer = context_.self;
-  for (Workers& workers : askers_) {
-    peer = (peer + 1) % kCoordinators;
+  for (const MemberId peer : context_.coordinators().round_from(context_.id())) {
+    if (peer == context_.id()) continue;
+    const std::lock_guard lock(askers_mutex_);
+    Workers& workers = askers_.try_emplace(peer, 3).first->second;
     workers.start("gt-archive-ask", [this, peer, attempt, outcome] {
       try {
-        outcome->settle(attempt(peer));
+        outcome->add(attempt(peer));
       } catch (const std::exception& error) {
         context_.log.debug("the transfer of a large batch failed: {}", error.what());
       }
@@ -144,7 +144,7 @@ std::future<protocol::Frame> ArchiveLinks::try_both_peers(
 
 // Frees may be waiting for it, and the peer that hangs may be the last root.
 protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
-  auto frame = try_both_peers([this, point](MemberIndex peer) {
+  auto frame = try_peers(1, [this, point](MemberIndex peer) {
     const auto batch = receive_batch(*ask(peer, Ask::kFile, name_of(point)));
     if (batch->point != point) throw Error("it gave another batch");
     return batch->frame;
@@ -153,7 +153,8 @@ protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
 }
 
 std::future<protocol::Frame> ArchiveLinks::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
-  return try_both_peers([this, batch](MemberIndex peer) {
+  const std::size_t others = std::max<std::size_t>(context_.coordinators().majority() - 1, 1);
+  return try_peers(others, [this, batch](MemberIndex peer) {
     deposit_with(peer, *batch);
     return batch->frame;
   });

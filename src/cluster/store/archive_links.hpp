@@ -2,7 +2,6 @@
 // long one delays no heartbeat, and it fails only if it stops moving.
 #pragma once
 
-#include <array>
 #include <future>
 
 #include "cluster/agent/context.hpp"
@@ -33,8 +32,8 @@ class ArchiveLinks {
              const std::optional<protocol::LogPoint>& proof = std::nullopt);
   /// The file of the batch that ends at `point`. Null if no peer gives it. Thread-safe.
   protocol::Frame fetch_file(const protocol::LogPoint& point);
-  /// Starts to send the batch to both peers. The result is its frame once either has flushed it, and null
-  /// once neither will. Thread-safe.
+  /// Starts to send the batch to every other voter. The result is its frame once enough have flushed it to
+  /// make a majority with this one, and null once too few will. Thread-safe.
   std::future<protocol::Frame> deposit(const std::shared_ptr<const protocol::Batch>& batch);
 
  private:
@@ -42,7 +41,8 @@ class ArchiveLinks {
 
   std::unique_ptr<Stream> ask(MemberIndex peer, Ask what, std::string_view details);
   /// Each `attempt` has a thread of its own, and throws if it fails.
-  std::future<protocol::Frame> try_both_peers(const std::function<protocol::Frame(MemberIndex)>& attempt);
+  std::future<protocol::Frame> try_peers(std::size_t needed,
+                                         const std::function<protocol::Frame(MemberIndex)>& attempt);
   void deposit_with(MemberIndex peer, const protocol::Batch& batch);
   std::uint64_t fetch_from(MemberIndex peer, std::uint64_t after, std::uint64_t through, const Take& take);
   bool holds(MemberIndex peer, const protocol::LogPoint& point);
@@ -55,7 +55,8 @@ class ArchiveLinks {
   Own own_;
   std::atomic<MemberIndex> source_;  // The peer that answered last.
   Workers senders_{16};
-  std::array<Workers, 2> askers_{Workers(3), Workers(3)};  // Apart, so a hung peer takes none of the other's.
+  std::mutex askers_mutex_;
+  std::map<MemberId, Workers> askers_;  // Apart, so a hung peer takes none of another's.
 };
 
 }  // namespace gracetree::cluster

@@ -12,7 +12,6 @@ namespace gracetree::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using etcd::kCoordinators;
 using protocol::batch_key;
 using protocol::Head;
 
@@ -146,9 +145,9 @@ Archiver::Frames Archiver::resolve(const Frames& values) const {
 
 protocol::Frame Archiver::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
   keep_deposit([&] {
-    auto flushed_by_peer = links_.deposit(batch);
+    auto flushed_by_peers = links_.deposit(batch);
     files_.write(batch->point, *batch->frame);
-    if (!flushed_by_peer.get()) throw Error("no other coordinator took the batch");
+    if (!flushed_by_peers.get()) throw Error("too few other coordinators took the batch");
   });
   return protocol::share(BatchReference{batch->previous, batch->point}.value());
 }
@@ -435,19 +434,21 @@ void Archiver::evict() {
   std::vector ends{current_end().value_or(0)};
   if (ends.front() <= evicted_) return;
   bool first = true;
-  for (MemberIndex peer = 0; peer < kCoordinators && first; ++peer) {
-    if (peer == self_) continue;
+  const etcd::VoterList voters = supervisor_.voters().list;
+  if (!voters.names.contains(context_.id())) return;
+  for (const auto& [peer, name] : voters.names) {
+    if (peer == context_.id() || !first) continue;
     const auto reply = requests_.call_and_wait(peer, Service::kArchiveEnd, {}, kAskTimeout);
     if (!reply) continue;
     std::string_view in = *reply;
     ends.push_back(take<std::uint64_t>(in));
-    first = self_ < peer || is_pressed;
+    first = context_.id() < peer || is_pressed;
   }
   evicted_at_ = Clock::now();
   copied_bytes_ = 0;
-  if (!first || ends.size() < 2) return;
+  if (!first || ends.size() < voters.majority()) return;
   std::ranges::sort(ends, std::greater());
-  const auto through = is_pressed ? ends[1] : ends.back();
+  const auto through = is_pressed ? ends[voters.majority() - 1] : ends.back();
   if (through <= evicted_) return;
   client_.erase(protocol::batches_between(0, through));
   evicted_ = through;

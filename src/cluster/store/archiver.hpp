@@ -3,9 +3,10 @@
 //
 // - Each coordinator copies every batch into its archive: from its replica's feed, or else from etcd, or else
 //   from another archive.
-// - A batch is deleted from etcd only once two archives have flushed it, and every one that keeps up has. So
-//   it is always on two disks.
-// - A batch with a large record can stay out of etcd. Two archives flush it as a file, and only then does
+// - A batch is deleted from etcd only once a majority of the archives has flushed it, and every one that
+// keeps
+//   up has.
+// - A batch with a large record can stay out of etcd. A majority flushes it as a file, and only then does
 //   etcd commit a reference. From there on it is as a batch that etcd has deleted.
 // - The archives decide nothing. The head in etcd says where the log starts and ends, and hashes tie each
 //   batch to it.
@@ -32,8 +33,8 @@ class Archiver {
   /// and some after it in place of the values. Each reference becomes its batch, or else the values end
   /// before it. Throws if no archive gives the first.
   void complete(const protocol::KeyRange& range, protocol::StoreReply& reply);
-  /// Puts a batch that is yet to be committed on this disk and another, and returns a reference to it. Throws
-  /// if it cannot.
+  /// Puts a batch that is yet to be committed on this disk and enough others, and returns a reference to it.
+  /// Throws if it cannot.
   protocol::Frame deposit(const std::shared_ptr<const protocol::Batch>& batch);
 
   struct Health {

@@ -28,31 +28,38 @@ std::string encode(const etcd::PeerState& state) {
   return pack(state.phase, state.quorum, state.wants_restart, state.end.term, state.end.index, state.spell,
               state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated,
               state.proposes) +
-         etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed);
+         etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed) +
+         pack(state.list, state.whole, state.has_word);
 }
 
 std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator peer,
                                    const etcd::Question& question, std::chrono::milliseconds timeout) {
   try {
-    const auto reply =
-        asker.ask(peer, pack(question.from, question.reading, question.presented, question.waits), timeout);
+    const auto reply = asker.ask(
+        peer, pack(question.from, question.reading, question.presented, question.waits, question.is_marked),
+        timeout);
     if (!reply) return std::nullopt;
     std::string_view in = *reply;
     const auto flag = [&] { return take<std::uint8_t>(in) != 0; };
-    return etcd::PeerState{take<etcd::Phase>(in),
-                           flag(),
-                           flag(),
-                           {take<std::uint64_t>(in), take<std::uint64_t>(in)},
-                           take<std::uint64_t>(in),
-                           take<etcd::Generation>(in),
-                           take<etcd::Token>(in),
-                           flag(),
-                           take<std::uint8_t>(in),
-                           flag(),
-                           flag(),
-                           flag(),
-                           etcd::take_ancestry(in),
-                           etcd::take_ancestry(in)};
+    etcd::PeerState state{take<etcd::Phase>(in),
+                          flag(),
+                          flag(),
+                          {take<std::uint64_t>(in), take<std::uint64_t>(in)},
+                          take<std::uint64_t>(in),
+                          take<etcd::Generation>(in),
+                          take<etcd::Token>(in),
+                          flag(),
+                          take<std::uint8_t>(in),
+                          flag(),
+                          flag(),
+                          flag(),
+                          etcd::take_ancestry(in),
+                          etcd::take_ancestry(in)};
+    if (in.empty()) return state;  // Release 0.7.0 says no more.
+    state.list = take<std::uint64_t>(in);
+    state.whole = flag();
+    state.has_word = flag();
+    return state;
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -67,14 +74,17 @@ class EtcdStore : public Store {
         supervisor_(
             config_, self_, context.log, std::bind_front(ask, std::ref(asker_)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
-            is_log_lost, [&context] { return context.is_quiet.load(); }),
+            is_log_lost, [&context] { return context.is_quiet.load(); }, {},
+            {etcd::mark_file(context.domain_directory, context.member().domain), context.domain_id,
+             context.options.gracetree_program}),
         summoner_(config_, self_, supervisor_.gauge(), context.log),
-        calls_(context.requests, self_, supervisor_),
+        calls_(context.requests, context.id(), supervisor_),
         archiver_(context, supervisor_) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
-          respond(encode(supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in),
-                                             take<etcd::Token>(in), take<std::uint8_t>(in) != 0})));
+          respond(encode(
+              supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in),
+                                  take<std::uint8_t>(in) != 0, !in.empty() && take<std::uint8_t>(in) != 0})));
         });
     context.requests.serve(Service::kVouch, [this](std::string_view, const Requests::Respond& respond) {
       const nlohmann::json answer{{"vouching", supervisor_.take_operators_word()},
@@ -102,7 +112,7 @@ class EtcdStore : public Store {
   std::chrono::milliseconds allowance() override { return calls_.poll(); }
 
   protocol::StoreState state() override {
-    const bool is_quick = supervisor_.gauge().of(self_) == 0ms;
+    const bool is_quick = supervisor_.gauge().of(id_) == 0ms;
     const bool serving = health().serving;
     return {serving, serving && is_quick && supervisor_.is_apart(), supervisor_.gauge().recent_flushes()};
   }
@@ -161,6 +171,7 @@ class EtcdStore : public Store {
 
   const Config& config_;
   MemberIndex self_;
+  MemberId id_ = config_.ids()[self_];
   std::mutex mutex_;  // Guards idle_.
   std::vector<std::unique_ptr<etcd::Client>> idle_;
   etcd::Padding padding_{config_, self_};

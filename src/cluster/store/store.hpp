@@ -18,7 +18,11 @@ struct StoreHealth {
   int pid = 0;           ///< Of etcd.
   std::uint64_t database_bytes = 0;
   bool lacks_log = false;  ///< This disk has yet to get a part of the log.
-  std::string detail;      ///< What it waits for, if anything.
+  bool has_quorum = true;
+  bool needs_word = false;  ///< Only `coordinators vouch`, or an absent coordinator, can end its wait.
+  /// The version of the list of coordinators, if etcd has a quorum and no member that this list has removed.
+  std::optional<std::uint64_t> settled_list;
+  std::string detail;  ///< What it waits for, if anything.
 };
 
 /// Thread-safe.
@@ -44,7 +48,7 @@ class Store {
 /// All that it reads is on the disk, whatever became of the last process to write the file. It throws
 /// Malformed if the file is damaged, and never for a call that failed.
 std::unique_ptr<Store> open_local_store(const std::filesystem::path& file);
-/// Starts and tends this coordinator's etcd member, agreeing with the other two.
+/// Starts and tends this coordinator's etcd member, agreeing with the others.
 std::unique_ptr<Store> open_etcd_store(Context& context);
 /// The one of these that the number of coordinators calls for. Throws Error if the folder holds the other
 /// kind.

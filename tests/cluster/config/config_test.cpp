@@ -99,8 +99,8 @@ TEST_F(ClusterFile, RefusalsNameTheirCause) {
   EXPECT_THAT(refusal(kTop + "heap_bytes = 600000000000\n" + kMembers), HasSubstr("to 512 GiB"));
   EXPECT_THAT(refusal(kTop + "fanout = 1\n" + kMembers), HasSubstr("fanout must be from 2"));
   EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 70000\n"), HasSubstr("port must be"));
-  EXPECT_THAT(refusal(kTop + kMembers + "[[host]]\nname = \"i\"\nport = 7002\n"),
-              HasSubstr("needs 3 coordinators"));
+  EXPECT_THAT(refusal(kTop + kMembers + "[[coordinator]]\nname = \"i\"\nport = 7002\n"),
+              HasSubstr("begins with 1, 3 or 5 coordinators"));
   EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1\"\n"), HasSubstr("tls_directory must be set"));
   EXPECT_THAT(refusal(kTop + kMembers + "address = \"10.0.0.1:80\"\n"), HasSubstr("must not include a port"));
   EXPECT_THAT(refusal(kTop + "[[coordinator]]\nname = \"../c\"\n[[host]]\n"),

@@ -111,7 +111,7 @@ TEST_F(Etcd, OnlyTheLoneVoterRemovesADeadLearner) {
   ASSERT_TRUE(eventually([&] { return supervisors_[0]->state().quorum; }));
   hears_a_joiner_ = 0;
   stop(1);
-  Client(config_, 0, 0).add_learner(peer_url(config_, 1));
+  Client(config_, 0, 0).add_learner(peer_url(config_.members[1]));
   nobody_joins_ = false;
   ASSERT_TRUE(eventually([&] { return supervisors_[2]->state().phase == Phase::kJoining; }));
   EXPECT_FALSE(eventually([&] { return supervisors_[2]->health().pid != 0; }, 1s));

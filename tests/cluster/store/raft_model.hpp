@@ -1,13 +1,13 @@
-// A coarse model of three etcd members: elections, replication and changes of membership, each in one step.
+// A coarse model of etcd's members: elections, replication and changes of membership, each in one step.
 // It keeps what the restart's decisions rest on. A member trusts its folder, a majority of the voters
 // commits, a change of membership takes effect when it is committed, and a forced restart keeps one member
 // and its whole log.
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/store/etcd/types.hpp"
@@ -15,11 +15,13 @@
 namespace gracetree::cluster::etcd::model {
 
 struct Entry {
-  enum class Kind : std::uint8_t { kWrite, kAddLearner, kPromote, kRemove };
+  enum class Kind : std::uint8_t { kWrite, kAddLearner, kPromote, kRemove, kKeepSeat, kDoom };
   std::uint64_t term = 0;
   Kind kind = Kind::kWrite;
-  std::uint64_t value = 0;  ///< A write's number, or a member's id.
+  std::uint64_t value = 0;  ///< A write's number, a member's id, or the stamp that a kDoom expects.
   Coordinator coordinator = 0;
+  Doomed doomed;
+  [[nodiscard]] bool changes_members() const { return kind != Kind::kWrite && kind != Kind::kDoom; }
   bool operator==(const Entry&) const = default;
 };
 
@@ -29,8 +31,11 @@ struct Folder {
   std::vector<Entry> log;
   std::size_t committed = 0;
   Members members;  ///< As of `committed`.
+  Doomed doomed;    ///< Likewise.
   std::optional<Seal> seal;
   Ancestry ancestry;
+  bool has_left = false;
+  bool is_given_up = false;
 
   [[nodiscard]] LogEnd end() const { return log.empty() ? LogEnd{} : LogEnd{log.back().term, log.size()}; }
   [[nodiscard]] bool has_own(Entry::Kind kind) const {
@@ -51,7 +56,9 @@ struct Folder {
     for (; committed < index; ++committed) {
       const auto& entry = log[committed];
       const MemberId member{entry.value};
-      if (entry.kind == Entry::Kind::kAddLearner) members.push_back({member, entry.coordinator, true});
+      if (entry.kind == Entry::Kind::kDoom && entry.value == doomed.stamp) doomed = entry.doomed;
+      if (entry.kind == Entry::Kind::kAddLearner || entry.kind == Entry::Kind::kKeepSeat)
+        members.push_back({member, entry.coordinator, entry.kind == Entry::Kind::kAddLearner});
       if (entry.kind == Entry::Kind::kRemove)
         std::erase_if(members, [&](const auto& each) { return each.id == member; });
       for (auto& each : members) each.learner &= entry.kind != Entry::Kind::kPromote || each.id != member;
@@ -78,11 +85,15 @@ class Raft {
     std::map<MemberId, std::size_t> matched;
   };
 
-  std::array<Process, kCoordinators> processes;
-  std::array<bool, kCoordinators> cut{};  ///< cut[n]: the link between the other two is down.
+  std::vector<Process> processes;
+  std::set<std::pair<Coordinator, Coordinator>> cut;  ///< Links that are down, with the lower id first.
+
+  void toggle_link(Coordinator one, Coordinator other) {
+    if (cut.erase(std::minmax(one, other)) == 0) cut.insert(std::minmax(one, other));
+  }
 
   [[nodiscard]] bool linked(Coordinator one, Coordinator other) const {
-    return one == other || !cut[kCoordinators - one - other];
+    return one == other || !cut.contains(std::minmax(one, other));
   }
   [[nodiscard]] Folder* awake(Coordinator at) const {
     return processes[at].hung ? nullptr : processes[at].folder;
@@ -90,7 +101,7 @@ class Raft {
 
   /// The leader through which the member at `at` can do a linearizable read.
   [[nodiscard]] std::optional<Coordinator> leader_of(Coordinator at) const {
-    for (Coordinator leader = 0; leader < kCoordinators; ++leader) {
+    for (Coordinator leader = 0; leader < processes.size(); ++leader) {
       if (processes[leader].leads && reaches(leader, at) && awake(at)->term == awake(leader)->term &&
           is_majority(leader, [&](Coordinator voter) { return awake(voter)->term == awake(leader)->term; })) {
         return leader;
@@ -102,9 +113,8 @@ class Raft {
   /// Returns the entry's index, unless it is a change of membership that overlaps another.
   std::optional<std::size_t> propose(Coordinator leader, Entry entry) {
     auto& folder = *awake(leader);
-    for (auto index = folder.committed; entry.kind != Entry::Kind::kWrite && index < folder.log.size();
-         ++index) {
-      if (folder.log[index].kind != Entry::Kind::kWrite) return std::nullopt;
+    for (auto index = folder.committed; entry.changes_members() && index < folder.log.size(); ++index) {
+      if (folder.log[index].changes_members()) return std::nullopt;
     }
     entry.term = folder.term;
     folder.log.push_back(entry);
@@ -120,7 +130,7 @@ class Raft {
     };
     if (!is_majority(at, grants)) return;
     std::vector<Coordinator> voters;
-    for (Coordinator each = 0; each < kCoordinators; ++each) {
+    for (Coordinator each = 0; each < processes.size(); ++each) {
       if (reaches(at, each) && grants(each)) voters.push_back(each);
     }
     for (const auto each : voters) own->term = std::max(own->term, awake(each)->term);
@@ -150,6 +160,7 @@ class Raft {
     if (other.committed > shared) {
       other.committed = 0;
       other.members.clear();
+      other.doomed = {};
     }
     other.commit_through(std::min(own.committed, length));
     auto& matched = processes[leader].matched;

@@ -24,7 +24,7 @@ class EtcdDecisions : public testing::Test {
                                        .agreed = machine_.answer({.from = 1, .waits = true}).agreed};
   }
 
-  RestartMachine machine_{0, {"0", "1", "2"}, 1};
+  RestartMachine machine_{0, {{{0, "0"}, {1, "1"}, {2, "2"}}}, 1};
   Observation seen_;
 };
 
@@ -41,7 +41,7 @@ TEST_F(EtcdDecisions, ALoneMemberStopsAtOnceIfTheLearnerThatItPromotedHasRestart
   EXPECT_EQ(step(), Kind::kInspect);
 }
 
-TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll) {
+TEST_F(EtcdDecisions, ADiskThatHasAgreedToARestartOfAllNeverResumesOnTheOperatorsWord) {
   EXPECT_EQ(machine_.take_operators_word(), Vouching::kNotYet);
   ASSERT_EQ(step(), Kind::kInspect);
   let_peers_wait();
@@ -51,7 +51,18 @@ TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll
   machine_.finish(record, {}, seen_.now);
   seen_.peers = {};
   EXPECT_EQ(step(), Kind::kNothing);
-  EXPECT_EQ(machine_.take_operators_word(), Vouching::kOutdated);
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kTaken);
+  EXPECT_EQ(step(), Kind::kNothing);
+}
+
+TEST_F(EtcdDecisions, TheOperatorsWordDoesNotPassToAnotherFolder) {
+  ASSERT_EQ(step(), Kind::kInspect);
+  ASSERT_EQ(machine_.take_operators_word(), Vouching::kTaken);
+  ASSERT_EQ(step(), Kind::kResume);
+  while (step() != Kind::kInspect) {  // etcd keeps ending, and the folder that is read next was not held.
+  }
+  EXPECT_FALSE(machine_.state().whole);
+  EXPECT_EQ(step(), Kind::kNothing);
 }
 
 }  // namespace

@@ -20,11 +20,18 @@ bool lists(const Ancestry& ancestry, const Ancestor& sought) {
 /// A disk that has agreed to a restart is on that restart's side, even before it has joined.
 const Ancestry& side_of(const PeerState& disk) { return disk.outdated ? disk.agreed : disk.ancestry; }
 
-bool outvotes(const PeerState& winner, const PeerState& loser, const PeerState& third) {
-  return have_forked(winner.ancestry, loser.ancestry) && have_forked(side_of(third), loser.ancestry) &&
-         !have_forked(side_of(third), winner.ancestry) &&
+bool outvotes(const PeerState& winner, const PeerState& loser, const std::vector<PeerState>& disks) {
+  const auto sides_with_winner = [&](const PeerState& disk) {
+    return &disk == &winner || (&disk != &loser && have_forked(side_of(disk), loser.ancestry) &&
+                                !have_forked(side_of(disk), winner.ancestry));
+  };
+  return have_forked(winner.ancestry, loser.ancestry) &&
+         2 * std::ranges::count_if(disks, sides_with_winner) > std::ssize(disks) &&
          loser.ancestry.back().wall_ms <= winner.ancestry.back().wall_ms;
 }
+
+// Among equal logs the earliest release of etcd starts, since it raises the cluster's version least.
+auto rank_of(const PeerState& disk) { return std::pair(disk.end, -disk.release); }
 
 std::uint32_t checksum_of(std::string_view bytes) {
   boost::crc_32_type crc;
@@ -63,21 +70,22 @@ bool ignores(const Ancestry& ancestry, const DiskSummary& disk) {
   return ancestry.front().base == LogEnd{} && ancestry.front().generation <= generation_of(disk.end);
 }
 
-std::optional<Coordinator> choose_disk(const std::array<PeerState, kCoordinators>& disks) {
-  std::vector<Coordinator> candidates;
-  for (Coordinator each = 0; each < kCoordinators; ++each) {
-    const PeerState& one = disks[(each + 1) % kCoordinators];
-    const PeerState& other = disks[(each + 2) % kCoordinators];
-    if (outvotes(one, disks[each], other) || outvotes(other, disks[each], one)) continue;
-    for (const Coordinator earlier : candidates) {
+std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks) {
+  std::vector<std::size_t> candidates;
+  for (std::size_t each = 0; each < disks.size(); ++each) {
+    if (std::ranges::any_of(disks, [&](const auto& other) { return outvotes(other, disks[each], disks); }))
+      continue;
+    for (const std::size_t earlier : candidates) {
       if (have_forked(disks[earlier].ancestry, disks[each].ancestry)) return std::nullopt;
     }
     candidates.push_back(each);
   }
   if (candidates.empty()) return std::nullopt;
-  // A lone member raises the cluster's version to its own, and an earlier release cannot join that.
-  return std::ranges::max(candidates, {},
-                          [&](Coordinator each) { return std::pair(disks[each].end, -disks[each].release); });
+  return std::ranges::max(candidates, {}, [&](std::size_t each) { return rank_of(disks[each]); });
+}
+
+std::size_t choose_whole_disk(const std::vector<PeerState>& disks) {
+  return static_cast<std::size_t>(std::ranges::max_element(disks, {}, rank_of) - disks.begin());
 }
 
 std::string encode_ancestry(const Ancestry& ancestry) {

@@ -1,16 +1,15 @@
 // Tells whether the logs of two disks are of one history, and which disk a cold restart begins from.
 //
-// Generations rise only as long as some disk remembers the last. Once all three disks have been put back, a
+// Generations rise only as long as some disk remembers the last. Once all disks have been put back, a
 // backup from the history that was given up can bear any generation. So each generation also has a random
 // name, and each folder lists the generations that its log has been through. Two folders have forked if
 // neither lists the other's last. The ends of their logs then say nothing about which is in use.
 //
-// If at most one disk is old, two that are on one side of a fork include a whole one, so their side is in
-// use. Any other fork is left to the operator. The wall clock never makes a disk win: if it shows that the
-// two may be the old ones, that fork is left to the operator too.
+// If only a minority of the disks is old, a majority on one side of a fork includes a whole one, so that side
+// is in use. Any other fork is left to the operator. The wall clock never makes a disk win: if it shows that
+// the majority may be the old ones, that fork is left to the operator too.
 #pragma once
 
-#include <array>
 #include <string_view>
 
 #include "cluster/store/etcd/types.hpp"
@@ -31,9 +30,11 @@ bool supersedes(const Ancestry& ancestry, const DiskSummary& disk);
 /// start without their data disks.
 bool ignores(const Ancestry& ancestry, const DiskSummary& disk);
 
-/// The coordinator whose disk has every acknowledged write. Empty if the disks have forked, and do not show
-/// which side is in use.
-std::optional<Coordinator> choose_disk(const std::array<PeerState, kCoordinators>& disks);
+/// Of every coordinator's disk, the place of one that has every acknowledged write. Empty if the disks have
+/// forked, and do not show which side is in use.
+std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks);
+/// The same for a majority of disks that are all whole, whose generations are therefore in their true order.
+std::size_t choose_whole_disk(const std::vector<PeerState>& disks);
 
 /// With a checksum.
 std::string encode_ancestry(const Ancestry& ancestry);

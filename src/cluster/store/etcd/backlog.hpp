@@ -1,4 +1,4 @@
-// Bounds etcd's database, which holds each batch until two archives have it.
+// Bounds etcd's database, which holds each batch until a majority of the archives has it.
 #pragma once
 
 #include <chrono>
@@ -8,7 +8,7 @@
 
 namespace gracetree::cluster::etcd {
 
-/// With more bytes in use, the slowest of three archives is not waited for.
+/// With more bytes in use, the slowest archives are not waited for.
 inline constexpr std::uint64_t kBacklogOfLaggard = 48 << 20;
 /// With more, writes are slowed,
 inline constexpr std::uint64_t kBacklogToPace = 96 << 20;
@@ -19,8 +19,7 @@ inline constexpr std::uint64_t kMostBacklog = 160 << 20;
 /// bound.
 inline std::chrono::microseconds pause_before_write(std::uint64_t bytes_in_use, std::uint64_t bytes) {
   if (bytes_in_use <= kBacklogToPace) return {};
-  if (bytes_in_use > kMostBacklog)
-    throw Error("etcd is full, since fewer than two coordinators archive the log");
+  if (bytes_in_use > kMostBacklog) throw Error("etcd is full, since too few coordinators archive the log");
   return std::chrono::microseconds(bytes / 4 * (bytes_in_use - kBacklogToPace) /
                                    (kMostBacklog - kBacklogToPace));
 }

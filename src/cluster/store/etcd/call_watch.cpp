@@ -68,12 +68,11 @@ milliseconds CallWatch::poll() {
   if (troubled && now - asked_at_ >= kLateAfter) {
     asked_at_ = now;
     supervisor_.note_trouble();
-    for (Coordinator peer = 0; peer < kCoordinators; ++peer) {
-      if (peer == self_ || asking_[peer]) continue;
-      asking_.set(peer);
+    for (const Coordinator peer : supervisor_.others()) {
+      if (!asking_.insert(peer).second) continue;
       requests_.call(peer, Service::kFlushTime, report(), kAskTimeout,
                      [this, peer](const Requests::Reply& reply) {
-                       asking_.reset(peer);
+                       asking_.erase(peer);
                        if (reply) take_report(*reply);
                      });
     }

@@ -1,4 +1,4 @@
-// Watches a coordinator's calls to etcd. While one is late or has failed, it has all three coordinators look
+// Watches a coordinator's calls to etcd. While one is late or has failed, it has all coordinators look
 // for the cause, and says how much of the delay slowness explains.
 #pragma once
 
@@ -49,7 +49,7 @@ class CallWatch {
   Supervisor& supervisor_;
   Time polled_at_;
   Time asked_at_;
-  std::bitset<kCoordinators> asking_;
+  std::set<Coordinator> asking_;
   std::atomic<std::chrono::milliseconds> allowance_{};
 
   std::mutex mutex_;  // Guards the rest.

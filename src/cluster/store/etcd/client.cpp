@@ -1,7 +1,7 @@
 #include "cluster/store/etcd/client.hpp"
 
+#include "cluster/io/bytes.hpp"
 #include "cluster/protocol/log/pieces.hpp"
-#include "cluster/store/etcd/command_line.hpp"
 #include "cluster/store/etcd/fields.hpp"
 #include "cluster/store/etcd/protobuf.hpp"
 
@@ -14,6 +14,7 @@ using Writer = protozero::pbf_writer;
 
 constexpr auto kTransactionTimeout = 3s;
 constexpr auto kTimeout = 1500ms;
+constexpr const char* kDoomedKey = "probe";
 /// More than a usual transaction takes besides its values.
 constexpr std::size_t kRoomForSteps = 1024;
 
@@ -77,25 +78,24 @@ protocol::StoreReply reply_to(const protocol::StoreRequest& request, std::string
   return reply;
 }
 
-}  // namespace
-
-Members Client::members_at(std::string_view response, std::uint32_t tag) const {
+Members members_at(std::string_view response, std::uint32_t tag) {
   Members members;
   for (const auto listed : each_at(response, tag)) {
-    // A member has no name until it has started, and keeps its old address for a while after a move.
-    const auto name = bytes_at(listed, etcdserverpb::Member::kName);
-    auto& member = members.emplace_back(
-        ListedMember{.id = MemberId{number_at(listed, etcdserverpb::Member::kId)},
-                     .learner = number_at(listed, etcdserverpb::Member::kIsLearner) != 0,
-                     .peer_url = std::string(bytes_at(listed, etcdserverpb::Member::kPeerURLs))});
-    for (Coordinator each = 0; each < kCoordinators; ++each) {
-      if (name == config_.members[each].name ||
-          (!member.coordinator && member.peer_url == peer_url(config_, each)))
-        member.coordinator = each;
-    }
+    members.push_back({.id = MemberId{number_at(listed, etcdserverpb::Member::kId)},
+                       .learner = number_at(listed, etcdserverpb::Member::kIsLearner) != 0,
+                       .peer_url = std::string(bytes_at(listed, etcdserverpb::Member::kPeerURLs)),
+                       .name = std::string(bytes_at(listed, etcdserverpb::Member::kName))});
   }
   return members;
 }
+
+std::string encode(const Doomed& doomed) {
+  std::string value = pack(doomed.stamp, doomed.evictions);
+  for (const MemberId member : doomed.members) put(value, member);
+  return value;
+}
+
+}  // namespace
 
 protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
   std::optional<protocol::StoreReply> reply;
@@ -132,8 +132,25 @@ bool Client::has_quorum(std::chrono::milliseconds timeout) {
   }
 }
 
-void Client::read(std::chrono::milliseconds timeout) {
-  channel_.call("KV/Range", field(RangeRequest::kKey, "probe"), timeout);
+Doomed Client::read(std::chrono::milliseconds timeout) {
+  const auto response = channel_.call("KV/Range", field(RangeRequest::kKey, kDoomedKey), timeout);
+  std::string_view value = bytes_at(bytes_at(response, RangeResponse::kKvs), mvccpb::KeyValue::kValue);
+  if (value.empty()) return {};
+  Doomed doomed{.stamp = take<std::uint64_t>(value), .evictions = take<std::uint8_t>(value)};
+  while (!value.empty()) doomed.members.push_back(take<MemberId>(value));
+  return doomed;
+}
+
+void Client::doom(const Doomed& before, const Doomed& after) {
+  const auto expected = before.stamp == 0 ? field(Compare::kVersion, std::uint64_t{0})
+                                          : field(Compare::kTarget, CompareTarget::kValue) +
+                                                field(Compare::kValue, encode(before));
+  std::string request;
+  Writer writer(request);
+  writer.add_message(TxnRequest::kCompare, field(Compare::kKey, kDoomedKey) + expected);
+  add_step(writer, TxnRequest::kSuccess, RequestOp::kRequestPut, kDoomedKey, encode(after));
+  if (each_at(channel_.call("KV/Txn", request, kTimeout), TxnResponse::kResponses).empty())
+    throw Refused("another coordinator is changing etcd's members");
 }
 
 void Client::hand_leadership_to(MemberId member) {
@@ -172,6 +189,10 @@ Members Client::add_learner(const std::string& peer_url) {
   const auto request =
       field(MemberAddRequest::kPeerURLs, peer_url) + field(MemberAddRequest::kIsLearner, std::uint64_t{1});
   return members_at(channel_.call("Cluster/MemberAdd", request, kTimeout), MemberAddResponse::kMembers);
+}
+
+void Client::add_voter(const std::string& peer_url) {
+  channel_.call("Cluster/MemberAdd", field(MemberAddRequest::kPeerURLs, peer_url), kTimeout);
 }
 
 void Client::promote(MemberId learner) {

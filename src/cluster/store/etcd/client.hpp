@@ -23,9 +23,10 @@ class Client {
   /// Talks to coordinator `target`'s etcd, with the certificate of `self`.
   Client(const Config& config, MemberIndex self, MemberIndex target, ShouldCancel should_cancel = {},
          Allowance allowance = {})
-      : config_(config),
-        channel_(config.members.at(target), config.credentials_of(self), std::move(should_cancel),
-                 std::move(allowance)) {}
+      : Client(config, self, config.members.at(target), std::move(should_cancel), std::move(allowance)) {}
+  Client(const Config& config, MemberIndex self, const Member& target, ShouldCancel should_cancel = {},
+         Allowance allowance = {})
+      : channel_(target, config.credentials_of(self), std::move(should_cancel), std::move(allowance)) {}
 
   /// The next call connects again.
   void disconnect() { channel_.disconnect(); }
@@ -41,24 +42,25 @@ class Client {
   /// Whether a linearizable read succeeds. Does not throw.
   bool has_quorum(std::chrono::milliseconds timeout = std::chrono::milliseconds(500));
   /// Throws unless one does.
-  void read(std::chrono::milliseconds timeout);
+  Doomed read(std::chrono::milliseconds timeout);
+  /// Throws Refused unless the value was `before`.
+  void doom(const Doomed& before, const Doomed& after);
   OwnStatus status(std::chrono::milliseconds timeout = std::chrono::milliseconds(1500));
   /// Whether the member takes itself for the leader. Unlike status(), it does not wait for the disk.
   bool leads(std::chrono::milliseconds timeout);
   /// For the leader only.
   void hand_leadership_to(MemberId member);
 
+  /// See Voters::identify().
   Members members();
   /// Returns the members, the new one among them.
   Members add_learner(const std::string& peer_url);
+  void add_voter(const std::string& peer_url);
   void promote(MemberId learner);
   void move(MemberId member, const std::string& peer_url);
   void remove(MemberId member);
 
  private:
-  Members members_at(std::string_view response, std::uint32_t tag) const;
-
-  const Config& config_;
   GrpcChannel channel_;
 };
 

@@ -16,9 +16,7 @@ std::string url(const std::string& address, std::uint16_t port) {
 
 }  // namespace
 
-std::string peer_url(const Config& config, MemberIndex member) {
-  return url(config.members[member].address, config.members[member].etcd_peer_port);
-}
+std::string peer_url(const Member& member) { return url(member.address, member.etcd_peer_port); }
 
 fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.ca.crt";
@@ -34,9 +32,8 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
   const auto& member = config.members[self];
   const auto listen = listen_address(member.address).to_string();
   std::vector<std::string> cluster;
-  for (const auto& [each, address] : launch.cluster)
-    cluster.push_back(config.members[each].name + "=" + address);
-  if (cluster.empty()) cluster.push_back(member.name + "=" + peer_url(config, self));
+  for (const auto& [name, address] : launch.cluster) cluster.push_back(fmt::format("{}={}", name, address));
+  if (cluster.empty()) cluster.push_back(member.name + "=" + peer_url(member));
   const auto stable_in = [&](Release first, std::string_view flag) {
     return fmt::format("--{}{}", release < first ? "experimental-" : "", flag);
   };
@@ -52,7 +49,7 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--advertise-client-urls=" + url(member.address, member.etcd_client_port),
       "--listen-peer-urls=" +
           (launch.mode == Mode::kOutbound ? url("127.0.0.1", 0) : url(listen, member.etcd_peer_port)),
-      "--initial-advertise-peer-urls=" + peer_url(config, self), "--pre-vote=true", "--heartbeat-interval=50",
+      "--initial-advertise-peer-urls=" + peer_url(member), "--pre-vote=true", "--heartbeat-interval=50",
       "--election-timeout=4000",        // A last resort: see election.hpp.
       "--strict-reconfig-check=false",  // It forbids changes for 5 s after any member connects.
       "--enable-grpc-gateway=false",

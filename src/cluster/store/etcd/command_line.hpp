@@ -8,7 +8,7 @@
 
 namespace gracetree::cluster::etcd {
 
-std::string peer_url(const Config& config, MemberIndex member);
+std::string peer_url(const Member& member);
 
 struct Launch {
   enum class Mode : std::uint8_t {
@@ -19,7 +19,7 @@ struct Launch {
   };
   Mode mode = Mode::kMember;
   std::filesystem::path folder;
-  std::map<MemberIndex, std::string> cluster;  ///< With their peer URLs. Empty means this coordinator alone.
+  std::map<std::string, std::string> cluster;  ///< Names and peer URLs. Empty means this coordinator alone.
 };
 
 /// The copy of ca.crt that the running etcd has read. etcd reads its own certificate at each handshake, but

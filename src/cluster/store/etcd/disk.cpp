@@ -1,14 +1,10 @@
 #include "cluster/store/etcd/disk.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
 
-#include "cluster/files/leads_to.hpp"
 #include "cluster/files/unused_name.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
@@ -23,6 +19,10 @@ constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 /// A folder that has run has one of them.
 constexpr std::uintmax_t kSpaceToResume = 96 << 20;
 constexpr const char* kAncestryFile = "ancestry";
+constexpr const char* kLeftFile = "left";
+constexpr const char* kGivenUpFile = "given-up";
+constexpr const char* kGivenUp =
+    "an earlier member of etcd may hold changes of a history that the others have given up";
 
 std::istringstream text_of(const fs::path& file) {
   return std::istringstream(fs::exists(file) ? read_file(file) : std::string());
@@ -93,18 +93,26 @@ DiskSummary Disk::inspect() {
   hold(best);
   wal_ = std::move(best_wal);
   summary.seal = take_seal(summary.end);
+  summary.has_left = !best.empty() && fs::exists(best / kLeftFile);
+  summary.is_given_up = !best.empty() && fs::exists(best / kGivenUpFile);
   return summary;
 }
 
 void Disk::condemn(std::string_view why) {
-  set_aside(folder_, why);
+  set_aside(held_.path(), why);
   hold({});
 }
 
 void Disk::abandon() {
   remove_file(beside(".generation"));
-  condemn("an earlier member of etcd may hold changes of a history that the others have given up");
+  condemn(kGivenUp);
 }
+
+void Disk::note_left() const {
+  if (!folder().empty() && !fs::exists(folder() / kLeftFile)) replace_file(folder() / kLeftFile, {});
+}
+
+void Disk::note_given_up() const { replace_file(folder() / kGivenUpFile, {}); }
 
 void Disk::set_aside(const fs::path& folder, std::string_view why) const {
   const auto aside = unused_name(home_ / (kSetAsidePrefix + folder.filename().string()));
@@ -131,15 +139,16 @@ void Disk::record(Generation generation, LogEnd end, const Ancestry& agreed) {
 }
 
 void Disk::list_ancestry(const Ancestry& ancestry) const {
-  replace_file(folder_ / kAncestryFile, encode_ancestry(ancestry));
+  replace_file(held_.path() / kAncestryFile, encode_ancestry(ancestry));
 }
 
 void Disk::prepare_cold_restart(Generation generation) {
   if (!wal_) throw Error("etcd left no log in " + home_.string());
-  if (!is_in_place()) throw Error(folder_.string() + " has changed since it was read");
+  if (!held_.is_in_place()) throw Error(held_.path().string() + " has changed since it was read");
   list_ancestry(agreed_);
+  for (const char* note : {kLeftFile, kGivenUpFile}) remove_file(folder() / note);
   wal_->commit_whole(first_term(generation));
-  hold(fs::path(folder_));
+  hold(fs::path(held_.path()));
 }
 
 void Disk::start_afresh() {
@@ -150,67 +159,27 @@ void Disk::start_afresh() {
 
 void Disk::tidy() const {
   for (const auto& folder : folders()) {
-    if (folder != folder_) remove(folder);
+    if (folder == held_.path()) continue;
+    fs::exists(folder / kGivenUpFile) ? set_aside(folder, kGivenUp) : remove(folder);
   }
 }
 
 void Disk::set_others_aside() const {
   for (const auto& folder : folders()) {
-    if (folder != folder_)
+    if (folder != held_.path())
       set_aside(folder, "an earlier member of etcd may hold changes that the log has lost");
   }
 }
 
 void Disk::follow(std::uint64_t index) {
   applied_ = std::max(applied_, index);
-  const auto log = folder_ / "member/wal";
-  if (folder_.empty() || !fs::exists(log)) return;
-  if (!held_.contains(log)) held_.emplace(log, File(log, O_RDONLY));
-  fs::path oldest;
-  for (const fs::path& file : fs::directory_iterator(log)) {
-    if (file.extension() != ".wal") continue;
-    if (oldest.empty() || file < oldest) oldest = file;
-    if (!held_.contains(file)) held_.emplace(file, File(file, O_RDONLY));
-  }
-  // etcd deletes its oldest files.
-  std::erase_if(held_,
-                [&](const auto& each) { return each.first.parent_path() == log && each.first < oldest; });
-}
-
-// etcd deletes its oldest files, but never its newest, and never uses a name twice.
-bool Disk::has_lost_a_file() const {
-  return std::ranges::any_of(held_, [this](const auto& each) {
-    const auto& [path, file] = each;
-    return !leads_to(path, file) && (path == held_.rbegin()->first || fs::exists(path));
-  });
-}
-
-// A descriptor is told of a failed write only once, so a failure is remembered.
-bool Disk::is_in_place() {
-  spoiled_ = spoiled_ || folder_.empty() || !holds_each_file();
-  return !spoiled_;
-}
-
-bool Disk::holds_each_file() const {
-  // A write to a file that was not held may have failed unseen.
-  if (const auto log = folder_ / "member/wal"; fs::exists(log)) {
-    for (const fs::path& file : fs::directory_iterator(log)) {
-      if (file.extension() == ".wal" && !held_.contains(file)) return false;
-    }
-  }
-  for (const auto& [path, file] : held_) {
-    // etcd deletes its oldest files. The log's length shows if a newer one is gone.
-    if (path.extension() == ".wal" && !fs::exists(path)) continue;
-    // A failed write is reported to each descriptor that was open at the time, and its data is lost.
-    if (!leads_to(path, file) || ::fsync(file.fd()) != 0) return false;
-  }
-  return true;
+  held_.follow();
 }
 
 bool Disk::is_whole() {
-  if (!is_in_place()) return false;
+  if (!held_.is_in_place()) return false;
   try {
-    const auto end = Wal(folder_).summary().end;
+    const auto end = Wal(held_.path()).summary().end;
     return end != LogEnd{} && end.index >= applied_;
   } catch (const Malformed& damage) {
     log_.warn("{}", damage.what());
@@ -219,15 +188,15 @@ bool Disk::is_whole() {
 }
 
 void Disk::seal(const Seal& seal) const {
-  const auto end = Wal(folder_).summary().end;
-  replace_file(folder_ / "seal", fmt::format("{} {} {} {}\n", end.term, end.index, seal.witness,
-                                             static_cast<std::uint64_t>(seal.token)));
+  const auto end = Wal(held_.path()).summary().end;
+  replace_file(held_.path() / "seal", fmt::format("{} {} {} {}\n", end.term, end.index, seal.witness,
+                                                  static_cast<std::uint64_t>(seal.token)));
 }
 
 std::optional<Seal> Disk::take_seal(LogEnd end) const {
-  if (folder_.empty()) return std::nullopt;
-  auto text = text_of(folder_ / "seal");
-  if (fs::remove(folder_ / "seal")) sync_directory(folder_);
+  if (held_.path().empty()) return std::nullopt;
+  auto text = text_of(held_.path() / "seal");
+  if (fs::remove(held_.path() / "seal")) sync_directory(held_.path());
   LogEnd sealed;  // Old files that were copied over the folder would leave its seal in place.
   Coordinator witness = 0;
   std::uint64_t token = 0;
@@ -240,15 +209,10 @@ std::vector<fs::path> Disk::folders() const { return member_folders(home_); }
 fs::path Disk::beside(std::string_view suffix) const { return home_.string().append(suffix); }
 
 void Disk::hold(const fs::path& folder) {
-  folder_.clear();
-  held_.clear();
+  held_ = HeldFolder();
   wal_.reset();
   applied_ = 0;
-  spoiled_ = false;
-  if (folder.empty()) return;
-  held_.emplace(folder, File(folder, O_RDONLY));
-  folder_ = folder;
-  follow(0);
+  held_ = HeldFolder(folder);
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -7,9 +7,7 @@
 
 #include <spdlog/logger.h>
 
-#include <map>
-
-#include "cluster/io/files.hpp"
+#include "cluster/store/etcd/held_folder.hpp"
 #include "cluster/store/etcd/wal.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -29,6 +27,9 @@ class Disk {
   void condemn(std::string_view why);
   /// The same for a folder of a history that was given up. That history's generation is forgotten too.
   void abandon();
+  /// Flush what DiskSummary's fields of these names say of the held folder.
+  void note_left() const;
+  void note_given_up() const;
   void record(Generation generation, LogEnd end, const Ancestry& agreed);
   /// Before the held folder's log enters the last of these generations.
   void list_ancestry(const Ancestry& ancestry) const;
@@ -36,31 +37,30 @@ class Disk {
   void prepare_cold_restart(Generation generation);
   /// Makes an empty folder, and holds it.
   void start_afresh();
-  /// Deletes every folder but the one held, or sets it aside if it is damaged.
+  /// Deletes every folder but the one held, or sets it aside if it is damaged or was given up.
   void tidy() const;
   /// Leaves those to the operator instead, since they may hold changes that the log has lost.
   void set_others_aside() const;
 
   /// Empty if none is held.
-  [[nodiscard]] const fs::path& folder() const { return folder_; }
+  [[nodiscard]] const fs::path& folder() const { return held_.path(); }
+  [[nodiscard]] std::string fingerprint() const { return held_.fingerprint(); }
+  /// The last entry that etcd is known to have applied from it.
+  [[nodiscard]] std::uint64_t applied() const { return applied_; }
   /// While etcd runs: holds the files that it has made since the last call. It has applied entry `index`.
   void follow(std::uint64_t index);
-  /// While etcd is stopped: whether the folder's path still leads to the files that are held, with every
-  /// write to them on the disk. An open file keeps its file system from being unmounted, and its inode from
-  /// being reused.
+  /// While etcd is stopped: whether the folder is in place, and its log has all that etcd has applied.
   [[nodiscard]] bool is_whole();
   /// Once etcd has ended for good, and is_whole().
   void seal(const Seal& seal) const;
 
   /// Whether the held folder or its log has been deleted or replaced.
-  [[nodiscard]] bool has_lost_a_file() const;
+  [[nodiscard]] bool has_lost_a_file() const { return held_.has_lost_a_file(); }
 
  private:
   [[nodiscard]] std::vector<fs::path> folders() const;
   [[nodiscard]] fs::path beside(std::string_view suffix) const;
   [[nodiscard]] std::optional<Seal> take_seal(LogEnd end) const;
-  [[nodiscard]] bool is_in_place();
-  [[nodiscard]] bool holds_each_file() const;
   void set_aside(const fs::path& folder, std::string_view why) const;
   /// Deletes a folder whose log has been judged, unless damage may have misled that judgement.
   void remove(const fs::path& folder) const;
@@ -68,12 +68,10 @@ class Disk {
 
   fs::path home_;
   spdlog::logger& log_;
-  fs::path folder_;
-  std::optional<Wal> wal_;         // Of folder_, as inspect() found it.
-  std::map<fs::path, File> held_;  // The folder, the folder of its log, and each file of the log.
-  Ancestry agreed_;                // As last recorded.
+  HeldFolder held_;
+  std::optional<Wal> wal_;  // Of that folder, as inspect() found it.
+  Ancestry agreed_;         // As last recorded.
   std::uint64_t applied_ = 0;
-  bool spoiled_ = false;
 };
 
 }  // namespace gracetree::cluster::etcd

@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 using raftpb::MessageType;
 using std::chrono::milliseconds;
 
-/// A leader gets four times as long to answer as the second quickest member took, within these bounds.
+/// A leader gets four times as long to answer as the quickest majority took, within these bounds.
 constexpr auto kShortestLook = 200ms;
 constexpr auto kLongestLook = 2s;
-/// Without a second answer by then, no election could be won.
+/// Without a majority's answers by then, no election could be won.
 constexpr auto kLonelyLook = 400ms;
 /// A look may have to connect, and its read goes to the leader, which asks a quorum.
 constexpr int kRoundTripsOfLook = 5;
@@ -59,10 +59,14 @@ void stand_for_election(PeerPort& port) {
   port.deliver(MessageType::kMsgTimeoutNow, port.voter(), port.voter());
 }
 
-Elector::Elector(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log)
-    : config_(config), self_(self), gauge_(gauge), log_(log) {
-  for (Coordinator each = 0; each < kCoordinators; ++each)
-    clients_[each] = std::make_unique<Client>(config, self, each, [this] { return look_is_over(); });
+Elector::Elector(const Config& config, MemberIndex self, std::function<Voters()> voters,
+                 const FlushGauge& gauge, spdlog::logger& log)
+    : config_(config),
+      place_(self),
+      self_(config.ids()[self]),
+      current_voters_(std::move(voters)),
+      gauge_(gauge),
+      log_(log) {
   thread_ = start_thread("gt-elector", [this] { run(); });
 }
 
@@ -84,6 +88,14 @@ void Elector::run() {
 }
 
 void Elector::stand_while_leaderless() {
+  voters_ = current_voters_();
+  if (!voters_.list.names.contains(self_)) return;
+  for (const auto& [each, name] : voters_.list.names) {
+    auto& client = clients_[each];
+    if (!client)
+      client = std::make_unique<Client>(config_, place_, voters_.members.at(each),
+                                        [this] { return look_is_over(); });
+  }
   doubts_leader_ = false;
   Findings found = look();
   doubts_leader_ = is_leader_cut_off(found);
@@ -99,24 +111,24 @@ void Elector::stand_while_leaderless() {
       waits_since = Clock::now();
       stand(found[self_].electorate);
     }
-    if (!alarm_.sleep(kTurn)) return;
+    if (!alarm_.sleep(kTurn) || current_voters_().list != voters_.list) return;
   }
 }
 
 bool Elector::is_leader_cut_off(const Findings& found) {
   const auto leader =
-      static_cast<Coordinator>(std::ranges::find(found, Role::kLeader, &Finding::role) - found.begin());
-  if (leader == kCoordinators || leader == self_ || Clock::now() < leader_trusted_until_) return false;
+      std::ranges::find(found, Role::kLeader, [](const auto& each) { return each.second.role; });
+  if (leader == found.end() || leader->first == self_ || Clock::now() < leader_trusted_until_) return false;
   look_began_ = Clock::now();
   look_lasts_ = kShortestLook + slack_;
-  if (!accepts_peers(leader)) return true;
+  if (!accepts_peers(leader->first)) return true;
   leader_trusted_until_ = Clock::now() + kPeerPortRest;
   return false;
 }
 
 // The kernel answers for a process that is starved or waits for its disk, so only a cut fails this.
 bool Elector::accepts_peers(Coordinator member) const {
-  const Member& target = config_.members[member];
+  const Member& target = voters_.members.at(member);
   try {
     const Stream stream(target, target.etcd_peer_port, nullptr, look_began_ + longest_look_,
                         [this] { return look_is_over(); });
@@ -134,11 +146,11 @@ Elector::Findings Elector::look() {
   look_lasts_ = kLonelyLook + slack_;
   answers_ = 0;
   leader_found_ = false;
-  std::array<std::future<Finding>, kCoordinators> pending;
-  for (Coordinator each = 0; each < kCoordinators; ++each)
+  std::map<Coordinator, std::future<Finding>> pending;
+  for (const auto& [each, name] : voters_.list.names)
     pending[each] = std::async(std::launch::async, &Elector::examine, this, each);
   Findings found;
-  for (Coordinator each = 0; each < kCoordinators; ++each) found[each] = pending[each].get();
+  for (auto& [each, finding] : pending) found[each] = finding.get();
   return found;
 }
 
@@ -147,7 +159,7 @@ bool Elector::look_is_over() const {
 }
 
 void Elector::note_answer() {
-  if (++answers_ == 2)
+  if (++answers_ == voters_.list.majority())
     look_lasts_ =
         std::clamp<Clock::duration>(4 * (Clock::now() - look_began_), kShortestLook + slack_, longest_look_);
 }
@@ -167,7 +179,7 @@ Elector::Finding Elector::examine(Coordinator member) {
     while (goes_on()) {
       if (Clock::now() - look_began_ < slack_ / 2) continue;  // A handshake adds to a starved member's work.
       try {
-        const PeerPort port(config_, self_, member, look_began_ + longest_look_,
+        const PeerPort port(config_, place_, voters_.members.at(member), look_began_ + longest_look_,
                             [this] { return look_is_over(); });
         if (!answered.test_and_set()) note_answer();
         return {Role::kStarting, port.electorate(), port.voter() != MemberId{}};
@@ -179,11 +191,11 @@ Elector::Finding Elector::examine(Coordinator member) {
   });
   do {
     try {
-      const bool leads = clients_[member]->leads(longest_look_);
+      const bool leads = clients_.at(member)->leads(longest_look_);
       if (leads && doubts_leader_ && !accepts_peers(member)) break;
       note(leads ? Role::kLeader : Role::kLeaderless);
       if (leads || !goes_on()) break;
-      clients_[member]->read(longest_look_);
+      clients_.at(member)->read(longest_look_);
       note(Role::kFollower);
     } catch (const LocalFailure&) {
       throw;
@@ -201,26 +213,29 @@ bool Elector::has_slow_disk(Coordinator member) const {
 }
 
 std::optional<int> Elector::rank_among(const Findings& found) {
-  const Finding& own = found[self_];
+  const Finding& own = found.at(self_);
   const bool is_steady = std::exchange(last_electorate_, own.electorate) == own.electorate;
   // A look that lasted much longer than it should was paused, and gave the leader no time to answer.
   if (leader_found_ || Clock::now() - look_began_ > look_lasts_.load() + kShortestLook + slack_)
     return std::nullopt;
   if (!own.votes || own.electorate.voters.size() < 2 || has_slow_disk(self_)) return std::nullopt;
   std::optional<int> rank;
-  for (Coordinator peer = 0; peer < kCoordinators; ++peer) {
-    const Finding& other = found[peer];
+  std::size_t present = 1;
+  for (const auto& [peer, other] : found) {
     if (peer == self_ || other.electorate.cluster != own.electorate.cluster || has_slow_disk(peer)) continue;
     // A member that is replaying its log may pass through a time when it was the only voter, and would then
-    // elect itself. Any two voters are two of the three coordinators, whatever the membership.
-    if (own.role == Role::kStarting && (!is_steady || other.electorate != own.electorate)) continue;
+    // elect itself. A quorum of enough voters to serve meets every other such, whatever the membership.
+    if (own.role == Role::kStarting && (!is_steady || other.electorate != own.electorate ||
+                                        own.electorate.voters.size() < voters_.list.least_voters()))
+      continue;
+    ++present;
     rank = rank.value_or(0) + (peer < self_ && other.votes ? 1 : 0);
   }
-  return rank;
+  return 2 * present > own.electorate.voters.size() ? rank : std::nullopt;
 }
 
 void Elector::stand(const Electorate& expected) {
-  PeerPort port(config_, self_, self_, Clock::now() + kLongestLook, [this] { return alarm_.stopped(); });
+  PeerPort port(config_, place_, place_, Clock::now() + kLongestLook, [this] { return alarm_.stopped(); });
   if (port.electorate() != expected) return;
   log_.info("etcd has no leader that keeps up, so this member stands for election");
   stand_for_election(port);

@@ -10,6 +10,7 @@
 #include "cluster/store/etcd/client.hpp"
 #include "cluster/store/etcd/flush_gauge.hpp"
 #include "cluster/store/etcd/peer_port.hpp"
+#include "cluster/store/etcd/voters.hpp"
 
 namespace gracetree::cluster::etcd {
 
@@ -25,11 +26,13 @@ void stand_for_election(PeerPort& port);
 ///  - no member says that it leads, or the leader's disk is far slower than a quorum's, or its port for peers
 ///    cannot be reached;
 ///  - no member can read, as one could that reaches a leader which this coordinator does not;
-///  - another voter answers.
-/// Members stand in the order of the cluster file, and each waits twice as long after each try.
+///  - enough other voters answer.
+/// Members stand in the order of their ids, and each waits twice as long after each try.
 class Elector {
  public:
-  Elector(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log);
+  /// `voters` is called on the elector's thread.
+  Elector(const Config& config, MemberIndex self, std::function<Voters()> voters, const FlushGauge& gauge,
+          spdlog::logger& log);
   ~Elector();
 
   /// For when etcd is late. It looks on a thread of its own. Any thread may call it.
@@ -50,7 +53,7 @@ class Elector {
     Electorate electorate;
     bool votes = false;
   };
-  using Findings = std::array<Finding, kCoordinators>;
+  using Findings = std::map<Coordinator, Finding>;
 
   void run();
   void stand_while_leaderless();
@@ -66,11 +69,14 @@ class Elector {
   void stand(const Electorate& expected);
 
   const Config& config_;
-  MemberIndex self_;
+  MemberIndex place_;
+  Coordinator self_;
+  std::function<Voters()> current_voters_;
+  Voters voters_;
   const FlushGauge& gauge_;
   spdlog::logger& log_;
   Alarm alarm_;
-  std::array<std::unique_ptr<Client>, kCoordinators> clients_;
+  std::map<Coordinator, std::unique_ptr<Client>> clients_;
   Electorate last_electorate_;  // This member's, in the look before.
   Clock::time_point leader_trusted_until_;
 
@@ -80,7 +86,7 @@ class Elector {
   std::chrono::milliseconds slack_{};  // Added to its times, for this machine's own slowness.
   std::chrono::milliseconds longest_look_{};
   std::atomic<Clock::duration> look_lasts_{};
-  std::atomic<int> answers_ = 0;
+  std::atomic<std::size_t> answers_ = 0;
   std::atomic<bool> leader_found_ = false;
 
   std::thread thread_;

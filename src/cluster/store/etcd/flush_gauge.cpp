@@ -75,7 +75,7 @@ FlushGauge::Milliseconds FlushGauge::measure_starvation() {
 
 void FlushGauge::note(Coordinator peer, Milliseconds flush) {
   const std::lock_guard lock(mutex_);
-  if (peer < kCoordinators) peers_[peer] = {Clock::now(), std::clamp(flush, 0ms, kLongest)};
+  if (peer != self_) peers_[peer] = {Clock::now(), std::clamp(flush, 0ms, kLongest)};
 }
 
 FlushGauge::Milliseconds FlushGauge::distance() const {
@@ -103,13 +103,18 @@ std::optional<FlushGauge::Milliseconds> FlushGauge::of(Coordinator coordinator) 
   const std::lock_guard lock(mutex_);
   const auto now = Clock::now();
   if (coordinator == self_) return own(now);
-  const auto& said = peers_.at(coordinator);
-  return said && now - said->at < kPeerMemory + 2 * said->took ? std::optional(said->took) : std::nullopt;
+  if (!peers_.contains(coordinator)) return std::nullopt;
+  const Sample& said = peers_.at(coordinator);
+  return now - said.at < kPeerMemory + 2 * said.took ? std::optional(said.took) : std::nullopt;
 }
 
 std::vector<FlushGauge::Milliseconds> FlushGauge::sorted() const {
   std::vector<Milliseconds> known;
-  for (Coordinator each = 0; each < kCoordinators; ++each) {
+  std::vector all{self_};
+  std::unique_lock lock(mutex_);
+  for (const auto& [peer, said] : peers_) all.push_back(peer);
+  lock.unlock();
+  for (const Coordinator each : all) {
     if (const auto flush = of(each)) known.push_back(*flush);
   }
   std::ranges::sort(known);
@@ -118,7 +123,8 @@ std::vector<FlushGauge::Milliseconds> FlushGauge::sorted() const {
 
 FlushGauge::Milliseconds FlushGauge::of_quorum() const {
   const auto known = sorted();
-  return known.size() < 2 ? 0ms : known[1];
+  const std::size_t majority = majority_;
+  return known.size() < majority ? 0ms : known[majority - 1];
 }
 
 FlushGauge::Milliseconds FlushGauge::of_slowest() const { return sorted().back(); }

@@ -5,7 +5,6 @@
 // The disk is measured only while etcd is late, so a healthy cluster pays nothing.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <thread>
@@ -42,12 +41,14 @@ class FlushGauge {
   void note_distance(Milliseconds round_trip) { round_trip_ = round_trip; }
   /// That round trip, or zero if it is short.
   [[nodiscard]] Milliseconds distance() const;
+  /// How many disks a commit needs.
+  void note_majority(std::size_t disks) { majority_ = disks; }
   /// What another coordinator says of its disk.
   void note(Coordinator peer, Milliseconds flush);
 
   /// A flush that is under way counts with its age. Empty if that coordinator has said nothing lately.
   [[nodiscard]] std::optional<Milliseconds> of(Coordinator coordinator) const;
-  /// Of the slower of the two quickest disks, since a commit needs two. Zero unless two are known.
+  /// Of the slowest of the quickest majority, which a commit needs. Zero unless so many are known.
   [[nodiscard]] Milliseconds of_quorum() const;
   [[nodiscard]] Milliseconds of_slowest() const;
   /// Of this disk alone, without starvation or distance. Empty unless it has been measured for long enough.
@@ -70,13 +71,14 @@ class FlushGauge {
   Alarm alarm_;
   std::atomic<pid_t> etcd_ = 0;
   std::atomic<Milliseconds> round_trip_{};
+  std::atomic<std::size_t> majority_ = 2;
   CoreTimes core_times_;  // These two belong to thread_.
   Milliseconds starvation_{};
 
   mutable std::mutex mutex_;  // Guards the next three.
   std::optional<Clock::time_point> flushing_since_;
   std::deque<Sample> recent_;
-  std::array<std::optional<Sample>, kCoordinators> peers_;
+  std::map<Coordinator, Sample> peers_;
 
   std::thread thread_;
 };

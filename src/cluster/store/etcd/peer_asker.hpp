@@ -19,14 +19,14 @@ class PeerAsker {
     auto answer = promise->get_future();
     const auto done = [this, peer, promise, asked_at = Clock::now()](Requests::Reply reply) {
       const auto took = Clock::now() - asked_at;
-      if (const auto known = quickest_[peer].load(); reply && (known == Clock::duration{} || took < known))
-        quickest_[peer] = took;
+      if (const auto known = quickest(peer).load(); reply && (known == Clock::duration{} || took < known))
+        quickest(peer) = took;
       promise->set_value(std::move(reply));
     };
     asio::post(io_, [this, peer, question = std::move(question), done] {
       requests_.call(peer, Service::kEtcdState, question, kLongestRoundTrip, done);
     });
-    if (answer.wait_for(timeout + quickest_[peer].load() + requests_.allowance(peer)) !=
+    if (answer.wait_for(timeout + quickest(peer).load() + requests_.allowance(peer)) !=
         std::future_status::ready)
       return std::nullopt;
     return answer.get();
@@ -36,9 +36,16 @@ class PeerAsker {
   using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::seconds kLongestRoundTrip{2};
 
+  /// Zero until one has answered.
+  std::atomic<Clock::duration>& quickest(Coordinator peer) {
+    const std::lock_guard lock(mutex_);
+    return quickest_[peer];
+  }
+
   asio::io_context& io_;
   Requests& requests_;
-  std::array<std::atomic<Clock::duration>, kCoordinators> quickest_{};  // Zero until one has answered.
+  std::mutex mutex_;  // Guards the map, but not its values.
+  std::map<Coordinator, std::atomic<Clock::duration>> quickest_;
 };
 
 }  // namespace gracetree::cluster::etcd

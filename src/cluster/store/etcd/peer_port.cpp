@@ -16,12 +16,11 @@ constexpr std::string_view kClusterHeader = "X-Etcd-Cluster-Id: ";
 
 }  // namespace
 
-PeerPort::PeerPort(const Config& config, MemberIndex self, MemberIndex target, Deadline deadline,
+PeerPort::PeerPort(const Config& config, MemberIndex self, const Member& target, Deadline deadline,
                    ShouldCancel should_cancel)
     : deadline_(deadline),
       tls_(config.credentials_of(self)),
-      stream_(config.members[target], config.members[target].etcd_peer_port, &tls_.current(), deadline,
-              std::move(should_cancel)) {
+      stream_(target, target.etcd_peer_port, &tls_.current(), deadline, std::move(should_cancel)) {
   const auto listing = exchange("GET /members HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "]\n");
   const auto cluster = listing.substr(listing.find(kClusterHeader));
   electorate_.cluster = cluster.substr(0, cluster.find('\r'));
@@ -30,9 +29,7 @@ PeerPort::PeerPort(const Config& config, MemberIndex self, MemberIndex target, D
     const auto id = electorate_.voters.emplace_back(MemberId{member.at("id").get<std::uint64_t>()});
     // A member has no name until it has started, and keeps its old address for a while after a move.
     const std::string name = member.value("name", "");
-    if (name.empty() ? member.at("peerURLs").at(0) == peer_url(config, target)
-                     : name == config.members[target].name)
-      voter_ = id;
+    if (name.empty() ? member.at("peerURLs").at(0) == peer_url(target) : name == target.name) voter_ = id;
   }
 }
 

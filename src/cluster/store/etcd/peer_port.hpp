@@ -22,6 +22,9 @@ class PeerPort {
   /// Connects to coordinator `target`'s member with the certificate of `self`, and asks for its membership.
   /// `deadline` holds for all later calls too.
   PeerPort(const Config& config, MemberIndex self, MemberIndex target, Deadline deadline,
+           ShouldCancel should_cancel = {})
+      : PeerPort(config, self, config.members.at(target), deadline, std::move(should_cancel)) {}
+  PeerPort(const Config& config, MemberIndex self, const Member& target, Deadline deadline,
            ShouldCancel should_cancel = {});
 
   [[nodiscard]] const Electorate& electorate() const { return electorate_; }

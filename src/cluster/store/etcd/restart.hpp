@@ -1,29 +1,36 @@
 // Decides when and how one coordinator's etcd member starts and stops. It does no I/O and reads no clock:
 // the supervisor, or a simulator, looks as query() says, calls decide(), and carries out the action.
 //
-// Invariant: an acknowledged write is on two disks, and stays in the log if any one disk is lost or old.
+// Invariant: an acknowledged write is on two disks of three coordinators, and on three of five. It stays in
+// the log if any one disk of three, or any two of five, are lost or old.
 //
 // A disk may be older than what its member once acknowledged, and nothing on it says so. So a member votes
-// again from its old folder only with one of three proofs that the folder is whole:
+// again from its old folder only with one of four proofs that the folder is whole:
 //  - This agent has held the folder open ever since the member last ran.
+//  - This machine's memory has a mark of how the member left the folder (mark.hpp), and the folder no seal.
 //  - The folder bears a seal, and the seal's witness vouches for it. A witness vouches for a token for one
 //    reading of the disk only, and forgets it before it waits. So no copy of the disk can use the seal again.
+//    A witness that has its tokens from its own mark vouches only for a folder that is marked too.
 //  - The operator vouches for it, also for one reading of the disk only.
 // Without a proof:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
 //    promoted once it has caught up. The old folder is kept until the new one serves, and for good if it may
 //    hold writes that the quorum lacks. A disk never joins a log that was begun afresh in its absence.
-//  - If all three are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
+//  - If all are stopped, the one whose log is the most advanced restarts as a cluster of one, in a new
 //    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
 //    forked are not compared by their ends: see ancestry.hpp.
-//    Three empty disks begin a log only if each may: see config/founding.hpp.
+//    Empty disks begin a log only if each may: see config/founding.hpp.
+//  - On the operator's word, a majority of whole disks restarts in the same way. It shares a disk with every
+//    write and every quorum. A disk that has recorded a generation helps no earlier one to begin serving.
 //  - Otherwise it waits.
-// A member serves only among two voters or more.
+// A member serves only among VoterList::least_voters() or more. Members leave by way of Doomed, so that so
+// many remain. An absent coordinator that has no member is given a vacant seat: a voter that never runs.
 #pragma once
 
-#include <array>
-#include <bitset>
+#include <algorithm>
+#include <functional>
 #include <random>
+#include <set>
 #include <string>
 
 #include "cluster/store/etcd/types.hpp"
@@ -31,7 +38,6 @@
 namespace gracetree::cluster::etcd {
 
 using Time = std::chrono::steady_clock::time_point;
-using Peers = std::array<std::optional<PeerState>, kCoordinators>;  ///< Empty for self, and for the silent.
 
 /// What to look at before the next decision.
 struct Query {
@@ -50,6 +56,8 @@ struct Probe {
   Result result = Result::kUnknown;
   std::optional<Members> members;  ///< Listed after that read.
   bool bloated = false;            ///< Its database is large, and mostly unused.
+  Doomed doomed;                   ///< What that read gave.
+  bool leads = false;
 };
 
 struct Observation {
@@ -73,8 +81,11 @@ struct Action {
     kInspect,       ///< Stop etcd, check that it could start, hold the best folder, and remove its seal.
     kRecord,        ///< Flush `generation`, `end` and `ancestry`, as `via` proposes.
     kAbandon,       ///< Leave the held folder to the operator, and forget the recorded generation.
+    kGiveUp,        ///< Have kTidy do that to the held folder. Until then it counts as a copy.
     kStartAlone,    ///< From the held folder, or a new one if there is none, in `generation`.
     kRemove,        ///< `member`, through the etcd of `via`.
+    kDoom,          ///< Replace `doomed_before` by `doomed`, through `via`.
+    kKeepSeat,      ///< Add a vacant seat for the coordinator `absent`, through `via`.
     kAddLearner,    ///< This coordinator, through `via`.
     kPromote,       ///< `member`, through `via`.
     kStartLearner,  ///< In a new folder, among `members`.
@@ -89,6 +100,10 @@ struct Action {
   LogEnd end;
   Members members;
   Ancestry ancestry;  ///< For kRecord, and for the folder of kStartAlone or kStartLearner.
+  Doomed doomed_before;
+  Doomed doomed;
+  Coordinator absent = 0;
+  bool leaves = false;  ///< For kRemove and kDoom: first flush that the held folder has left.
 };
 
 struct ActionResult {
@@ -110,15 +125,16 @@ enum class Vouching : std::uint8_t {
   kNotNeeded,  ///< The member votes, or is joining a quorum.
   kNotYet,     ///< It has yet to read its disk.
   kNoCopy,     ///< No folder of the disk has voted.
-  kOutdated,   ///< The disk has since agreed to a restart of all three, which may have gone on without it.
+  kOutdated,   ///< Only release 0.7.0 says it: the disk has since agreed to a restart of all coordinators.
 };
 
 class RestartMachine {
  public:
-  using Names = std::array<std::string, kCoordinators>;
-
   /// `seed` must differ in each life of the agent.
-  RestartMachine(Coordinator self, Names names, std::uint64_t seed);
+  RestartMachine(Coordinator self, const VoterList& list, std::uint64_t seed);
+
+  /// To be called before query(). A member that the list lacks runs no etcd.
+  void follow(const VoterList& list);
 
   [[nodiscard]] Query query() const;
   /// How long to wait for each peer's answer after that probe; zero if the peers need not be asked.
@@ -134,19 +150,27 @@ class RestartMachine {
   Vouching take_operators_word();
   /// Whether a call to etcd that hears nothing should be given up, since its quorum needs a stopped member.
   [[nodiscard]] bool is_stranded(const Peers& peers) const;
-  [[nodiscard]] bool has_other_voters() const { return voters_.any(); }
+  [[nodiscard]] bool has_other_voters() const { return !voters_.empty(); }
+  /// Whether the held folder may be marked once etcd has ended.
+  [[nodiscard]] bool may_mark() const { return state_.phase == Phase::kVoting && has_served_; }
+  /// The tokens that go into that mark.
+  [[nodiscard]] std::map<Coordinator, Token> witnessed() const;
   /// The seals that the held folder may be given once etcd has ended for good, best first. Only one may be
   /// used.
   [[nodiscard]] std::vector<Seal> seals() const;
 
   [[nodiscard]] const PeerState& state() const { return state_; }
-  /// What it acknowledges is on two disks.
+  /// What it acknowledges is on enough disks.
   [[nodiscard]] bool serving() const { return serving_; }
+  /// It has a quorum, and no coordinator that the list has removed is still a member of etcd.
+  [[nodiscard]] bool is_settled() const { return serving_ && state_.quorum && has_listed_members_; }
+  /// There is no quorum, a coordinator is absent, and only the operator's word could let this disk count.
+  [[nodiscard]] bool needs_word() const { return needs_word_; }
+  [[nodiscard]] const VoterList& list() const { return list_; }
   /// What it is doing or waiting for; empty when all is well.
   [[nodiscard]] const std::string& detail() const { return detail_; }
-  [[nodiscard]] std::array<Coordinator, 2> others() const {
-    return {(self_ + 1) % kCoordinators, (self_ + 2) % kCoordinators};
-  }
+  /// Going round from this one.
+  [[nodiscard]] const std::vector<Coordinator>& others() const { return others_; }
 
  private:
   enum class Stage : std::uint8_t {
@@ -167,7 +191,7 @@ class RestartMachine {
     bool vouches = false;
   };
 
-  /// What a lone voter has tried about a learner.
+  /// What this member has seen of a learner, and as a lone voter has tried about it.
   struct Sponsorship {
     std::optional<MemberId> learner;
     std::optional<Coordinator> coordinator;
@@ -177,32 +201,61 @@ class RestartMachine {
     Time seen_joining;
   };
 
+  // restart_waiting.cpp
   Action wait(const Observation& seen);
+  Action resume_with_proof(std::string_view proof);
+  Action begin_to_join(const Observation& seen);
+  void choose_via(const Observation& seen);
   Action agree_on_cold_restart(const Observation& seen);
-  Action propose_cold_restart(const std::array<PeerState, kCoordinators>& disks, std::int64_t wall_ms);
+  Action propose_cold_restart(const std::vector<PeerState>& disks, const Observation& seen);
   Action record(Coordinator proposer, const Ancestry& ancestry);
-  [[nodiscard]] PeerState full_state() const;
+  [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
+  [[nodiscard]] bool is_outdated() const;
+
+  // restart_joining.cpp
   Action make_room(const Observation& seen);
+  Action leave(const ListedMember& former, const Observation& seen);
+  Action await_learner(const ListedMember& learner, const Observation& seen);
+  Action retire(const Observation& seen);
+  Action launch(const Observation& seen);
   Action learn(const Observation& seen);
+  Action gather_voters(const Observation& seen);
+  Action sponsor(const ListedMember& learner, const Observation& seen);
+  bool must_go(const ListedMember& learner, const Observation& seen);
+  Action keep_a_seat(Coordinator via, const Observation& seen);
+  Action doom(std::optional<MemberId> member, Coordinator via, const Probe& probe);
+  [[nodiscard]] const ListedMember* find_doomed(const Probe& probe) const;
+  [[nodiscard]] const ListedMember* find_removed(const Members& members) const;
+  void note_voters(const Members& members, const Doomed& doomed);
+  void put_off_joining(Time now);
+
+  // restart.cpp
+  [[nodiscard]] PeerState full_state() const;
+  void take_disk(const ActionResult& result);
   Action vote(const Observation& seen);
   Action vote_without_quorum(const Observation& seen);
-  Action sponsor(const ListedMember& learner, const Observation& seen);
+  bool stops_for_word(const Observation& seen);
   Action restart_if_wanted(const Observation& seen);
   Action resume(std::string why);
   Action stop(std::string why);
   void fail(std::string why);
   void start_waiting();
   void start_voting(Time may_be_mute_from);
-  void put_off_joining(Time now);
-  void note_voters(const Members& members);
   void enter(Stage stage, Phase phase);
-  [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
   [[nodiscard]] bool is_any_joining(const Peers& peers, std::optional<Coordinator> except = {}) const;
-  [[nodiscard]] bool is_outdated() const;
   [[nodiscard]] bool may_be_mute(Time now) const;
+  [[nodiscard]] Generation log_generation() const {
+    return ancestry_.empty() ? Generation{} : ancestry_.back().generation;
+  }
+  /// How many of the other coordinators have answered, and so that `holds`.
+  [[nodiscard]] std::size_t count(const Peers& peers, const auto& holds) const {
+    return static_cast<std::size_t>(std::ranges::count_if(
+        others_, [&](Coordinator peer) { return peers[peer] && std::invoke(holds, *peers[peer]); }));
+  }
 
   Coordinator self_;
-  Names names_;
+  VoterList list_;
+  std::vector<Coordinator> others_;
   std::mt19937_64 random_;
   std::uint64_t reading_;
   Stage stage_ = Stage::kInspect;
@@ -212,17 +265,21 @@ class RestartMachine {
   std::string detail_;
   std::chrono::milliseconds delay_{};
   std::chrono::milliseconds failure_delay_{};
-  std::array<Witnessed, kCoordinators> witnessed_;
-  std::bitset<kCoordinators> voters_;  // The others that vote, as far as this member knows.
+  std::map<Coordinator, Witnessed> witnessed_;
+  std::map<Coordinator, Witnessed> inherited_;  // From the mark. A reading of zero has yet to be presented.
+  std::set<Coordinator> voters_;                // The others that vote, as far as this member knows.
+  std::size_t standing_ = 0;                    // The listed voters that are not doomed, as last seen.
+  bool has_listed_members_ = false;
+  bool needs_word_ = false;
 
   // While it waits.
   DiskSummary disk_;
-  std::optional<std::uint64_t> reading_vouched_for_;  // By the operator.
-  std::vector<std::uint64_t> spells_;                 // Of the waiting peers, in the last round.
-  std::optional<Coordinator> via_;                    // The peer that claims a quorum.
-  Ancestry ancestry_via_;                             // Of that quorum.
-  bool third_votes_ = false;
-  bool others_are_newer_ = false;  // Each peer that votes has a later release of etcd.
+  bool resumes_on_word_ = true;        // False once it has stopped in spite of a word.
+  std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
+  std::optional<Coordinator> via_;     // The peer that claims a quorum.
+  Ancestry ancestry_via_;              // Of that quorum.
+  int joiners_before_ = 0;             // Coordinators with lower ids that may want to join too.
+  bool others_are_newer_ = false;      // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};
   Time join_after_;
   Time gives_way_until_;  // To a peer that is joining, after this member has lost its place as the learner.
@@ -235,19 +292,22 @@ class RestartMachine {
   Time advanced_at_;         // When it joined, or more of the database came.
   int joins_timed_out_ = 0;  // Since it last served.
   Time quorum_seen_;
+  std::optional<Time> lacks_seat_since_;
 
   // While it votes.
-  std::array<Token, kCoordinators> tokens_{};
+  std::map<Coordinator, Token> tokens_;
   Coordinator last_heard_ = 0;
   Sponsorship sponsorship_;
-  int turns_ended_ = 0;      // Of learners that made way for the third coordinator, since it last served.
+  int turns_ended_ = 0;      // Of learners that made way for another coordinator, since it last served.
   int silent_learners_ = 0;  // That it has removed since then.
   std::optional<Time> mute_from_;
   std::optional<Time> stuck_since_;
   std::optional<Time> answered_at_;
   std::optional<Time> no_quorum_since_;
-  std::array<std::optional<Time>, kCoordinators> away_since_;  // The peer has not been heard to vote.
-  std::array<std::optional<Time>, kCoordinators> out_since_;   // Nor to have a quorum.
+  std::map<Coordinator, std::optional<Time>> away_since_;  // The peer has not been heard to vote.
+  std::map<Coordinator, std::optional<Time>> out_since_;   // Nor to have a quorum.
+  std::optional<Time> word_heard_since_;  // While a majority is whole, and yet has no quorum.
+  bool has_counted_ = false;              // It has seen enough voters, and nobody has doomed one since.
   Time looked_at_;
   Time shrink_after_;
   int failed_runs_ = 0;  // Since it last served.

@@ -62,7 +62,7 @@ void Summoner::perform(Summons how) {
     // A follower passes this on to its leader, which first sends it the rest of the log.
     port.deliver(raftpb::MessageType::kMsgTransferLeader, port.voter(), port.voter());
   } else if (how == Summons::kByElection ||
-             (gauge_.of(self_) == 0ms && client_.status(kTimeout).leader == MemberId{})) {
+             (gauge_.of(config_.ids()[self_]) == 0ms && client_.status(kTimeout).leader == MemberId{})) {
     stand_for_election(port);
   } else {
     return;

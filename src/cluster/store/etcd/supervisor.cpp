@@ -26,6 +26,8 @@ constexpr int kProbeRoundTrips = 5;
 constexpr auto kStartPatience = 3s;
 /// For a lone member to elect itself. It doubles after each failure, since a start may be slow and not hung.
 constexpr auto kLonePatience = 15s;
+/// An election, or one late probe, does not count as the loss of the quorum.
+constexpr auto kQuorumMemory = 1500ms;
 constexpr auto kDamageCheckPeriod = 5s;
 /// A database that is this large and mostly unused is shrunk, since each joiner copies all of its file.
 constexpr std::uint64_t kBloatedBytes = 48 << 20;
@@ -38,10 +40,6 @@ constexpr std::uint64_t kWorthShedding = 8 << 20;
 constexpr std::chrono::milliseconds kUsualFlush = 250ms;
 /// A compaction holds up writes for several flushes.
 constexpr int kFlushesBetweenCompactions = 30;
-
-RestartMachine::Names names_of(const Config& config) {
-  return {config.members.at(0).name, config.members.at(1).name, config.members.at(2).name};
-}
 
 bool is_mostly_unused(const OwnStatus& status) { return status.bytes_in_use < status.database_bytes / 4; }
 bool is_bloated(const OwnStatus& status) {
@@ -64,27 +62,26 @@ std::uint64_t received_bytes(const fs::path& data_directory) try {
 
 Supervisor::Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
                        std::function<bool()> is_root, FindDamage find_damage, IsLogLost is_log_lost,
-                       std::function<bool()> is_quiet)
+                       std::function<bool()> is_quiet, std::function<Voters()> voters, MarkOptions mark)
     : config_(config),
-      self_(self),
+      place_(self),
+      self_(config.ids()[self]),
       log_(log),
       ask_(std::move(ask)),
       is_root_(std::move(is_root)),
       find_damage_(find_damage ? std::move(find_damage) : [](Client&, bool) { return std::string(); }),
       is_log_lost_(std::move(is_log_lost)),
       is_quiet_(std::move(is_quiet)),
+      current_voters_(voters ? std::move(voters) : [&config] { return Voters::of(config); }),
       process_(config, self),
       disk_(config.directory_of(self) / "etcd", log),
-      gauge_(config.directory_of(self), self),
-      elector_(config, self, gauge_, log),
+      mark_(std::move(mark)),
+      gauge_(config.directory_of(self), self_),
       lone_patience_(kLonePatience),
-      machine_(self, names_of(config), random_id()) {
-  fit_for_3_6_.set().set(self, process_.version().is_fit_for_3_6());
-  for (Coordinator each = 0; each < kCoordinators; ++each) {
-    // A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
-    clients_[each] = std::make_unique<Client>(
-        config, self, each, [this] { return stop_.raised() || is_stranded(); }, allowance());
-  }
+      voters_(current_voters_()),
+      machine_(self_, voters_.list, random_id()),
+      elector_(config, self, std::bind_front(&Supervisor::voters, this), gauge_, log) {
+  if (!process_.version().is_fit_for_3_6()) unfit_for_3_6_.insert(self_);
   thread_ = start_thread("gt-etcd", [this] { run(); });
 }
 
@@ -96,7 +93,7 @@ Supervisor::~Supervisor() {
 PeerState Supervisor::answer(const Question& question) {
   const std::lock_guard lock(mutex_);
   PeerState answer = machine_.answer(question);
-  answer.fit_for_3_6 = fit_for_3_6_[self_];
+  answer.fit_for_3_6 = !unfit_for_3_6_.contains(self_);
   return answer;
 }
 
@@ -113,6 +110,27 @@ PeerState Supervisor::state() const {
 StoreHealth Supervisor::health() const {
   const std::lock_guard lock(mutex_);
   return health_;
+}
+
+Voters Supervisor::voters() const {
+  const std::lock_guard lock(mutex_);
+  return voters_;
+}
+
+std::vector<Coordinator> Supervisor::others() const {
+  const std::lock_guard lock(mutex_);
+  return machine_.others();
+}
+
+// A call to an etcd that has lost its quorum, or its power, is neither answered nor refused.
+Client& Supervisor::client(Coordinator target) {
+  auto& made = clients_[target];
+  if (!made) {
+    made = std::make_unique<Client>(
+        config_, place_, target == self_ ? config_.members[place_] : voters_.members.at(target),
+        [this] { return stop_.raised() || is_stranded(); }, allowance());
+  }
+  return *made;
 }
 
 void Supervisor::note_trouble() {
@@ -143,13 +161,17 @@ Time Supervisor::DiskClock::advance(std::chrono::milliseconds flush) {
 // the rest without the lock.
 void Supervisor::run() {
   bool well = false;
-  const auto is_idle = [&] { return well && is_quiet_ && is_quiet_() && process_.running(); };
+  const auto is_idle = [&] {
+    return well && is_quiet_ && is_quiet_() && process_.running() && current_voters_().list == voters_.list;
+  };
   while (stop_.rest(machine_.query().delay, kQuietPeriod, is_idle)) {
+    follow_voters();
     const auto seen = observe(machine_.query());
     if (stop_.raised()) break;  // Calls that were cut short say nothing.
     std::unique_lock lock(mutex_);
     const auto action = machine_.decide(seen);
     lock.unlock();
+    keep_files();
     publish();
     well = action.kind == Kind::kNothing && all_are_well(seen);
     if (action.kind == Kind::kNothing) continue;
@@ -158,9 +180,56 @@ void Supervisor::run() {
     lock.lock();
     machine_.finish(action, result, machine_time());
     lock.unlock();
+    keep_files();
     publish();
   }
   seal();
+}
+
+void Supervisor::follow_voters() {
+  Voters voters = current_voters_();
+  if (!voters.list.names.contains(self_)) pass_on_leadership();
+  gauge_.note_majority(voters.list.majority());
+  const std::lock_guard lock(mutex_);
+  voters_ = std::move(voters);
+  machine_.follow(voters_.list);
+  for (const Coordinator removed : voters_.list.removed) {
+    if (removed != self_) unfit_for_3_6_.erase(removed);
+    round_trips_.erase(removed);
+  }
+}
+
+// The keeper starts as soon as the member votes, so that it is ready by the time that it is needed.
+void Supervisor::keep_files() try {
+  std::unique_lock lock(mutex_);
+  const bool votes = machine_.state().phase == Phase::kVoting;
+  const auto tokens = machine_.may_mark() ? std::optional(machine_.witnessed()) : std::nullopt;
+  lock.unlock();
+  if (votes && process_.running()) mark_.keep(process_.pid(), disk_, tokens);
+} catch (const std::runtime_error& error) {
+  if (!std::exchange(mark_failed_, true))
+    log_.warn("etcd's folder will count as an old disk if this agent is killed: {}", error.what());
+}
+
+void Supervisor::start(const Launch& launch) {
+  mark_.clear();
+  process_.start(launch);
+}
+
+DiskSummary Supervisor::inspect() {
+  found_mark_ += mark_.take();  // An earlier try may have failed after this.
+  follow_files();
+  process_.stop();
+  wants_tidy_ = false;
+  const fs::path held = state().whole && disk_.is_whole() ? disk_.folder() : fs::path();
+  process_.require_startable();
+  disk_.require_space(Disk::Start::kAny);
+  DiskSummary summary = disk_.inspect();
+  summary.was_held = !held.empty() && held == disk_.folder();
+  Mark::apply(std::exchange(found_mark_, {}), disk_, summary);
+  if (summary.end == LogEnd{} && !voters_.awaits_lone_log)
+    summary.why_not_found_log = why_not_found_log(config_, place_);
+  return summary;
 }
 
 bool Supervisor::all_are_well(const Observation& seen) const {
@@ -186,7 +255,7 @@ Observation Supervisor::observe(const Query& query) {
   follow_files();
   seen.running = process_.running();
   if (seen.running && state().phase == Phase::kJoining) seen.received_bytes = received_bytes(disk_.folder());
-  if (seen.probe.result == Probe::Result::kQuorum) absent_.reset();
+  if (seen.probe.result == Probe::Result::kQuorum) absent_.clear();
   if (seen.running && seen.asked &&
       (seen.probe.result == Probe::Result::kSilent || seen.probe.result == Probe::Result::kNoQuorum))
     redial(seen.peers);
@@ -202,15 +271,19 @@ Observation Supervisor::observe(const Query& query) {
 void Supervisor::note_releases(const Observation& seen) {
   bool all_serve = machine_.serving();
   std::unique_lock lock(mutex_);
+  const auto note = [this](Coordinator each, bool is_fit) {
+    if (is_fit) unfit_for_3_6_.erase(each);
+    if (!is_fit) unfit_for_3_6_.insert(each);
+  };
   for (const auto peer : machine_.others()) {
     const auto& state = seen.peers[peer];
-    if (state) fit_for_3_6_[peer] = state->fit_for_3_6;
+    if (state) note(peer, state->fit_for_3_6);
     all_serve &= state && state->quorum;
   }
-  fit_for_3_6_[self_] = process_.version().is_fit_for_3_6();
+  note(self_, process_.version().is_fit_for_3_6());
   lock.unlock();
   try {
-    if (all_serve && fit_for_3_6_.all()) process_.permit().grant();
+    if (all_serve && unfit_for_3_6_.empty()) process_.permit().grant();
   } catch (const std::runtime_error&) {
     // The next round tries again.
   }
@@ -218,11 +291,11 @@ void Supervisor::note_releases(const Observation& seen) {
 
 // A member that joins copies a peer's database, whatever its own disk holds.
 void Supervisor::require_fit_peers() const {
-  if (process_.release() == Release::k3_6 && !fit_for_3_6_.all()) throw Error(std::string(kStepTo36));
+  if (process_.release() == Release::k3_6 && !unfit_for_3_6_.empty()) throw Error(std::string(kStepTo36));
 }
 
 Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
-  auto& client = *clients_[target];
+  auto& client = this->client(target);
   Probe found{Probe::Result::kSilent};
   try {
     const auto status = client.status(timeout);
@@ -233,11 +306,11 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     // With no leader the read would only time out.
     if (status.leader == MemberId{}) return found;
     if (target == self_) remove_logs(timeout);
-    client.read(timeout);
+    found.doomed = client.read(timeout);
     found.result = Probe::Result::kQuorum;
-    found.members = client.members();
+    found.members = voters_.identify(client.members());
     if (target != self_) return found;
-    leads_ = status.leader == status.id;
+    found.leads = leads_ = status.leader == status.id;
     disk_.follow(status.applied);
     std::unique_lock lock(mutex_);
     health_.database_bytes = status.database_bytes;
@@ -267,7 +340,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
 
 void Supervisor::remove_logs(std::chrono::milliseconds timeout) try {
   const auto released = find_released_logs(disk_.folder());
-  if (!released.empty()) clients_[self_]->leads(timeout);  // Any answer shows that etcd still runs.
+  if (!released.empty()) client(self_).leads(timeout);  // Any answer shows that etcd still runs.
   removed_logs_ = remove_released_logs(released);
 } catch (const std::runtime_error&) {
   // The next round tries again.
@@ -276,8 +349,8 @@ void Supervisor::remove_logs(std::chrono::milliseconds timeout) try {
 // etcd remembers the address that a member had when it joined.
 void Supervisor::update_address(const Members& members, MemberId own) {
   const auto listed = std::ranges::find(members, own, &ListedMember::id);
-  if (listed != members.end() && listed->peer_url != peer_url(config_, self_))
-    clients_[self_]->move(own, peer_url(config_, self_));
+  if (listed != members.end() && listed->peer_url != peer_url(config_.members[place_]))
+    client(self_).move(own, peer_url(config_.members[place_]));
 }
 
 // A damaged member still votes as it should. So it leaves only while the others can do without it, and one of
@@ -286,10 +359,10 @@ void Supervisor::watch_for_damage() {
   if (Clock::now() < check_at_) return;
   check_at_ = Clock::now() + kDamageCheckPeriod;
   try {
-    const std::string damage = find_damage_(*clients_[self_], false);
+    const std::string damage = find_damage_(client(self_), false);
     if (std::exchange(damage_, damage) != damage && !damage.empty()) log_.warn("{}", damage);
     if (damage.empty()) {
-      if (wants_tidy_ && is_log_lost_ && is_log_lost_(*clients_[self_])) disk_.set_others_aside();
+      if (wants_tidy_ && is_log_lost_ && is_log_lost_(client(self_))) disk_.set_others_aside();
       if (wants_tidy_) disk_.tidy();
       wants_tidy_ = false;
       return;
@@ -298,7 +371,7 @@ void Supervisor::watch_for_damage() {
     int sound = 0;
     for (const auto peer : machine_.others()) {
       if (!peers[peer] || !peers[peer]->quorum) return;
-      sound += find_damage_(*clients_[peer], false).empty() ? 1 : 0;
+      sound += find_damage_(client(peer), false).empty() ? 1 : 0;
     }
     if (sound == 0) return;
     pass_on_leadership();
@@ -315,8 +388,7 @@ void Supervisor::recount_once_idle(const OwnStatus& status) {
   const auto now = Clock::now();
   if (std::exchange(revision_seen_, status.revision) != status.revision) recount_at_ = now + kBloatPatience;
   if (!recount_at_ || now < *recount_at_) return;
-  if (status.database_bytes > kBloatedBytes && !is_mostly_unused(status))
-    clients_[self_]->recount_free_pages();
+  if (status.database_bytes > kBloatedBytes && !is_mostly_unused(status)) client(self_).recount_free_pages();
   recount_at_.reset();
 }
 
@@ -338,13 +410,17 @@ Peers Supervisor::ask_peers(std::chrono::milliseconds timeout) {
     const auto asked_at = Clock::now();
     peers[peer] = ask_(peer, machine_.question_for(peer), timeout);
     const auto took = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - asked_at);
-    if (peers[peer]) round_trips_[peer] = std::min(round_trips_[peer].value_or(took), took);
+    if (!peers[peer]) continue;
+    auto& quickest = round_trips_.try_emplace(peer, took).first->second;
+    quickest = std::min(quickest, took);
   }
   return peers;
 }
 
 std::chrono::milliseconds Supervisor::longest_round_trip() const {
-  return std::ranges::max(round_trips_).value_or(0ms);
+  auto longest = 0ms;
+  for (const auto& [peer, round_trip] : round_trips_) longest = std::max(longest, round_trip);
+  return longest;
 }
 
 // Links to a coordinator that does not answer are dialled afresh, and once more when it is back.
@@ -353,7 +429,7 @@ void Supervisor::redial(const Peers& peers) {
     const bool was_absent = absent_[peer];
     absent_[peer] = !peers[peer];
     try {
-      if (was_absent || absent_[peer]) make_redial(process_.pid(), config_.members[peer]);
+      if (was_absent || absent_[peer]) make_redial(process_.pid(), voters_.members.at(peer));
     } catch (const std::exception& error) {
       if (!std::exchange(redial_failed_, true))
         log_.warn("etcd may be slower to recover from a partition: {}", error.what());
@@ -372,35 +448,43 @@ ActionResult Supervisor::perform(const Action& action) {
       case Kind::kNothing:
         break;
       case Kind::kInspect:
-        process_.stop();
-        wants_tidy_ = false;
-        process_.require_startable();
-        disk_.require_space(Disk::Start::kAny);
-        result.disk = disk_.inspect();
-        if (result.disk.end == LogEnd{}) result.disk.why_not_found_log = why_not_found_log(config_, self_);
+        result.disk = inspect();
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
         disk_.record(action.generation, action.end, action.ancestry);
         break;
       case Kind::kAbandon:
-        note_abandoned_log(config_.directory_of(self_));
+        note_abandoned_log(config_.directory_of(place_));
         disk_.abandon();
+        break;
+      case Kind::kGiveUp:
+        note_abandoned_log(config_.directory_of(place_));
+        disk_.note_given_up();
         break;
       case Kind::kStartAlone:
         start_alone(action.generation);
         break;
       case Kind::kRemove:
         require_fit_peers();
-        clients_[action.via]->remove(action.member);
+        if (action.leaves) disk_.note_left();
+        client(action.via).remove(action.member);
+        break;
+      case Kind::kDoom:
+        if (action.leaves) require_fit_peers();
+        if (action.leaves) disk_.note_left();
+        client(action.via).doom(action.doomed_before, action.doomed);
+        break;
+      case Kind::kKeepSeat:
+        client(action.via).add_voter(peer_url(voters_.members.at(action.absent)));
         break;
       case Kind::kAddLearner:
         process_.require_startable();
         require_fit_peers();
-        result.members = clients_[action.via]->add_learner(peer_url(config_, self_));
+        result.members = voters_.identify(client(action.via).add_learner(peer_url(config_.members[place_])));
         break;
       case Kind::kPromote:
-        clients_[action.via]->promote(action.member);
+        client(action.via).promote(action.member);
         break;
       case Kind::kStartLearner: {
         disk_.start_afresh();
@@ -408,15 +492,18 @@ ActionResult Supervisor::perform(const Action& action) {
         Launch launch{.folder = disk_.folder()};
         for (const auto& member : action.members) {
           // etcd demands the addresses that the others have, which a changed cluster file may be ahead of.
-          if (member.coordinator) launch.cluster.emplace(*member.coordinator, member.peer_url);
+          launch.cluster.emplace(member.coordinator
+                                     ? voters_.members.at(*member.coordinator).name
+                                     : fmt::format("{:x}", static_cast<std::uint64_t>(member.id)),
+                                 member.peer_url);
         }
-        process_.start(launch);
+        start(launch);
         break;
       }
       case Kind::kResume:
         if (!stop_in_place())
           throw Refused("etcd's folder is not as etcd left it, so it counts as an old disk");
-        process_.start({.folder = disk_.folder()});
+        start({.folder = disk_.folder()});
         break;
       case Kind::kShrink:
         if (stop_in_place()) shrink_outbound();
@@ -425,7 +512,7 @@ ActionResult Supervisor::perform(const Action& action) {
         wants_tidy_ = true;
         check_at_ = {};
         watch_for_damage();
-        note_founded_log(config_, self_);
+        note_founded_log(config_, place_);
         break;
     }
   } catch (const Refused& refusal) {
@@ -452,8 +539,8 @@ void Supervisor::start_alone(Generation generation) {
     if (!process_.running()) refuse_if_damaged(find_damage_in_database_file(disk_.folder()));
     throw;
   }
-  refuse_if_damaged(find_damage_(*clients_[self_], true));
-  auto& local = *clients_[self_];
+  refuse_if_damaged(find_damage_(client(self_), true));
+  auto& local = client(self_);
   update_address(local.members(), local.status().id);
   // A lone member is sent no snapshot.
   if (const auto status = local.status(); status.database_bytes > 2 * status.bytes_in_use + kWorthShedding) {
@@ -469,22 +556,22 @@ void Supervisor::refuse_if_damaged(const std::string& damage) {
   const auto peers = ask_peers(kStartPatience);
   for (const auto peer : machine_.others()) {
     if (!peers[peer] || peers[peer]->phase != Phase::kWaiting || peers[peer]->end == LogEnd{})
-      throw Error(fmt::format("{}, and {} shows no copy", damage, config_.members[peer].name));
+      throw Error(fmt::format("{}, and {} shows no copy", damage, voters_.members.at(peer).name));
   }
   disk_.condemn(damage);
   throw Error(damage);
 }
 
 void Supervisor::launch_alone(Launch::Mode mode) {
-  process_.start({mode, disk_.folder()});
+  start({mode, disk_.folder()});
   auto looked_at = machine_time();
   auto hung_at = looked_at + lone_patience_;
   publish();
-  const auto hasten = [this] { return hasten_election(config_, self_); };
+  const auto hasten = [this] { return hasten_election(config_, place_); };
   for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout && !hasten();)
     check_running();
   Client hastening(
-      config_, self_, self_,
+      config_, place_, place_,
       [&] {
         hasten();
         return stop_.raised();
@@ -517,17 +604,17 @@ bool Supervisor::stop_in_place() {
 // come over connections that a follower dials, and snapshots over ones that the leader dials, so here it
 // takes only entries.
 void Supervisor::shrink_outbound() {
-  process_.start({Launch::Mode::kOutbound, disk_.folder()});
+  start({Launch::Mode::kOutbound, disk_.folder()});
   publish();
   for (const auto timeout = Clock::now() + kStartPatience; Clock::now() < timeout; check_running()) {
-    if (clients_[self_]->has_quorum()) return shrink();
+    if (client(self_).has_quorum()) return shrink();
   }
 }
 
 // A member that cannot shrink still works.
 void Supervisor::shrink() {
   try {
-    clients_[self_]->defragment();
+    client(self_).defragment();
   } catch (const Unavailable& error) {
     log_.warn("cannot shrink etcd's database: {}", error.what());
   }
@@ -538,11 +625,13 @@ void Supervisor::shrink() {
 void Supervisor::pass_on_leadership() {
   if (!std::exchange(leads_, false) || !process_.running()) return;
   try {
-    Client local(config_, self_, self_);
+    Client local(config_, place_, place_);
     if (!local.has_quorum(kQuickTimeout)) return;
-    for (const auto& member : local.members()) {
-      if (member.learner || !member.coordinator || member.coordinator == self_) continue;
-      if (Client(config_, self_, *member.coordinator).has_quorum(kQuickTimeout))
+    for (const auto& member : voters_.identify(local.members())) {
+      if (member.learner || !member.coordinator || member.coordinator == self_ ||
+          !voters_.list.names.contains(*member.coordinator))
+        continue;
+      if (Client(config_, place_, voters_.members.at(*member.coordinator)).has_quorum(kQuickTimeout))
         return local.hand_leadership_to(member.id);
     }
   } catch (const Unavailable&) {
@@ -550,21 +639,31 @@ void Supervisor::pass_on_leadership() {
   }
 }
 
-// The agent's links are gone by now. An etcd that answers shows that its agent, the witness, lives.
+// The agent's links are gone by now. An etcd that answers shows that its agent, the witness, lives. A folder
+// that has a seal needs its witness even beside a mark, since a copy on another machine may have used the
+// seal.
 void Supervisor::seal() {
   try {
-    auto seals = machine_.seals();
+    if (!machine_.may_mark()) return machine_.state().phase == Phase::kVoting ? mark_.clear() : void();
     pass_on_leadership();
     const auto lives = [this](const Seal& seal) {
-      return Client(config_, self_, seal.witness).has_quorum(kQuickTimeout);
+      try {
+        Client(config_, place_, voters_.members.at(seal.witness)).leads(kQuickTimeout);
+        return true;
+      } catch (const Unavailable&) {
+        return false;
+      }
     };
-    if (seals.size() > 1 && !lives(seals.front()) && lives(seals.back()))
-      std::swap(seals.front(), seals.back());
+    const auto seals = machine_.seals();
+    const auto seal = std::ranges::find_if(seals, lives);
     follow_files();
+    mark_.clear();
     process_.stop();
-    if (!seals.empty() && disk_.is_whole()) disk_.seal(seals.front());
+    if (!disk_.is_whole()) return;
+    if (seal != seals.end()) disk_.seal(*seal);
+    mark_.write(disk_, machine_.witnessed(), seal != seals.end());
   } catch (const std::exception& error) {
-    log_.warn("cannot seal etcd's folder, so it will count as an old disk: {}", error.what());
+    log_.warn("cannot seal etcd's folder, so it may count as an old disk: {}", error.what());
   }
 }
 
@@ -586,6 +685,10 @@ void Supervisor::publish() {
   std::unique_lock lock(mutex_);
   health_.serving = machine_.serving();
   health_.pid = pid;
+  if (machine_.state().quorum) quorum_at_ = Clock::now();
+  health_.has_quorum = Clock::now() - quorum_at_ < kQuorumMemory;
+  health_.needs_word = machine_.needs_word();
+  health_.settled_list = machine_.is_settled() ? std::optional(voters_.list.version) : std::nullopt;
   if (health_.detail == machine_.detail()) return;
   health_.detail = machine_.detail();
   lock.unlock();

@@ -10,6 +10,7 @@
 #include "cluster/store/etcd/client.hpp"
 #include "cluster/store/etcd/disk.hpp"
 #include "cluster/store/etcd/election.hpp"
+#include "cluster/store/etcd/mark.hpp"
 #include "cluster/store/etcd/process.hpp"
 #include "cluster/store/etcd/restart.hpp"
 #include "cluster/store/store.hpp"
@@ -27,12 +28,13 @@ class Supervisor {
   /// Whether some replica is known to hold changes that this etcd lacks. Throws if a call fails.
   using IsLogLost = std::function<bool(Client&)>;
 
-  /// Throws Error if etcd_program cannot be used. The last four are called on the supervisor's thread.
-  /// While `is_quiet` and all three members are well, it looks at them less often.
+  /// Throws Error if etcd_program cannot be used. The functions are called on the supervisor's thread.
+  /// While `is_quiet` and all members are well, it looks at them less often. Without `voters`, those are the
+  /// cluster file's coordinators.
   Supervisor(const Config& config, MemberIndex self, spdlog::logger& log, Ask ask,
              std::function<bool()> is_root = {}, FindDamage find_damage = {}, IsLogLost is_log_lost = {},
-             std::function<bool()> is_quiet = {});
-  /// Stops etcd, and seals its folder if a peer can vouch for it.
+             std::function<bool()> is_quiet = {}, std::function<Voters()> voters = {}, MarkOptions mark = {});
+  /// Stops etcd, marks its folder, and seals it if a peer can vouch for it.
   ~Supervisor();
 
   /// Any thread may call these.
@@ -40,6 +42,8 @@ class Supervisor {
   Vouching take_operators_word();
   [[nodiscard]] PeerState state() const;
   [[nodiscard]] StoreHealth health() const;
+  [[nodiscard]] Voters voters() const;
+  [[nodiscard]] std::vector<Coordinator> others() const;
   /// A call to etcd is late or has failed, here or on another coordinator. Finds out why.
   void note_trouble();
   /// Of its database, as of the last probe that had a quorum.
@@ -60,6 +64,11 @@ class Supervisor {
   };
 
   void run();
+  void follow_voters();
+  void keep_files();
+  void start(const Launch& launch);
+  Client& client(Coordinator target);
+  DiskSummary inspect();
   [[nodiscard]] std::chrono::milliseconds quorum_flush_time() const;
   [[nodiscard]] std::chrono::milliseconds flush_time() const;
   [[nodiscard]] Allowance allowance() const;
@@ -92,25 +101,30 @@ class Supervisor {
   void check_running();
 
   const Config& config_;
-  MemberIndex self_;
+  MemberIndex place_;
+  Coordinator self_;
   spdlog::logger& log_;
   Ask ask_;
   std::function<bool()> is_root_;
   FindDamage find_damage_;
   IsLogLost is_log_lost_;
   std::function<bool()> is_quiet_;
+  std::function<Voters()> current_voters_;
   StopFlag stop_;
   Process process_;
   Disk disk_;
+  Mark mark_;
+  std::string found_mark_;
+  Time quorum_at_;
+  bool mark_failed_ = false;
   std::vector<File> removed_logs_;  // In the last probe.
   FlushGauge gauge_;
-  Elector elector_;
   DiskClock machine_clock_;
   DiskClock quorum_clock_;
-  std::array<std::unique_ptr<Client>, kCoordinators> clients_;
-  std::bitset<kCoordinators> absent_;  // Did not answer when last asked, while there has been no quorum.
+  std::map<Coordinator, std::unique_ptr<Client>> clients_;
+  std::map<Coordinator, bool> absent_;  // Did not answer when last asked, while there has been no quorum.
   // Each peer's quickest answer, which shows its distance and not its load.
-  std::array<std::optional<std::chrono::milliseconds>, kCoordinators> round_trips_;
+  std::map<Coordinator, std::chrono::milliseconds> round_trips_;
   bool redial_failed_ = false;
   bool leads_ = false;
   bool has_learner_ = false;
@@ -126,11 +140,13 @@ class Supervisor {
   std::uint64_t revision_seen_ = 0;
   std::optional<Time> recount_at_;
 
-  mutable std::mutex mutex_;  // Guards the next three. It is never held across I/O.
+  mutable std::mutex mutex_;  // Guards the next four. It is never held across I/O.
+  Voters voters_;
   RestartMachine machine_;
   StoreHealth health_;
-  std::bitset<kCoordinators> fit_for_3_6_;  // Unless that coordinator has said otherwise.
+  std::set<Coordinator> unfit_for_3_6_;  // As they last said.
 
+  Elector elector_;
   std::thread thread_;
 };
 

@@ -4,15 +4,30 @@
 #include <chrono>
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 namespace gracetree::cluster::etcd {
 
-/// A coordinator's place in the cluster file.
+/// A coordinator's id.
 using Coordinator = std::uint32_t;
-inline constexpr Coordinator kCoordinators = 3;
+
+/// The coordinators that run etcd, as one of them has stored the list.
+struct VoterList {
+  std::map<Coordinator, std::string> names;  ///< Empty while the list is not known.
+  std::uint64_t version = 0;                 ///< Zero until the list has first been changed.
+  std::vector<Coordinator> removed;
+
+  [[nodiscard]] std::size_t majority() const { return names.size() / 2 + 1; }
+  /// The fewest voters among which a member serves. Their quorum is two disks of three or four coordinators,
+  /// and three of five or six.
+  [[nodiscard]] std::size_t least_voters() const { return names.size() < 5 ? 2 : 4; }
+  /// Among three, one member at most can be joining a quorum that serves. See Doomed.
+  [[nodiscard]] bool needs_dooming() const { return names.size() > 3; }
+  bool operator==(const VoterList&) const = default;
+};
 
 /// etcd's name for one member. A coordinator gets a new one each time it joins.
 enum class MemberId : std::uint64_t {};
@@ -28,7 +43,7 @@ struct LogEnd {
 ///
 /// Raft's terms order logs only because a majority votes on each. A member that restarts alone elects itself,
 /// so its disk could outrank one that holds later writes. Each cold restart therefore takes a new generation,
-/// which all three disks record before it is used, and which becomes the upper half of its terms.
+/// which the disks that take part record before it is used, and which becomes the upper half of its terms.
 enum class Generation : std::uint32_t {};
 
 inline constexpr int kGenerationShift = 32;
@@ -77,6 +92,13 @@ struct DiskSummary {
   Ancestry ancestry;                             ///< Of that folder.
   Ancestry agreed;                               ///< Recorded with `generation`, which is its last.
   std::optional<std::string> why_not_found_log;  ///< If it is empty, and may take no part in a first start.
+  bool has_left = false;     ///< That folder's member may have been removed, at its own request.
+  bool is_given_up = false;  ///< That folder is to be set aside, and not deleted, once a later one serves.
+  /// That folder was held open from when its etcd last ran until this reading, and is whole.
+  bool was_held = false;
+  /// This machine's memory has a mark that no earlier reading has used, and that folder is as the mark says.
+  bool is_marked = false;
+  std::map<Coordinator, Token> witnessed;  ///< From the mark: what the agent before this one kept for others.
 };
 
 struct ListedMember {
@@ -84,9 +106,22 @@ struct ListedMember {
   std::optional<Coordinator> coordinator;  ///< Empty if no coordinator has its name or address.
   bool learner = false;
   std::string peer_url;
+  std::string name;  ///< Empty until it has started.
 };
 
 using Members = std::vector<ListedMember>;
+
+/// The members that anyone may remove. It is a value in etcd, which only a compare-and-swap changes. etcd
+/// cannot make a removal conditional, so two members that each count the voters and then remove one could
+/// leave too few. Each therefore dooms the member first, and a doomed member counts as gone.
+struct Doomed {
+  std::uint64_t stamp = 0;  ///< Drawn at each change. Zero if there has been none.
+  std::vector<MemberId> members;
+  /// Learners that have been doomed since a member last began to serve. Each earns the next twice the
+  /// patience.
+  std::uint8_t evictions = 0;
+  bool operator==(const Doomed&) const = default;
+};
 
 enum class Phase : std::uint8_t {
   kBusy,     ///< Reading its disk, or starting alone.
@@ -101,6 +136,7 @@ struct Question {
   std::uint64_t reading = 0;  ///< Drawn each time that the asker reads its disk.
   Token presented{};          ///< From the asker's seal, if this is its witness.
   bool waits = false;         ///< Only then does the answer have its ancestries.
+  bool is_marked = false;     ///< As in DiskSummary.
 };
 
 /// The answer.
@@ -119,7 +155,24 @@ struct PeerState {
   bool proposes = false;     ///< It drew `generation` in this spell, to restart from its own disk.
   Ancestry ancestry;         ///< Of the log that it holds, or is joining.
   Ancestry agreed;           ///< As in DiskSummary.
+  std::uint64_t list = 0;    ///< The version of its VoterList.
+  bool whole = false;        ///< Its disk is known to hold every write that it has ever acknowledged.
+  bool has_word = false;     ///< The operator has vouched for it, or for a member for whose sake it stopped.
   bool operator==(const PeerState&) const = default;
+};
+
+/// What the other coordinators have answered. Empty for self, and for the silent.
+class Peers {
+ public:
+  std::optional<PeerState>& operator[](Coordinator peer) { return states_[peer]; }
+  const std::optional<PeerState>& operator[](Coordinator peer) const {
+    static const std::optional<PeerState> kSilent;
+    const auto found = states_.find(peer);
+    return found == states_.end() ? kSilent : found->second;
+  }
+
+ private:
+  std::map<Coordinator, std::optional<PeerState>> states_;
 };
 
 }  // namespace gracetree::cluster::etcd

@@ -71,6 +71,13 @@ def stop(*processes, how=signal.SIGKILL):
         process.wait()
 
 
+def reboot(*names):
+    """Takes from stopped coordinators the proof of their disks that a machine has until it reboots."""
+    for name in names:
+        for mark in glob.glob(f"/dev/shm/.gracetree-mark.{name}-*"):
+            os.unlink(mark)
+
+
 def segment(domain):
     (path,) = glob.glob(f"/dev/shm/*{domain}")
     return path
