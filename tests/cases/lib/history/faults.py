@@ -398,6 +398,11 @@ class Faults:
             self.wait(0.3, 0.3)
             run.end_clients(host)
 
+    def hold(self, kind, spared):
+        began = now()
+        self.wait(6, 6)
+        self.run.event("held", began=began, spared=sorted(spared), kind=kind)
+
     def long(self, kind):
         """A fault of 6 s, in which the hosts that it spares must go on getting changes accepted."""
         c, dice, spared = self.c, self.dice, set(self.run.hosts)
@@ -427,9 +432,7 @@ class Faults:
                 c.start(second)
             else:
                 send(filter(None, [c.etcd(second)]), SIGKILL)
-        began = now()
-        self.wait(6, 6)
-        self.run.event("held", began=began, spared=sorted(spared), kind=kind)
+        self.hold(kind, spared)
         self.wake_all()
         c.heal()
         c.start(away)

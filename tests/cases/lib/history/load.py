@@ -30,7 +30,7 @@ LAST_TABLE = "the-last"
 
 
 class Run:
-    def __init__(self, actor, seed, single, hosts, has_volumes, **settings):
+    def __init__(self, actor, seed, single, hosts, has_volumes, coordinators=3, **settings):
         self.actor, self.dice, self.single = actor, random.Random(seed), single
         pick = self.dice.choice
         self.settings = {
@@ -42,7 +42,7 @@ class Run:
             "fence_after_ms": 30_000,
             **settings,
         }
-        self.cluster = c = Cluster(1 if single else hosts + 1, 1 if single else 3, heap="2GB", **self.settings)
+        self.cluster = c = Cluster(1 if single else hosts + 1, 1 if single else coordinators, heap="2GB", **self.settings)
         self.witness = c.coordinators[0] if single else c.hosts[-1]
         self.hosts = [name for name in c.hosts if name != self.witness]
         self.mortals = c.coordinators + self.hosts

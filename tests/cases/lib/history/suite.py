@@ -67,14 +67,14 @@ def judge(label, with_bounds):
     finish(0, f"right: {label}: {h.counts.total()} checks held, and {caught} forgeries were caught")
 
 
-def main(single, short_faults, short_hosts=2, added=(), **short_settings):
+def main(single, short_faults, short_hosts=2, added=(), coordinators=3, **short_settings):
     """The short form deals each of `short_faults` once, and judges no bound on time. The long form draws from them all.
     `added` names modules, as modules.py describes."""
     modules.use(added)
     seed, seconds = int(os.environ.get("SEED", 1)), float(os.environ.get("HISTORY_SECONDS", 0))
     has_volumes = any(kind in faults.OF_VOLUMES for kind in short_faults)
     settings = {} if seconds else {"retired_limit_bytes": 2 * 10**7, "reclaim": "cluster", **short_settings}
-    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else short_hosts, has_volumes, **settings)
+    run = Run(build(f"{LIB}/history/actor.cpp"), seed, single, 4 if seconds else short_hosts, has_volumes, coordinators, **settings)
     every_kind = [*faults.COMMON, *faults.OF_THREE * (not single), *faults.OF_VOLUMES * 6 * has_volumes, *modules.joined("FAULTS") * 6]
     kinds = os.environ.get("FAULTS", "").split() or every_kind
 
