@@ -8,6 +8,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 
 - [What the slowest frees wait for, and the hypervisor's ticks](beats.md)
 - [The concurrent map](concurrent-map.md)
+- [Pins](pins.md)
 - [Stacks of stalled readers](stacks-of-stalled-readers.md)
 - [Closures during an exit](closures-at-exit.md)
 - [The last to report climbs](climb.md)

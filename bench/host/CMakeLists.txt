@@ -4,6 +4,10 @@ add_executable(gracetree-bench-calls calls.cpp)
 gracetree_configure(gracetree-bench-calls)
 target_link_libraries(gracetree-bench-calls PRIVATE gracetree benchmark::benchmark_main)
 
+add_executable(gracetree-bench-pins pins.cpp)
+gracetree_configure(gracetree-bench-pins)
+target_link_libraries(gracetree-bench-pins PRIVATE gracetree benchmark::benchmark_main)
+
 add_executable(gracetree-scale-counts scale_counts.cpp)
 gracetree_configure(gracetree-scale-counts)
 target_include_directories(gracetree-scale-counts PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/bench)

@@ -44,6 +44,8 @@ struct Event {
     kFinish = 12,
     kRestoreBegins = 13,
     kNothingToApply = 14,
+    kPinned = 15,
+    kUnpinned = 16,
   };
   Kind kind;
   Rule rule;

@@ -33,6 +33,7 @@ void Judge::follow_log() {
     const StreamId stream = input_.author(now() + 1);
     const Event event = input_.take_event(stream);
     ledger_.apply(stream, event);
+    pins_.apply(event, input_.source(stream));
     if (event.kind == Event::Kind::kDetach) {
       end_stream(stream);
     } else if (event.kind == Event::Kind::kProcessDying) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "input.hpp"
+#include "pins.hpp"
 #include "verdict.hpp"
 #include "version_history.hpp"
 
@@ -51,6 +52,7 @@ class Judge {
   Input& input_;
   Verdict verdict_;
   VersionHistory ledger_;
+  Pins pins_{ledger_, verdict_};
   std::vector<std::uint64_t> seen_;                  // each stream's records_written at the last look
   std::unordered_map<std::uint64_t, Notice> dying_;  // by process
   bool finished_ = false;

@@ -44,6 +44,8 @@ void VersionHistory::apply(StreamId stream, const Event& event) {
       return horizon_.nothing_to_apply(event.value);
     case Event::Kind::kFreedElsewhere:
       return horizon_.freed_elsewhere(event.value);
+    case Event::Kind::kPinned:
+    case Event::Kind::kUnpinned:
     case Event::Kind::kDetach:
     case Event::Kind::kProcessDying:
     case Event::Kind::kProcessDead:

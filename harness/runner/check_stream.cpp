@@ -172,6 +172,8 @@ void Stream::replace_begins(std::uint32_t rule, Tag tag, std::uint32_t answer) n
 void Stream::replace_done(Tag retired) noexcept { log(EventKind::kReplaceDone, raw(retired)); }
 void Stream::replace_refused() noexcept { log(EventKind::kReplaceRefused); }
 void Stream::freed(Tag tag) noexcept { log(EventKind::kFreed, raw(tag)); }
+void Stream::pinned(Tag tag) noexcept { log(EventKind::kPinned, raw(tag)); }
+void Stream::unpinned(Tag tag) noexcept { log(EventKind::kUnpinned, raw(tag)); }
 void Stream::still_live(Tag tag) noexcept { log(EventKind::kStillLive, raw(tag)); }
 void Stream::restore_begins() noexcept { log(EventKind::kRestoreBegins); }
 void Stream::restored(std::uint32_t rule, Tag tag, std::uint32_t answer) noexcept {

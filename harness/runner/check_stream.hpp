@@ -51,6 +51,8 @@ enum class EventKind : std::uint32_t {
   kFinish,
   kRestoreBegins,
   kNothingToApply,
+  kPinned,
+  kUnpinned,
 };
 
 struct Event {
@@ -138,6 +140,11 @@ class Stream {
   void replace_refused() noexcept;
   /// The tracker frees this version. It may come before the replace_done that names it.
   void freed(Tag tag) noexcept;
+
+  /// Call once this process has pinned the version, in the section that read it.
+  void pinned(Tag tag) noexcept;
+  /// Call just before that pin is released, on any stream of the process.
+  void unpinned(Tag tag) noexcept;
 
   /// After the run, for the current version of every replaced rule. It settles the replacements of killed
   /// writers, and makes up Verdict::table_digest.

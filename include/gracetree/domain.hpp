@@ -54,6 +54,11 @@ struct Options {
   Ticket first_ticket{1};     // for tests of wrapping
   bool group_access = false;  // let the file's group open it; they can then free live memory
   Membership membership;      // an agent creates its host's domain closed to readers
+  // Lets processors take pins. It is off because release 0.7.0 knows no pins, and so must not open such a
+  // domain. Turn it on if you need pins and no program of that release shares the domain; see
+  // journal/pins.md. With it, open() fails for a domain that was created without it, and for a cluster's
+  // member.
+  bool allow_pins = false;
 
   // Chosen by each process.
   std::filesystem::path directory = kDefaultDirectory;
@@ -163,7 +168,9 @@ class Domain {
   Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) const noexcept;
   // Waits until every free and every closure of this process's that was accepted before the call has run.
   // For a heap free that has taken effect, it waits at most 1 s for Options::on_free to return.
-  // It also frees the blocks of structures whose root is freed, unless a Builder or a draft holds them.
+  // It also frees the blocks of structures whose root is freed, unless a Builder, a draft or a pin holds
+  // them. The free of a pinned block runs only after the pin's release, so do not call it while you hold that
+  // pin.
   Status barrier(std::chrono::nanoseconds limit = kForever) const noexcept;
   // Waits for a grace period that start_grace_period() or expedite() has named.
   Status wait(Ticket ticket, std::chrono::nanoseconds limit = kForever) const noexcept;
@@ -184,7 +191,8 @@ class Domain {
   // The highest gate that has been opened.
   std::uint64_t gate() const noexcept;
 
-  // Frees a block that no reader can reach, with no grace period, handler or observer.
+  // Frees a block that no reader can reach, with no grace period, handler or observer. Gives Status::conflict
+  // if the block is pinned.
   Status free_now(Ref block) const noexcept;
   // For the classifier; not for programs. Lets an unlinked block, other than an extent, outlive its
   // structure. The caller is in a section that reached the block through the root.

@@ -87,6 +87,7 @@ typedef struct gracetree_options {
   uint64_t hold_limit_ns;
   uint64_t core_dump_bytes;
   bool group_access;
+  bool allow_pins;
 } gracetree_options;
 
 /* Opens the named domain, creating it if need be; a NULL name makes a private one. `options` may be NULL. */
@@ -218,6 +219,19 @@ static __inline__ gracetree_processor* gracetree_own(gracetree_processor* proces
 #define gracetree_dereference(pointer) __atomic_load_n(&(pointer), __ATOMIC_ACQUIRE)
 #define gracetree_assign(pointer, value) __atomic_store_n(&(pointer), (value), __ATOMIC_RELEASE)
 #define gracetree_exchange(pointer, value) __atomic_exchange_n(&(pointer), (value), __ATOMIC_ACQ_REL)
+
+/* Pins; see <gracetree/pin.hpp> */
+
+/* Keeps one block after its section has ended. A zeroed one is empty. It may be copied to any thread of the
+ * process, but only one copy may be released. */
+typedef struct gracetree_pin {
+  uint64_t opaque[5]; /* NOLINT(modernize-avoid-c-arrays) */
+} gracetree_pin;
+
+/* Pins a block that the open section has reached. On failure *pin is empty. */
+gracetree_status gracetree_take_pin(gracetree_processor* processor, const void* block, gracetree_pin* pin);
+/* Leaves the pin empty. Release every pin before the domain is closed. */
+void gracetree_release_pin(gracetree_pin* pin);
 
 /* Writing */
 

@@ -5,6 +5,7 @@
 
 #include "gracetree/domain.hpp"
 #include "gracetree/identity.hpp"
+#include "gracetree/pin.hpp"
 #include "gracetree/processor.hpp"
 #include "gracetree/report.hpp"
 #include "gracetree/snapshot.hpp"

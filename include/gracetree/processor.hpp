@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "gracetree/domain.hpp"
+#include "gracetree/pin.hpp"
 #include "gracetree/types.hpp"
 
 namespace gracetree {
@@ -236,6 +237,12 @@ class Processor {
 #endif
     return domain_.get<const T>(slot.load());
   }
+
+  // Keeps a block that the open section has reached until the pin is released; see pin.hpp. On failure the
+  // pin is empty. Its status is `invalid` outside a section, for anything but the start of a block, and in a
+  // domain that allows no pins. It is `over_limit` at kMaxPins, and `memory_full` if the table of pins cannot
+  // grow.
+  [[nodiscard]] Pin pin(Ref block) noexcept;
 
   // 1 to kMaxBlockBytes. On failure the draft is empty and has the reason.
   Draft allocate(std::size_t bytes) noexcept;

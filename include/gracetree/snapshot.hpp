@@ -22,6 +22,7 @@ struct Counters {
   std::uint64_t retirements = 0;  // queued so far; a crash can queue one twice, though it runs once
   std::uint64_t pending_frees = 0;
   std::uint64_t retired_bytes = 0;
+  std::uint64_t pinned_bytes = 0;  // the part of retired_bytes that waits only for pins
   std::uint64_t retired_limit = 0;
   std::uint64_t refused_retirements = 0;
   std::uint64_t refused_expedited = 0;
@@ -59,6 +60,14 @@ struct ProcessInfo {
   std::uint64_t pending_callbacks = 0;
 };
 
+// A pin that has been held for Options::stall_after.
+struct PinInfo {
+  std::string taker;  // the name of the processor that took it, or empty if that is gone
+  int process = 0;    // the holder, in its own pid namespace
+  std::chrono::nanoseconds held_for{};
+  std::uint64_t bytes = 0;  // of the block
+};
+
 // A node of the tree with an active processor under it. Nodes are listed depth first, starting with the root.
 struct NodeInfo {
   unsigned height = 0;  // 1 for a leaf
@@ -76,6 +85,8 @@ struct Snapshot {
   std::vector<ProcessInfo> processes;   // those that do housekeeping
   std::uint64_t pending_callbacks = 0;  // of them all
   std::vector<NodeInfo> nodes;
+  std::uint64_t pins = 0;
+  std::vector<PinInfo> old_pins;  // up to 64, the oldest first
   // How late the housekeepers are with their next patrol. It grows while all of those processes are stopped.
   std::chrono::nanoseconds housekeeping_overdue{};
 };

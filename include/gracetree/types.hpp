@@ -15,6 +15,7 @@ inline constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kExtentUnitBytes = std::size_t{2} << 20;  // an extent is a whole number of these
 inline constexpr std::size_t kMaxStructures = 1023;  // in a domain, with those that are still being freed
 inline constexpr std::size_t kMaxProcessors = 65536;
+inline constexpr std::size_t kMaxPins = std::size_t{1} << 20;  // in a domain
 inline constexpr std::size_t kMaxNameBytes = 63;
 inline constexpr std::size_t kMaxDrafts = 64;       // unpublished blocks that one processor may hold
 inline constexpr std::size_t kMaxAlsoRetired = 15;  // blocks that one replace() may retire besides the old

@@ -60,6 +60,7 @@ Options from_c(const gracetree_options& given) {
   if (given.hold_limit_ns != 0) options.hold_limit = limit_of(given.hold_limit_ns);
   if (given.core_dump_bytes != 0) options.core_dump_bytes = given.core_dump_bytes;
   options.group_access = given.group_access;
+  options.allow_pins = given.allow_pins;
   if (given.directory != nullptr) options.directory = given.directory;
   if (static_cast<unsigned>(given.sharing) > GRACETREE_SHARING_YIELD_LONG_SLICE)
     throw Error("`sharing` is not a gracetree_sharing");

@@ -1,4 +1,6 @@
 // The C interface's calls that make, publish and free blocks.
+#include <cstring>
+
 #include "api/c_processor.hpp"
 
 using namespace gracetree;
@@ -57,6 +59,21 @@ gracetree_status hand_out(const Block& added, void** block) {
 }
 
 }  // namespace
+
+static_assert(sizeof(Pin) <= sizeof(gracetree_pin));
+
+gracetree_status gracetree_take_pin(gracetree_processor* processor, const void* block, gracetree_pin* pin) {
+  const Ref ref = Ref::from_bits(gracetree_ref_of(processor, block, 0));
+  return to_c((new (pin) Pin(processor_of(processor).pin(ref)))->status());
+}
+
+void gracetree_release_pin(gracetree_pin* pin) {
+  // The program may have zeroed or copied the bytes, which a Pin bears.
+  alignas(Pin) std::array<std::byte, sizeof(Pin)> bytes;
+  std::memcpy(bytes.data(), pin, bytes.size());
+  std::launder(reinterpret_cast<Pin*>(bytes.data()))->release();
+  *pin = {};
+}
 
 gracetree_status gracetree_allocate(gracetree_processor* processor, size_t bytes, void** draft) {
   return handle(processor).hold(processor_of(processor).allocate(bytes), draft);

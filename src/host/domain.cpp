@@ -191,6 +191,8 @@ Status Domain::free_now(Ref block) const noexcept {
   if (!id || inherited()) return Status::invalid;
   host::note_done();
   const host::BlockVersion claim{*id, heap.state(*id)};
+  const host::Pins& pins = attachment_->tracker.pins;
+  if (pins.any() && pins.held({&claim, 1}).any()) return Status::conflict;
   return claim.state.use() == host::Use::live && heap.release(claim) ? Status::ok : Status::invalid;
 }
 

@@ -1,5 +1,6 @@
 #include "gracetree/processor.hpp"
 
+#include "host/pin/pinner.hpp"
 #include "host/read/exemption.hpp"
 #include "host/recovery/rescue.hpp"
 #include "host/segment/attachment.hpp"
@@ -19,14 +20,15 @@ Place join_as_processor(Tracker& tracker, std::string_view text) {
 
 }  // namespace
 
-// A processor's place in its domain, and the two sides that use it.
+// A processor's place in its domain, and the sides that use it.
 class Member {
  public:
   Member(Tracker& tracker, std::string_view name, Admission admission, SafePointWatch& watch)
       : tracker_(tracker),
         place_(join_as_processor(tracker, name)),
         sections(tracker, place_.id, admission, watch),
-        writer(tracker, place_, sections) {
+        writer(tracker, place_, sections),
+        pinner(tracker, place_) {
     sections.link();
   }
 
@@ -66,6 +68,7 @@ class Member {
  public:
   Sections sections;
   Writer writer;
+  Pinner pinner;
 };
 
 }  // namespace host
@@ -152,6 +155,8 @@ Interrupt::~Interrupt() { processor_.member_->sections.exit_trampoline(prior_dep
 
 std::uint64_t Processor::life_token() const noexcept { return member_->life_token(); }
 host::Writer& Processor::writer() noexcept { return member_->writer; }
+
+Pin Processor::pin(Ref block) noexcept { return member_->pinner.take(block, member_->sections.in_section()); }
 
 Draft Processor::allocate(std::size_t bytes) noexcept { return member_->writer.allocate(bytes); }
 

@@ -66,10 +66,14 @@ Counters read_counters(const Tracker& tracker) {
     counters.pending_frees += tail - head;
     // From the entries, since promised bytes include a retirement that may yet be refused.
     if (const std::optional<Entry> newest = Queues::peek(queue, tail - 1)) {
-      counters.retired_bytes +=
+      const std::uint64_t bytes =
           newest->queued_bytes - std::min(newest->queued_bytes, queue.freed_bytes.load());
+      counters.retired_bytes += bytes;
+      if (newest->target.parked()) counters.pinned_bytes += bytes;
     }
   }
+  if (const PinHeader* const pins = tracker.pins.header())
+    counters.retirements -= std::min(counters.retirements, pins->copies.load());
   counters.retired_limit = header.shape.retired_limit;
   counters.refused_retirements = header.refused_retirements.load(kRelaxed);
   counters.refused_expedited = header.refused_expedited.load(kRelaxed);
@@ -123,6 +127,7 @@ Snapshot take_snapshot(const Tracker& tracker) {
                                   actor.pending_callbacks.load(kRelaxed)});
     snapshot.pending_callbacks += snapshot.processes.back().pending_callbacks;
   });
+  tracker.pins.describe(snapshot, tracker.heap, tracker.options.stall_after);
   if (!snapshot.processes.empty())
     snapshot.housekeeping_overdue =
         std::max<Duration>(now() - tracker.header.next_roll_call.load(kRelaxed), 0ns);

@@ -56,6 +56,13 @@ Json tree_node_json(const NodeInfo& node) {
           {"passed", node.passed.number()}};
 }
 
+Json pin_json(const PinInfo& pin) {
+  return {{"taker", pin.taker},
+          {"process", pin.process},
+          {"held_s", seconds(pin.held_for)},
+          {"bytes", pin.bytes}};
+}
+
 Json keeper_json(const ProcessInfo& keeper) {
   return {{"process", keeper.process},
           {"cpu_s", seconds(keeper.housekeeper_cpu)},
@@ -78,6 +85,9 @@ Json domain_json(const DomainSample& domain) {
       {"pending_frees", counters.pending_frees},
       {"pending_callbacks", domain.snapshot.pending_callbacks},
       {"retired_bytes", counters.retired_bytes},
+      {"pinned_bytes", counters.pinned_bytes},
+      {"pins", snapshot.pins},
+      {"old_pins", array_of(snapshot.old_pins, pin_json)},
       {"retired_limit", counters.retired_limit},
       {"refused_retirements", counters.refused_retirements},
       {"refused_expedited", counters.refused_expedited},

@@ -111,6 +111,8 @@ void add_domain(Families& out, const DomainSample& domain) {
   out.gauge("pending_callbacks", "Closures, deleters and call_rcu callbacks not yet finished.", labels,
             domain.snapshot.pending_callbacks);
   out.gauge("retired_bytes", "Bytes retired and not yet freed.", labels, counters.retired_bytes);
+  out.gauge("pinned_bytes", "The part of the retired bytes that waits only for pins.", labels,
+            counters.pinned_bytes);
   out.gauge("retired_limit_bytes", "The cap on retired bytes.", labels, counters.retired_limit);
   out.gauge("heap_used_bytes", "Heap backed by memory, free blocks included.", labels,
             counters.heap_used_bytes);

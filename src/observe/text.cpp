@@ -69,6 +69,16 @@ std::vector<std::string> holder_lines(const DomainSample& domain) {
   return lines;
 }
 
+std::vector<std::string> pin_lines(const Snapshot& snapshot) {
+  std::vector<std::string> lines;
+  for (const PinInfo& pin : snapshot.old_pins) {
+    lines.push_back(fmt::format("process {} for {}, on a block of {}; taken by {}", pin.process,
+                                time_text(pin.held_for), size_text(pin.bytes),
+                                pin.taker.empty() ? "a processor that is gone" : printable(pin.taker)));
+  }
+  return lines;
+}
+
 std::vector<std::string> tree_lines(const Snapshot& snapshot) {
   std::vector<std::string> lines;
   for (const auto& node : snapshot.nodes) {
@@ -99,6 +109,10 @@ void add_domain(Page& page, const DomainSample& domain, const Counters* before, 
                          now.refused_retirements));
   page.field("retired", fmt::format("{} of {}, in {} pending frees", size_text(now.retired_bytes),
                                     size_text(now.retired_limit), now.pending_frees));
+  if (snapshot.pins != 0 || now.pinned_bytes != 0)
+    page.field("pins", fmt::format("{}, which hold {} of the retired bytes", snapshot.pins,
+                                   size_text(now.pinned_bytes)));
+  if (!snapshot.old_pins.empty()) page.list("old pins", pin_lines(snapshot));
   if (snapshot.pending_callbacks != 0)
     page.field("callbacks", fmt::format("{} pending", snapshot.pending_callbacks));
   page.field("retire to free", latency_text(before ? difference(now.latency_buckets, before->latency_buckets)

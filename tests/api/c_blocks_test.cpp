@@ -56,6 +56,32 @@ TEST_F(CBlocks, OneSwapPublishesAndRetiresSeveralBlocks) {
   EXPECT_EQ(blocks_after_barrier(), 0);
 }
 
+TEST(CPins, ACopyOfAPinKeepsItsBlockUntilItIsReleased) {
+  const gracetree_options options{.allow_pins = true};
+  gracetree_domain* const domain = gracetree_open(nullptr, &options);
+  gracetree_processor* const self = gracetree_register(domain, "c");
+  gracetree_slot* const slot = gracetree_root(domain, "slot");
+  void* block = nullptr;
+  ASSERT_EQ(gracetree_allocate(self, 64, &block), GRACETREE_OK);
+  ASSERT_EQ(gracetree_replace(self, slot, block), GRACETREE_OK);
+  gracetree_pin pin{};
+  gracetree_release_pin(&pin);
+  EXPECT_EQ(gracetree_take_pin(self, block, &pin), GRACETREE_INVALID);
+  gracetree_lock(self);
+  EXPECT_EQ(gracetree_take_pin(self, nullptr, &pin), GRACETREE_INVALID);
+  EXPECT_EQ(gracetree_take_pin(self, gracetree_read(self, slot), &pin), GRACETREE_OK);
+  gracetree_unlock(self);
+  ASSERT_EQ(gracetree_replace(self, slot, nullptr), GRACETREE_OK);
+  EXPECT_EQ(gracetree_barrier_for(self, 50'000'000), GRACETREE_TIMED_OUT);
+  std::thread([pin]() mutable {
+    gracetree_release_pin(&pin);
+    gracetree_release_pin(&pin);
+  }).join();
+  EXPECT_EQ(gracetree_barrier(self), GRACETREE_OK);
+  gracetree_unregister(self);
+  gracetree_close(domain);
+}
+
 TEST_F(CBlocks, ARetiredBlockWaitsForItsGateAndTheWaitTimesOut) {
   const gracetree_disposal gated{.gate = 3};
   ASSERT_EQ(gracetree_retire(self_, gracetree_keep(self_, draft()), &gated), GRACETREE_OK);

@@ -56,6 +56,21 @@ TEST(Observe, PendingCallbacksAreShown) {
   EXPECT_THAT(metrics_text(sample), HasSubstr(R"(gracetree_pending_callbacks{domain="d"} 41)"));
 }
 
+TEST(Observe, AnOldPinNamesItsHolder) {
+  Sample sample = troubled("cpu7");
+  DomainSample& domain = sample.domains[0];
+  domain.snapshot.pins = 3;
+  domain.snapshot.counters.pinned_bytes = 4096;
+  domain.snapshot.old_pins = {{"io\x1b", 4711, std::chrono::seconds(5), 4096},
+                              {"", 4712, std::chrono::seconds(2), 64}};
+  EXPECT_EQ(nlohmann::json::parse(json_text(sample))["domains"][0]["old_pins"][1]["process"], 4712);
+  EXPECT_THAT(metrics_text(sample), HasSubstr(R"(gracetree_pinned_bytes{domain="d"} 4096)"));
+  EXPECT_THAT(readable_text(sample), HasSubstr("3, which hold 4.0 KiB of the retired bytes"));
+  EXPECT_THAT(readable_text(sample), HasSubstr("process 4711 for 5.0 s, on a block of 4.0 KiB; taken by io"));
+  EXPECT_THAT(readable_text(sample), HasSubstr("taken by a processor that is gone"));
+  EXPECT_THAT(readable_text(sample), testing::Not(HasSubstr("\x1b")));
+}
+
 TEST(Observe, AClusterShowsItsSilentHostsAndHolders) {
   const Sample sample = troubled("cpu7");
   EXPECT_THAT(readable_text(sample),

@@ -18,6 +18,11 @@ class Barrier {
  public:
   Barrier(Tracker& tracker, Duration limit) : tracker_(tracker), limit_(limit) {
     ++tracker_.segment.barriers();
+    if (PinHeader* const pins = tracker_.pins.header()) {
+      newest_ = tracker_.grace.ticket();
+      pins->awaited.raise_to(*newest_);
+      full_fence();  // pairs with a mover's, in Queues::announce(); see parking.cpp
+    }
   }
   ~Barrier() { --tracker_.segment.barriers(); }
   Barrier(const Barrier&) = delete;
@@ -47,12 +52,12 @@ class Barrier {
     std::vector<std::pair<const Queue*, std::uint64_t>> tails;
     for (const Queue& queue : tracker_.queues.in_use()) {
       const std::uint64_t tail = queue.tail.load();
-      const auto has_passed = [&] { return queue.head.load() >= tail; };
+      const auto has_passed = [&] { return is_done(queue, tail); };
       if (has_passed() || try_allocating([&] { tails.emplace_back(&queue, tail); })) continue;
       if (!wait_until(has_passed)) return false;  // the other tails are read later, which is only stricter
     }
     return wait_until([&] {
-      while (!tails.empty() && tails.back().first->head.load() >= tails.back().second) tails.pop_back();
+      while (!tails.empty() && is_done(*tails.back().first, tails.back().second)) tails.pop_back();
       return tails.empty();
     });
   }
@@ -67,6 +72,16 @@ class Barrier {
   }
 
  private:
+  // A later free that is parked may wait for any time, and is not this barrier's business.
+  bool is_done(const Queue& queue, std::uint64_t tail) const {
+    for (std::uint64_t position = queue.head.load(); position < tail; ++position) {
+      if (!newest_) return false;
+      const std::optional<Entry> entry = Queues::peek(queue, position);
+      if (entry && (!entry->target.parked() || *newest_ >= entry->ticket)) return false;
+    }
+    return true;
+  }
+
   bool wait_for_claim(ActorId id) {
     const Actor& actor = tracker_.roster.actor(id);
     const std::uint64_t freeing = actor.freeing.load();
@@ -82,6 +97,7 @@ class Barrier {
   Tracker& tracker_;
   Duration limit_;
   Instant begin_ = now();
+  std::optional<Ticket> newest_;  // that an earlier free may have, in a domain that allows pins
 };
 
 }  // namespace
@@ -91,7 +107,7 @@ Status barrier(Tracker& tracker, Closures& closures, Duration limit) noexcept {
   Closures::Accepted accepted = closures.accepted();
   const Closures::Demand demand(accepted);
   std::uint64_t redone = 0;
-  do {  // again if a dead claimant's free went back into a queue meanwhile
+  do {  // again if a dead claimant's free, or a parked one, went into a queue meanwhile
     redone = tracker.header.redone_frees.load();
     if (!waiter.wait_for_queues() || !waiter.wait_for_claims()) return Status::timed_out;
   } while (redone != tracker.header.redone_frees.load());

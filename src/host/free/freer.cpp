@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "host/free/parking.hpp"
+
 namespace gracetree::host {
 
 std::size_t Freer::drain(Queue& queue, Ticket completed) noexcept {
@@ -13,10 +15,18 @@ std::size_t Freer::drain(Queue& queue, Ticket completed) noexcept {
 
 std::span<const BlockVersion> Freer::drain(Queue& queue, Ticket completed, Freed& freed) noexcept {
   Heap& heap = tracker_.heap;
+  stuck_ = false;
   const bool observed = static_cast<bool>(tracker_.options.on_free);
   const std::uint64_t first = queue.head.load(kAcquire);
   const std::size_t most = std::min(queue.tail.load(kAcquire) - first, kBatch);
   step("free.counted");
+  const bool has_pins = tracker_.pins.header() != nullptr;
+  if (has_pins && most != 0 && due(queue.entries[first % kQueueEntries].load(), completed)) [[unlikely]] {
+    completed = pins_.catch_up(completed);
+    stuck_ = !due(queue.entries[first % kQueueEntries].load(), completed);
+  } else if (has_pins) {
+    return {};
+  }
   std::size_t count = 0;
   std::uint64_t queued_bytes = 0;
   for (; count < most; ++count) {
@@ -29,7 +39,13 @@ std::span<const BlockVersion> Freer::drain(Queue& queue, Ticket completed, Freed
   }
   // As in Queues::peek(). Whoever has moved the head is at work on this queue.
   if (count == 0 || queue.head.load(kAcquire) != first) return {};
+  std::uint64_t parked = 0;
+  if (tracker_.pins.any()) [[unlikely]] {
+    parked = park_pinned(queue, first, std::span(freed).first(count));
+    if (stuck_) return {};
+  }
   for (std::size_t i = 0; i < count; ++i) {
+    if ((parked & bit(i)) != 0) continue;
     if (!observed) {
       heap.advance(freed[i], Use::free);
     } else if (const std::optional<Entry> entry = Queues::peek(queue, first + i); entry && claim(*entry)) {
@@ -42,11 +58,31 @@ std::span<const BlockVersion> Freer::drain(Queue& queue, Ticket completed, Freed
   return std::span(freed).first(count);
 }
 
-void Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
+// Returns a bit for each of the blocks that is pinned. They are those of the entries from `first` on.
+[[gnu::noinline]] std::uint64_t Freer::park_pinned(const Queue& queue, std::uint64_t first,
+                                                   std::span<const BlockVersion> blocks) noexcept {
+  static_assert(kBatch <= 64);
+  const std::uint64_t pinned = pins_.held(blocks).to_ullong();
+  step("pin.read");
+  std::array<Entry, kBatch> entries;
+  std::size_t count = 0;
+  for_each_bit(pinned, [&](unsigned i) {
+    if (const std::optional<Entry> entry = Queues::peek(queue, first + i)) entries[count++] = *entry;
+  });
+  stuck_ = count != 0 && !park(tracker_, id_, std::span(entries).first(count));
+  return pinned;
+}
+
+bool Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
                 const KindHandler& handler) noexcept {
-  const bool claimed = claim(entry);
+  const BlockVersion block = entry.claim();
+  if (tracker_.pins.header() != nullptr && pins_.catch_up(tracker_.tree.completed()) < entry.ticket)
+    return false;
+  const bool parked = tracker_.pins.any() && park_pinned(queue, position, {&block, 1}) != 0;
+  if (parked && stuck_) return false;
+  const bool claimed = !parked && claim(entry);
   tracker_.queues.pass(queue, position, position + 1, entry.queued_bytes);
-  if (!claimed) return;
+  if (!claimed) return true;
   step("handler.passed");
   const Free free = prepare(entry);
   const bool ran = free.adopted && handler.already_ran && handler.already_ran(free);
@@ -56,6 +92,7 @@ void Freer::run(Queue& queue, std::uint64_t position, const Entry& entry,
   step("handler.ran");
   finish(entry, free);
   tracker_.heap.hint(entry.claim().block);
+  return true;
 }
 
 bool Freer::claim(const Entry& entry) noexcept {

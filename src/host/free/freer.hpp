@@ -4,8 +4,10 @@
 // number of threads may try it, at any time, and exactly one succeeds. If code must run first, the swap is
 // to `freeing`, in the claimant's name. The claimant notes the entry beforehand; if it dies with the block
 // in that state, its adopter queues the free again from there. Until then only that one block waits.
+// The free of a block that is pinned is parked instead; see parking.hpp.
 #pragma once
 
+#include "host/pin/pin_view.hpp"
 #include "host/segment/tracker.hpp"
 
 namespace gracetree::host {
@@ -25,10 +27,16 @@ class Freer {
   std::size_t drain(Queue& queue, Ticket completed) noexcept;
   // The same, but lists their blocks in place of hinting them.
   std::span<const BlockVersion> drain(Queue& queue, Ticket completed, Freed& freed) noexcept;
-  // Runs the due entry at `position`, the front of the queue, unless another claims it first.
-  void run(Queue& queue, std::uint64_t position, const Entry& entry, const KindHandler& handler) noexcept;
+  // Runs the due entry at `position`, the front of the queue, unless another claims it first. False if it
+  // stays there.
+  bool run(Queue& queue, std::uint64_t position, const Entry& entry, const KindHandler& handler) noexcept;
+  // Whether pins kept the last drain() from a due free: it is too soon to read them again, or no queue could
+  // be had for parking. Trying again at once is no use.
+  bool stuck() const noexcept { return stuck_; }
 
  private:
+  std::uint64_t park_pinned(const Queue& queue, std::uint64_t first,
+                            std::span<const BlockVersion> blocks) noexcept;
   bool claim(const Entry& entry) noexcept;
   Free prepare(const Entry& entry) noexcept;
   void finish(const Entry& entry, const Free& free) noexcept;
@@ -37,6 +45,8 @@ class Freer {
   Tracker& tracker_;
   ActorId id_;
   Actor& actor_;
+  PinView pins_{tracker_.pins};
+  bool stuck_ = false;
 };
 
 }  // namespace gracetree::host

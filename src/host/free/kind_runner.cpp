@@ -64,8 +64,7 @@ bool KindRunner::run_front(Queue& queue, Freer& freer) noexcept {
     explain_slow_exit();
     return false;
   }
-  freer.run(queue, position, *entry, *handler);
-  return true;
+  return freer.run(queue, position, *entry, *handler);
 }
 
 void KindRunner::advertise(Actor& actor) const noexcept {

@@ -1,9 +1,12 @@
 #include "host/free/sweep.hpp"
 
+#include "host/pin/pin_view.hpp"
+
 namespace gracetree::host {
 namespace {
 
-constexpr std::uint32_t kBatch = 256;  // blocks whose states are read before one check of their span
+constexpr std::uint32_t kBatch =
+    Pins::kMostAsked;  // blocks whose states are read before one check of their span
 
 class Sweep {
  public:
@@ -17,6 +20,7 @@ class Sweep {
   bool run(const std::function<bool()>& go_on) {
     if (actor_in_the_way() || single_frees_queued() || single_frees_claimed(go_on)) return false;
     step("sweep.begun");
+    if (tracker_.pins.any()) pins_.renew();
     bool clean = true;
     for (const std::uint32_t span : heap_.spans()) {
       const Format format = heap_.format(span);
@@ -37,13 +41,18 @@ class Sweep {
       const auto id = static_cast<ActorId>(index);
       const Life life = tracker_.roster.life(id);
       if (life.phase() == Life::Phase::vacant || !tracker_.roster.is_processor(id)) return;
-      found = found || tracker_.structures.pinned_by({id, life}, structure_) ||
+      found = found || tracker_.structures.has_builder({id, life}, structure_) ||
               (life.phase() == Life::Phase::dead && tracker_.roster.actor(id).intent_word.load() != 0);
     });
     return found;
   }
 
+  // True too if one may have moved past the search, to or from a queue of parked frees.
   bool single_frees_queued() const {
+    const auto moves = [&] {
+      return tracker_.pins.header() != nullptr ? tracker_.pins.moves_in(pool_).load() : 0;
+    };
+    const std::uint64_t moves_before = moves();
     for (const Queue& queue : tracker_.queues.in_use()) {
       const std::uint64_t tail = queue.tail.load();
       for (std::uint64_t position = queue.head.load(); position < tail; ++position) {
@@ -53,7 +62,7 @@ class Sweep {
         if (heap_.format(block.span()).in(pool_) && heap_.state(block) == entry->state) return true;
       }
     }
-    return false;
+    return moves() != moves_before;
   }
 
   // A handler may follow its block's pointers, also when it is run again after its claimant's death. True too
@@ -70,8 +79,8 @@ class Sweep {
     return false;
   }
 
-  // False if a draft or a claimed free is left in the span. Blocks that are set apart take the span with them
-  // out of the pool, so that the structure ends whether or not they are ever freed.
+  // False if a draft, a claimed free or a pinned block is left in the span. Blocks that are set apart take
+  // the span with them out of the pool, so that the structure ends whether or not they are ever freed.
   bool sweep_span(std::uint32_t span, Format format) {
     const std::uint32_t blocks = kClasses[format.size_class()].blocks;
     bool clean = true;
@@ -88,7 +97,12 @@ class Sweep {
       if (heap_.format(span) != format) return true;  // it was emptied, and taken
       if (!tracker_.structures.current(structure_)) return false;
       if (count > 0) step("sweep.checked");
-      for (const BlockVersion& claim : std::span(live).first(count)) heap_.advance(claim, Use::free);
+      const Pins::Held pinned =
+          count > 0 && tracker_.pins.any() ? pins_.held({live.data(), count}) : Pins::Held{};
+      clean = clean && pinned.none();
+      for (std::size_t i = 0; i < count; ++i) {
+        if (!pinned[i]) heap_.advance(live[i], Use::free);
+      }
     }
     if (clean && any_set_apart) {
       // The word is read first, so a late swap cannot take the span from the pool's next structure.
@@ -105,6 +119,7 @@ class Sweep {
   Heap& heap_;
   Structure structure_;
   Pool pool_;
+  PinView pins_{tracker_.pins};
 };
 
 }  // namespace

@@ -4,8 +4,8 @@
 // path that frees a block knows of structures, and there is no moment between a root's free and its
 // structure's at which a kill could lose anything. Sweeper frees the blocks, and then vacates the record.
 //
-// An allocator claims a block and then reads the root's state, and a builder stores its pin and then reads
-// it. A sweeper reads the root's state and then the pins and the blocks. One of the two sees the other.
+// An allocator claims a block and then reads the root's state, and a builder stores its mark and then reads
+// it. A sweeper reads the root's state and then the marks and the blocks. One of the two sees the other.
 #pragma once
 
 #include "host/heap/heap.hpp"
@@ -40,14 +40,14 @@ class Structures {
     }
   }
 
-  // Keeps sweepers away from the structure, if it is alive afterwards, until the place is left or unpinned.
-  void pin(Place place, Structure structure) noexcept {
+  // Keeps sweepers away from the structure, if it is alive afterwards, until the place is left or dropped.
+  void add_builder(Place place, Structure structure) noexcept {
     set_bit(holdings_.writers[index_of(place.id) / 64], index_of(place.id));
-    holdings_.builders[index_of(place.id)].store(pin_of(place, structure));
+    holdings_.builders[index_of(place.id)].store(mark_of(place, structure));
   }
-  void unpin(ActorId id) noexcept { holdings_.builders[index_of(id)].store(0); }
-  bool pinned_by(Place place, Structure structure) const noexcept {
-    return holdings_.builders[index_of(place.id)].load() == pin_of(place, structure);
+  void drop_builder(ActorId id) noexcept { holdings_.builders[index_of(id)].store(0); }
+  bool has_builder(Place place, Structure structure) const noexcept {
+    return holdings_.builders[index_of(place.id)].load() == mark_of(place, structure);
   }
 
   // Visits the structures whose root's free is over, and whose records are not yet vacant.
@@ -78,7 +78,7 @@ class Structures {
   static constexpr std::uint64_t opening_by(ActorId actor) {
     return std::uint64_t{index_of(actor)} << kOpenerShift | kOpening;
   }
-  static constexpr std::uint64_t pin_of(Place place, Structure structure) {
+  static constexpr std::uint64_t mark_of(Place place, Structure structure) {
     return place.life.token(place.id) * (kPoolMask + 1) | static_cast<std::uint64_t>(pool_of(structure));
   }
   std::span<StructureRecord> used() const noexcept {

@@ -7,6 +7,7 @@
 
 #include "host/free/adopter.hpp"
 #include "host/free/freer.hpp"
+#include "host/free/parking.hpp"
 #include "host/os/exit_gate.hpp"
 #include "host/os/try_allocating.hpp"
 #include "host/read/sections.hpp"
@@ -36,6 +37,10 @@ constexpr unsigned kKeptPlaces = 768;
 // Every handle's patrol sees the same undone work, and any housekeeper can do it. More than one is woken in
 // case some belong to a process that is frozen or exiting.
 constexpr int kWokenForWork = 4;
+// Releasing a pin wakes nobody. Ticks review the parked frees for this long after the last one moved, for at
+// most a tenth of their time. From then on only the roll call does.
+constexpr Duration kReviewsLast = 1s;
+constexpr int kRestPerReview = 10;
 
 Futex& standby(Tracker& tracker) noexcept {
   return tracker.options.runs_frees ? tracker.header.reaping.standby() : tracker.header.tracking_call;
@@ -173,6 +178,25 @@ class Housekeeper::Shift {
     });
     if (part != 0) return;
     for (const Queue& queue : tracker_.queues.in_use()) tracker_.queues.mark_if_pending(queue);
+    if (tracker_.pins.header() == nullptr) return;
+    tracker_.pins.tend();
+    review_parked(tracker_, worker_->place.id);
+  }
+
+  // True if ticks should go on for the sake of parked frees.
+  bool review(Instant time) {
+    const PinHeader* const pins = tracker_.pins.header();
+    if (pins == nullptr) return false;
+    if (const std::uint64_t moves = pins->moves.load(); std::exchange(moves_, moves) != moves) {
+      reviews_end_ = time + kReviewsLast;
+      any_parked_ = true;
+    }
+    if (time >= next_review_) {
+      const Instant begin = now();
+      any_parked_ = review_parked(tracker_, worker_->place.id);
+      next_review_ = begin + std::max(kBackstopTick, kRestPerReview * (now() - begin));
+    }
+    return any_parked_ && time < reviews_end_;
   }
 
   // Sees through the grace periods that were open at a writer's last call. True if it should look again soon.
@@ -224,6 +248,7 @@ class Housekeeper::Shift {
 
   Work tick(Instant time) {
     Work work;
+    const bool reviewing = review(time);
     Ticket completed = tracker_.grace.advance(waiter_, time);
     if (completed < earlier_ && mend(completed.next(), time)) {
       completed = tracker_.tree.completed();
@@ -248,10 +273,11 @@ class Housekeeper::Shift {
       const std::optional<Entry> front = tracker_.queues.open_front(queue);
       if (!front) return;
       work.waiting = true;
-      if (worker_->freer.due(*front, completed))
+      if (worker_->freer.due(*front, completed) && !worker_->freer.stuck())
         (front->free_kind() == Kind::heap ? work.more : work.handlers_due) = true;
     });
     if (work.handlers_due) futex_signal(tracker_.header.handler_call, kEveryone);
+    work.waiting = work.waiting || reviewing;
     return work;
   }
 
@@ -306,6 +332,10 @@ class Housekeeper::Shift {
   std::uint32_t calls_ = 0;      // Header::tracking_call, as last answered
   Instant called_until_{};
   Instant next_metering_{};
+  std::uint64_t moves_ = 0;  // PinHeader::moves, at the last tick
+  Instant next_review_{};
+  Instant reviews_end_{};
+  bool any_parked_ = false;
 };
 
 Housekeeper::Housekeeper(Tracker& tracker, std::function<std::uint64_t()> count_callbacks)

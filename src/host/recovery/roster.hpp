@@ -88,6 +88,7 @@ class Roster {
 
   // This process's pid namespace. /proc may no longer say, as after chroot().
   std::uint64_t id_space() const noexcept { return id_space_; }
+  const ProcessLock& process_lock() const noexcept { return lock_; }
   EventLog& events() noexcept { return events_; }
 
  private:

@@ -214,7 +214,10 @@ bool Segment::commit_contents() {
   const std::size_t unused = round_up(offset_of(queues.data() + ready), kPageBytes);
   const std::size_t end = offset_of(block_states.data());
   if (unused < end) std::ignore = give_back({base_ + unused, end - unused});
+  const std::size_t groups =
+      pins.header != nullptr ? std::min<std::size_t>(pins.header->committed, kPinGroups) : 0;
   return commit(queues.data(), ready * sizeof(Queue)) &&
+         (groups == 0 || commit(pins.groups.data(), groups * sizeof(PinGroup))) &&
          commit(holdings.owners.data(), owners * sizeof(OwnerRecord)) && contents.commit_spans() &&
          Directory(*this, contents).commit_regions();
 }

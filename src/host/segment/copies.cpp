@@ -87,7 +87,7 @@ void Segment::begin_use(const std::filesystem::path& path, Purpose purpose) {
 // A kill between any two stores leaves ends that agree. An earlier release would not keep these words true.
 void Segment::name_both_ends() const noexcept {
   const std::uint64_t domain = holdings.header->id.words[0];
-  if (shape().version != kSegmentVersion || front_->domain.load() == domain) return;
+  if (shape().version < kSegmentVersion || front_->domain.load() == domain) return;
   front_->domain.store(0);
   back_->domain.store(domain);
   front_->domain.store(domain);

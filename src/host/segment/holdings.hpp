@@ -78,9 +78,10 @@ struct Holdings {
   std::span<std::atomic<std::uint32_t>> extent_spans;
   std::span<Word> spare_spans;   // a bit for each span that may be empty
   std::span<Word> roomy_queues;  // a bit for each queue that may have entries and room; see Queues::offer()
-  std::span<Word> builders;      // by processor: 0, or the structure that it builds; see Structures::pin()
-  std::span<Word> writers;       // a bit for each actor that has ever built a structure or owned a queue
-  std::span<CoreRecord> cores;   // in topology order
+  std::span<Word>
+      builders;             // by processor: 0, or the structure that it builds; see Structures::add_builder()
+  std::span<Word> writers;  // a bit for each actor that has ever built a structure or owned a queue
+  std::span<CoreRecord> cores;  // in topology order
   std::span<std::atomic<std::int32_t>>
       dead_threads;               // advice: ids that were found dead, each at its remainder
   std::span<OwnerRecord> owners;  // committed as they come into use

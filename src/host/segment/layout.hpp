@@ -13,6 +13,8 @@ namespace gracetree::host {
 
 inline constexpr std::array<char, 12> kSegmentMagic = {"gracetree\r\n"};
 inline constexpr std::uint32_t kSegmentVersion = 5;
+// The same records and those of pins. A program that knows only version 5 would free a pinned block.
+inline constexpr std::uint32_t kPinningVersion = 6;
 
 inline constexpr unsigned kServiceActors = 1024;  // housekeepers and handler threads, in all processes
 inline constexpr unsigned kExtraHandles = 32768;  // that may be open, beside one for each processor
@@ -31,6 +33,8 @@ constexpr std::uint32_t index_of(ActorId id) { return static_cast<std::uint32_t>
 // A block's place in the side table: its span, and its index there.
 class BlockId {
  public:
+  static constexpr unsigned kBits = 35;  // enough for the largest heap
+
   constexpr BlockId() = default;
   constexpr explicit BlockId(std::uint64_t bits) : bits_(bits) {}
   constexpr BlockId(std::uint32_t span, std::uint32_t index)
@@ -75,12 +79,14 @@ struct BlockVersion {
   BlockState state;
 };
 
-// What a free is of: kind 63..57, bytes of payload 56..36, block 35..0. The write path's records hold whole
-// words only, since reading a word that was stored in parts waits for every earlier store.
+// What a free is of: kind 63..57, bytes of payload 56..36, parked 35, block 34..0. The write path's records
+// hold whole words only, since reading a word that was stored in parts waits for every earlier store.
 class FreeTarget {
  public:
   static constexpr std::uint64_t kWholeBlock = bit(21) - 1;
   static constexpr std::uint64_t kMovedBlock = kWholeBlock - 1;  // all of it too; see Change::moved
+
+  static constexpr Kind kParkedKind{kMaxKinds + 1};
 
   constexpr FreeTarget() = default;
   constexpr FreeTarget(Kind kind, std::uint64_t bytes)
@@ -89,11 +95,16 @@ class FreeTarget {
   constexpr std::uint64_t bytes() const { return bits_ >> kBytesShift & kWholeBlock; }
   constexpr BlockId block() const { return BlockId{bits_ & kBlockMask}; }
   constexpr FreeTarget of(BlockId block) const { return FreeTarget{(bits_ & ~kBlockMask) | block.bits()}; }
+  // Whether the free waits for pins; see parking.hpp. Such frees share queues, whatever their kinds.
+  constexpr bool parked() const { return (bits_ & kParked) != 0; }
+  constexpr FreeTarget parked(bool is) const { return FreeTarget{(bits_ & ~kParked) | (is ? kParked : 0)}; }
+  constexpr Kind queue_kind() const { return parked() ? kParkedKind : kind(); }
 
  private:
   static constexpr unsigned kKindShift = 57;
   static constexpr unsigned kBytesShift = 36;
-  static constexpr std::uint64_t kBlockMask = bit(kBytesShift) - 1;
+  static constexpr std::uint64_t kParked = bit(BlockId::kBits);
+  static constexpr std::uint64_t kBlockMask = kParked - 1;
   constexpr explicit FreeTarget(std::uint64_t bits) : bits_(bits) {}
   std::uint64_t bits_ = 0;
 };

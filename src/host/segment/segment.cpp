@@ -17,6 +17,7 @@ namespace gracetree::host {
 namespace {
 
 constexpr std::uint64_t kMaxHeapBytes = std::uint64_t{1} << 39;
+static_assert(kMaxHeapBytes / kSpanBytes * kMaxSpanBlocks <= bit(BlockId::kBits));
 constexpr std::size_t kReadyQueues = 16;  // committed at once, so that freeing needs no more memory
 // Each new sentinel gets copies of the process's first descriptors, and closes them. For each that is a
 // segment's, the kernel goes through all of that file's locks. So few handles of a file may have such a
@@ -37,8 +38,10 @@ Shape shape_for(const Options& options, bool anonymous, std::size_t cores) {
   require((options.heap_bytes >= 1 || anonymous) && options.heap_bytes <= kMaxHeapBytes,
           "heap_bytes must be from 1 to 512 GiB");
   require(options.retired_limit >= 1, "retired_limit must not be 0");
+  require(!options.allow_pins || options.membership.state == Membership::State::standalone,
+          "a cluster member's domain cannot allow pins");
   return {.magic = kSegmentMagic,
-          .version = kSegmentVersion,
+          .version = options.allow_pins ? kPinningVersion : kSegmentVersion,
           .retired_limit = options.retired_limit,
           .spans = static_cast<std::uint32_t>(divide_up(options.heap_bytes, kSpanBytes)),
           .processors = options.max_processors,
@@ -138,7 +141,7 @@ std::optional<bool> Segment::is_locked(off_t offset) const noexcept {
 
 std::optional<FileId> Segment::rely_on_home() const noexcept {
   Home& home = holdings.header->home;
-  if (shape().version != kSegmentVersion || !locks_home_ || !home.rely()) return std::nullopt;
+  if (shape().version < kSegmentVersion || !locks_home_ || !home.rely()) return std::nullopt;
   return home.directory();
 }
 
@@ -182,6 +185,8 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 " was made before this machine last started; remove it, or if it is a whole copy " +
                 "of a closed domain, see `gracetree segments --vouch`");
   }
+  if (options.allow_pins && shape.version != kPinningVersion)
+    throw Error(path.string() + " was created without allow_pins; remove it, and create it again");
   map(shape);
   if (is_overwritten_in_use()) refuse_copy(path, Doubt::overwritten_in_use);
   // An observer that came between two runs of an old program would lock that program out for good.
@@ -193,7 +198,7 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 " was made by an earlier release; it is upgraded when a program that keeps house opens it, "
                 "such as `gracetree watch`");
   }
-  const bool upgrades = !is_upgraded() || (shape.version != kSegmentVersion && may_upgrade);
+  const bool upgrades = !is_upgraded() || (shape.version < kSegmentVersion && may_upgrade);
   if ((upgrades && !upgrade(path, vouched)) || !admit_original(path, vouched)) return Found::locked;
   mark_in_use();
   begin_use(path, purpose);
@@ -208,9 +213,9 @@ Shape Segment::read_shape(const std::filesystem::path& path) {
   const std::optional<Shape> found = file_.shape(path);
   if (!found) throw Error(path.string() + " is not a gracetree segment");
   const Shape shape = *found;
-  if (shape.version > kSegmentVersion || shape.version == 0) {
+  if (shape.version > kPinningVersion || shape.version == 0) {
     throw Error(path.string() + " has segment version " + std::to_string(shape.version) +
-                ", but this program uses version " + std::to_string(kSegmentVersion));
+                ", but this program uses version " + std::to_string(kPinningVersion) + " at most");
   }
   const auto size = static_cast<std::size_t>(file_.examine(path).st_size);
   bool sound = false;
@@ -295,6 +300,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   place(presences, actor_count);
   place(old.actors, actor_count * kOldActorBytes);
   place(unused, actor_count * kOldEventBytes);
+  if (shape.version == kPinningVersion) place(pins.groups, kPinGroups, kPageBytes);  // outside core dumps
   place(spans, shape.spans);
   place(class_spans, kSizeClasses * divide_up(shape.spans, 64));
   place(pending_queues, divide_up(queue_count, 64));
@@ -321,6 +327,7 @@ std::size_t Segment::lay_out(const Shape& shape, std::uint32_t version) {
   end += tracking.lay_out(base_ == nullptr ? nullptr : base_ + end, shape);
   place(holdings.dead_threads, kDeadThreadHints);
   place(holdings.cores, shape.cores);
+  if (shape.version == kPinningVersion) place_one(pins.header);
   place_one(back_);  // stays last
   return round_up(end, kPageBytes);
 }
@@ -385,6 +392,7 @@ void Segment::initialise(const Shape& shape, const Options& options, std::span<c
   front_->shape = header->shape = shape;
   rank_cores(cores);
   tracking.initialise(options.first_ticket, options.membership);
+  if (pins.header != nullptr) pins.header->awaited.store(options.first_ticket);
   take_identity();
 
   for (Presence& presence : presences) make_robust(presence.mutex);

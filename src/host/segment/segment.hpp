@@ -13,6 +13,7 @@
 #include "host/os/memory_limits.hpp"
 #include "host/os/service_thread.hpp"
 #include "host/os/sparse_range.hpp"
+#include "host/pin/records.hpp"
 #include "host/segment/core_dump.hpp"
 #include "host/segment/file.hpp"
 #include "host/segment/holdings.hpp"
@@ -137,6 +138,7 @@ class Segment {
   std::span<Actor> actors;
   Tracking tracking;
   Holdings holdings;
+  PinRecords pins;
   OldRecords old;
 
  private:

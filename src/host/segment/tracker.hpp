@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/heap/structures.hpp"
+#include "host/pin/pins.hpp"
 #include "host/read/cores.hpp"
 #include "host/read/door.hpp"
 #include "host/read/shelter.hpp"
@@ -28,6 +29,7 @@ struct Tracker {
   Structures structures{segment, heap};
   Directory directory{segment, heap};
   Queues queues{segment};
+  Pins pins{segment, roster};
   Grace grace{segment, tree, roster, options};
 };
 

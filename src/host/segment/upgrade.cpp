@@ -151,7 +151,7 @@ std::size_t version_3_tracking_bytes(const Shape& shape) {
 bool Segment::upgrade(const std::filesystem::path& path, std::optional<Origin> vouched) {
   const short rival = file_.lock_alone(path);
   if (rival == F_WRLCK) return false;
-  if (is_upgraded() && shape().version == kSegmentVersion) return true;
+  if (is_upgraded() && shape().version >= kSegmentVersion) return true;
   if (rival == F_RDLCK) refuse_beside_old_program(path);
   if (is_upgraded()) {
     switch_version(path);

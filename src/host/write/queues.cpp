@@ -33,6 +33,10 @@ bool Queues::try_acquire(Queue& queue, std::uint64_t owner, QueueUse use, Check 
 }
 
 Queue* Queues::acquire(std::uint64_t owner, Kind kind, std::uint64_t gate, QueueUse use) noexcept {
+  // Parked entries come a few at a time and may stay for long, so they fill a queue before they take another.
+  if (kind == FreeTarget::kParkedKind) {
+    if (Queue* queue = acquire_roomy(owner, kind, gate, use)) return queue;
+  }
   for (;;) {
     const std::span<Queue> used = in_use();
     const auto probe = [&](std::size_t count, std::uint64_t stride) -> Queue* {
@@ -92,7 +96,7 @@ bool Queues::suits(const Queue& queue, Kind kind, std::uint64_t gate) const noex
   const std::uint64_t highest_gate = std::max(gate, header_.gate.load());
   for (std::uint64_t position = tail; position > head; --position) {
     const std::optional<Entry> entry = peek(queue, position - 1);
-    if (entry && (entry->free_kind() != kind || entry->gate > highest_gate)) return false;
+    if (entry && (entry->target.queue_kind() != kind || entry->gate > highest_gate)) return false;
   }
   return true;
 }
@@ -150,6 +154,21 @@ bool Queues::renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_
   return false;
 }
 
+// Again if an entry may have moved meanwhile from a later queue to an earlier one; see parking.hpp.
+std::uint64_t Queues::add_up(std::uint64_t epoch) const noexcept {
+  const auto moves = [&] { return segment_.pins.header != nullptr ? segment_.pins.header->moves.load() : 0; };
+  for (;;) {
+    const std::uint64_t moves_before = moves();
+    std::uint64_t total = 0;
+    for (const Queue& other : in_use()) {
+      const bool allowed = other.owner.load() != 0 && other.allowance_epoch.load() >= epoch;
+      const std::uint64_t set_aside = allowed ? other.allowance.load() : 0;
+      total += std::max(set_aside, pending_bytes(other));
+    }
+    if (moves() == moves_before) return total;
+  }
+}
+
 bool Queues::fits(Queue& queue, std::uint64_t allowance) noexcept {
   const std::uint64_t epoch = header_.cap_epoch.load();
   queue.allowance.store(allowance);
@@ -158,12 +177,7 @@ bool Queues::fits(Queue& queue, std::uint64_t allowance) noexcept {
   const std::uint64_t granted = count_as_granted(allowance);
   if (in_use().size() > kProbes && static_cast<std::int64_t>(tracking.grantable_bytes.load() - granted) >= 0)
     return true;
-  std::uint64_t total = 0;
-  for (const Queue& other : in_use()) {
-    const bool allowed = other.owner.load() != 0 && other.allowance_epoch.load() >= epoch;
-    const std::uint64_t set_aside = allowed ? other.allowance.load() : 0;
-    total += std::max(set_aside, pending_bytes(other));
-  }
+  const std::uint64_t total = add_up(epoch);
   if (total > segment_.shape().retired_limit) return false;
   raise(tracking.grantable_bytes, granted + segment_.shape().retired_limit - total);
   return true;

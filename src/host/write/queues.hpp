@@ -58,7 +58,10 @@ class Queues {
   static std::optional<Entry> peek(const Queue& queue, std::uint64_t position) noexcept;
   static std::optional<Entry> front(const Queue& queue) noexcept;
   bool gate_open(std::uint64_t gate) const noexcept { return gate == 0 || gate <= header_.gate.load(); }
-  bool gate_open(const Entry& entry) const noexcept { return gate_open(entry.gate); }
+  // A parked entry counts as behind a closed gate.
+  bool gate_open(const Entry& entry) const noexcept {
+    return !entry.target.parked() && gate_open(entry.gate);
+  }
   // The front entry, unless its gate is closed.
   std::optional<Entry> open_front(const Queue& queue) const noexcept {
     const std::optional<Entry> entry = front(queue);
@@ -109,6 +112,7 @@ class Queues {
   template <class Check>
   bool try_acquire(Queue& queue, std::uint64_t owner, QueueUse use, Check usable) noexcept;
   bool renew_allowance(Queue& queue, std::uint64_t pending, Instant& next_attempt) noexcept;
+  std::uint64_t add_up(std::uint64_t epoch) const noexcept;
   bool fits(Queue& queue, std::uint64_t allowance) noexcept;
 
   Segment& segment_;

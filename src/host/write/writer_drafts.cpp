@@ -104,7 +104,7 @@ Status Writer::begin_structure(const Draft& root, Structure& structure) noexcept
 
 Status Writer::begin_building(Structure structure) noexcept {
   if (building_ || structure == Structure::none || !tracker_.segment.usable()) return Status::invalid;
-  tracker_.structures.pin({id_, life_}, structure);
+  tracker_.structures.add_builder({id_, life_}, structure);
   step("structure.pinned");
   building_ = true;
   if (tracker_.structures.alive(structure)) return Status::ok;
@@ -114,7 +114,7 @@ Status Writer::begin_building(Structure structure) noexcept {
 
 void Writer::end_building() noexcept {
   building_ = false;
-  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_})) tracker_.structures.unpin(id_);
+  if (tracker_.segment.usable() && tracker_.roster.held({id_, life_})) tracker_.structures.drop_builder(id_);
 }
 
 void Writer::drop(Draft& draft) noexcept {

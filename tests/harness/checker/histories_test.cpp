@@ -69,6 +69,48 @@ class History : public testing::Test {
   Verdict verdict_;
 };
 
+TEST_F(History, APinHoldsItsVersionOnly) {
+  reader_.pinned(kOld);
+  replace();
+  replace(kA, kB);
+  writer_.freed(kA);
+  writer_.unpinned(kOld);
+  writer_.freed(kOld);
+  EXPECT_THAT(faults(), FieldsAre(0, 0, 0, 0));
+}
+
+TEST_F(History, AFreeUnderTheLastOfTwoPinsIsCaught) {
+  reader_.pinned(kOld);
+  reader_.pinned(kOld);
+  replace();
+  reader_.unpinned(kOld);
+  writer_.freed(kOld);
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+  EXPECT_THAT(verdict_.findings, Contains(HasSubstr("had a pin on it")));
+}
+
+TEST_F(History, APinAfterTheFreeIsCaught) {
+  replace();
+  writer_.freed(kOld);
+  reader_.pinned(kOld);
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
+TEST_F(History, APinEndsWithItsProcessAndNoSooner) {
+  const pid_t holder = stopped_after([](Stream& stream) {
+    stream.pinned(kOld);
+    stream.pinned(original_tag(4));
+  });
+  replace();
+  writer_.freed(kOld);
+  kill_now(holder);
+  writer_.replace_begins(4, kB, 77);
+  writer_.replace_done(original_tag(4));
+  writer_.freed(original_tag(4));
+  session_.process_dead(holder);
+  EXPECT_THAT(faults(), FieldsAre(1, 0, 0, 0));
+}
+
 TEST_F(History, ASectionMaySeeEitherSideOfAReplacement) {
   reader_.begin_section(3);
   reader_.read(3, kOld, 3);

@@ -1,0 +1,39 @@
+// One processor's end of the table of pins.
+//
+// Any processor may take any vacant word, by swap. All else here is advice: a processor keeps to a group that
+// no other uses, so that pins on one popular block share no cache line, and prefers low groups, so that the
+// extent which freers read can shrink.
+#pragma once
+
+#include "gracetree/pin.hpp"
+#include "host/segment/tracker.hpp"
+
+namespace gracetree::host {
+
+class Pinner {
+ public:
+  Pinner(Tracker& tracker, Place place)
+      : tracker_(tracker),
+        taker_(place.life.token(place.id)),
+        process_(tracker.roster.actor(place.id).identity.load().process) {}
+
+  Pin take(Ref block, bool in_section) noexcept;
+
+ private:
+  Status write(PinWord pin, Word*& record) noexcept;
+  Status find_group() noexcept;
+  void move_down() noexcept;
+  bool try_group(std::uint32_t index) noexcept;
+  void settle_in(std::uint32_t index) noexcept;
+
+  Tracker& tracker_;
+  std::uint64_t taker_;
+  std::int32_t process_;
+  PinGroup* group_ = nullptr;
+  std::uint32_t index_ = 0;    // of that group
+  std::uint32_t next_ = 0;     // the word of it to try first
+  std::uint32_t cursor_ = 0;   // the group at which the next search begins
+  std::uint64_t version_ = 0;  // of the extent, as last seen
+};
+
+}  // namespace gracetree::host
