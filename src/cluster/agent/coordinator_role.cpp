@@ -191,6 +191,11 @@ void CoordinatorRole::store(protocol::StoreRequest request) {
   const bool writes = !request.puts.empty();
   if (auto head = writes || request.read ? std::nullopt : store_->head_at_hand())
     return deliver({.id = request.id, .head = std::move(*head)});
+  const auto take = [this, id = request.id](protocol::StoreReply reply) {
+    reply.id = id;
+    take_reply(std::move(reply));
+  };
+  if (writes && store_->start_write(request, take)) return;
   // Each thread's arena keeps the memory of the largest batch that it has sent, so one thread sends most.
   if (!writes || committing_)
     return store_threads_.post([this, request = std::move(request)] { deliver(execute(request)); });

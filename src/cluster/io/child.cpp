@@ -48,13 +48,15 @@ std::string output_of(std::vector<std::string> arguments, std::chrono::milliseco
 }
 
 Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime lifetime,
-             std::optional<std::vector<std::string>> environment)
+             std::optional<std::vector<std::string>> environment, const fs::path& directory)
     : lifetime_(lifetime) {
   const auto program = find_program(arguments.at(0));
+  const fs::path path = directory.empty() ? program : fs::absolute(program);
   const File output(log, O_WRONLY | O_CREAT | O_APPEND);
   const File input("/dev/null", O_RDONLY);
   const bool bound = lifetime != Lifetime::kDetached;
-  const auto isolate = [lifetime] {
+  const auto isolate = [lifetime, &directory] {
+    if (!directory.empty() && ::chdir(directory.c_str()) != 0) ::_exit(Launch::kCannotExecute);
     if (lifetime != Lifetime::kBound) ::setsid();
     ::closefrom(STDERR_FILENO + 1);
     // An ignored signal stays so across exec(). SIGHUP must, or this would undo `nohup`.
@@ -63,7 +65,7 @@ Child::Child(std::vector<std::string> arguments, const fs::path& log, Lifetime l
     }
   };
   try {
-    pid_ = Launch(program, std::move(arguments),
+    pid_ = Launch(path, std::move(arguments),
                   {bound, input.fd(), output.fd(), output.fd(), std::move(environment), isolate})
                .start();
   } catch (const std::system_error& error) {

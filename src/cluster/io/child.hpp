@@ -27,9 +27,11 @@ class Child {
     kDetached,  ///< In a session of its own, and left running.
   };
 
-  /// Output is appended to `log`. With no `environment`, it inherits this process's.
+  /// Output is appended to `log`. With no `environment`, it inherits this process's, and likewise its working
+  /// `directory`.
   Child(std::vector<std::string> arguments, const std::filesystem::path& log, Lifetime lifetime,
-        std::optional<std::vector<std::string>> environment = std::nullopt);
+        std::optional<std::vector<std::string>> environment = std::nullopt,
+        const std::filesystem::path& directory = {});
   ~Child();
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;

@@ -9,6 +9,7 @@
 #include "cluster/store/etcd/padding.hpp"
 #include "cluster/store/etcd/peer_asker.hpp"
 #include "cluster/store/etcd/summoner.hpp"
+#include "cluster/store/etcd/write_link.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -65,6 +66,12 @@ std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator pee
   }
 }
 
+std::uint64_t bytes_of(const protocol::StoreRequest& request) {
+  std::uint64_t bytes = 0;
+  for (const auto& [key, value] : request.puts) bytes += value->size();
+  return bytes;
+}
+
 class EtcdStore : public Store {
  public:
   explicit EtcdStore(Context& context)
@@ -79,7 +86,8 @@ class EtcdStore : public Store {
              context.options.gracetree_program}),
         summoner_(config_, self_, supervisor_.gauge(), context.log),
         calls_(context.requests, context.id(), supervisor_),
-        archiver_(context, supervisor_) {
+        archiver_(context, supervisor_),
+        writes_(context.io, etcd::write_socket(config_, self_), [this] { return calls_.allowance(); }) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
           respond(encode(
@@ -97,8 +105,7 @@ class EtcdStore : public Store {
     if (request.deposit) return {.reference = archiver_.deposit(request.deposit)};
     etcd::CallWatch::Call call(calls_, !request.puts.empty());
     await_service();
-    std::uint64_t bytes = 0;
-    for (const auto& [key, value] : request.puts) bytes += value->size();
+    const std::uint64_t bytes = bytes_of(request);
     // A write of the head alone is always taken, since only a root compacts.
     if (request.puts.size() > 1)
       std::this_thread::sleep_for(etcd::pause_before_write(supervisor_.bytes_in_use(), bytes));
@@ -107,6 +114,20 @@ class EtcdStore : public Store {
     call.succeed();
     if (request.read) archiver_.complete(*request.read, reply);
     return reply;
+  }
+
+  // A write that has to wait, for etcd to start or for its backlog to shrink, does so on a thread.
+  bool start_write(const protocol::StoreRequest& request, const etcd::WriteLink::Done& done) override {
+    if (!supervisor_.health().serving || supervisor_.bytes_in_use() > etcd::kBacklogToPace ||
+        !writes_.connect())
+      return false;
+    padding_.before_write(bytes_of(request));
+    auto call = std::make_shared<etcd::CallWatch::Call>(calls_, true);
+    writes_.write(request, [call, done](protocol::StoreReply reply) {
+      if (!reply.error) call->succeed();
+      done(std::move(reply));
+    });
+    return true;
   }
 
   std::chrono::milliseconds allowance() override { return calls_.poll(); }
@@ -180,6 +201,7 @@ class EtcdStore : public Store {
   etcd::Summoner summoner_;
   etcd::CallWatch calls_;
   Archiver archiver_;
+  etcd::WriteLink writes_;
 };
 
 }  // namespace

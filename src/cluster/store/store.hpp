@@ -31,6 +31,12 @@ class Store {
   virtual ~Store() = default;
   /// Blocks for a few seconds at most. Throws if the request failed, whether or not it took effect.
   virtual protocol::StoreReply execute(const protocol::StoreRequest& request) = 0;
+  /// For the event loop. Starts a write that reads no range, if that needs no thread, and returns whether it
+  /// did. A later handler of the loop then gives `done` the reply, which has no id and may be an error.
+  virtual bool start_write(const protocol::StoreRequest& /*request*/,
+                           const std::function<void(protocol::StoreReply)>& /*done*/) {
+    return false;
+  }
   /// The current head, if that takes no wait.
   [[nodiscard]] virtual std::optional<std::string> head_at_hand() { return std::nullopt; }
   /// As protocol::CoordinatorDriver::store_allowance(). For the event loop, which calls it at least once a

@@ -14,6 +14,9 @@ std::string url(const std::string& address, std::uint16_t port) {
   return fmt::format("https://{}:{}", is_ipv6(address) ? "[" + address + "]" : address, port);
 }
 
+/// etcd has a working directory of its own.
+std::string from_anywhere(const fs::path& path) { return path.empty() ? path : fs::absolute(path); }
+
 }  // namespace
 
 std::string peer_url(const Member& member) { return url(member.address, member.etcd_peer_port); }
@@ -24,6 +27,11 @@ fs::path trusted_by_etcd(const Config& config, MemberIndex self) {
 
 fs::path shown_by_etcd(const Config& config, MemberIndex self) {
   return config.directory_of(self) / "etcd.pem";
+}
+
+// etcd demands a name that looks like a host and a port.
+fs::path write_socket(const Config& config, MemberIndex self) {
+  return config.directory_of(self) / "etcd.sock/writes:0";
 }
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
@@ -42,10 +50,11 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       launch.mode == Mode::kAlone   ? "--force-new-cluster"
       : launch.mode == Mode::kFound ? "--initial-cluster-state=new"
                                     : "--initial-cluster-state=existing",
-      "--name=" + member.name, "--data-dir=" + launch.folder.string(),
+      "--name=" + member.name, "--data-dir=" + from_anywhere(launch.folder),
       fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
       fmt::format("--initial-cluster-token={:x}", random_id()),
-      "--listen-client-urls=" + url(listen, member.etcd_client_port),
+      "--listen-client-urls=" + url(listen, member.etcd_client_port) + ",unix://" +
+          write_socket(config, self).filename().string(),
       "--advertise-client-urls=" + url(member.address, member.etcd_client_port),
       "--listen-peer-urls=" +
           (launch.mode == Mode::kOutbound ? url("127.0.0.1", 0) : url(listen, member.etcd_peer_port)),
@@ -63,9 +72,9 @@ std::vector<std::string> command_line(const Config& config, MemberIndex self, Re
       "--quota-backend-bytes=-1", "--logger=zap", "--log-level=warn"};
   for (const std::string link : {"--", "--peer-"}) {
     arguments.push_back(link + "client-cert-auth=true");
-    arguments.push_back(link + "trusted-ca-file=" + trusted_by_etcd(config, self).string());
-    arguments.push_back(link + "cert-file=" + shown_by_etcd(config, self).string());
-    arguments.push_back(link + "key-file=" + shown_by_etcd(config, self).string());
+    arguments.push_back(link + "trusted-ca-file=" + from_anywhere(trusted_by_etcd(config, self)));
+    arguments.push_back(link + "cert-file=" + from_anywhere(shown_by_etcd(config, self)));
+    arguments.push_back(link + "key-file=" + from_anywhere(shown_by_etcd(config, self)));
   }
   for (const char* link : {"client", "peer"})
     arguments.push_back(fmt::format("--{}-cert-allowed-hostname={}", link, kCoordinatorsName));

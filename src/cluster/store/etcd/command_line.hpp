@@ -27,6 +27,8 @@ struct Launch {
 std::filesystem::path trusted_by_etcd(const Config& config, MemberIndex self);
 /// The copy of this coordinator's certificate and key that etcd uses.
 std::filesystem::path shown_by_etcd(const Config& config, MemberIndex self);
+/// Where etcd listens for its own agent's writes. etcd runs in that folder, since it takes no path here.
+std::filesystem::path write_socket(const Config& config, MemberIndex self);
 
 std::vector<std::string> command_line(const Config& config, MemberIndex self, Release release,
                                       const Launch& launch);

@@ -6,21 +6,9 @@
 #include <memory>
 
 #include "cluster/io/stream.hpp"
-#include "gracetree/cluster_config.hpp"
+#include "cluster/store/etcd/grpc_session.hpp"
 
 namespace gracetree::cluster::etcd {
-
-/// The call failed. If it was a write, it may still take effect.
-class Unavailable : public Error {
- public:
-  using Error::Error;
-};
-
-/// etcd said that a precondition does not hold, so the call had no effect.
-class Refused : public Unavailable {
- public:
-  using Unavailable::Unavailable;
-};
 
 /// The call failed on this side, as for want of descriptors, so it says nothing about etcd.
 class LocalFailure : public Unavailable {
@@ -44,7 +32,7 @@ class GrpcChannel {
   /// `method` is like "KV/Range". Connecting, if need be, has a `timeout` of its own.
   std::string call(std::string_view method, std::string_view request, std::chrono::milliseconds timeout);
 
-  using Receive = std::function<void(std::string_view message)>;
+  using Receive = GrpcSession::Receive;
   /// Sends one request and passes on each message of the response, until it ends or the time is up.
   void stream(std::string_view method, std::string_view request, std::chrono::milliseconds timeout,
               const Receive& receive);

@@ -29,16 +29,22 @@ void propose_idle_entries(const Config& config, MemberIndex self, std::uint64_t 
 }  // namespace
 
 void Padding::before_write(std::uint64_t bytes) {
-  std::unique_lock lock(mutex_);
-  const std::uint64_t due = owed_ >= kFewestEntries ? std::exchange(owed_, 0) : 0;
+  const std::lock_guard lock(mutex_);
+  if (owed_ >= kFewestEntries && !std::exchange(is_adding_, true))
+    thread_.post([this, due = std::exchange(owed_, 0)] { add(due); });
   owed_ += bytes / kBytesPerEntry;
-  lock.unlock();
+}
+
+void Padding::add(std::uint64_t entries) {
   try {
-    if (due > 0) propose_idle_entries(config_, self_, std::min(due, kEntriesKeptByEtcd));
+    propose_idle_entries(config_, self_, std::min(entries, kEntriesKeptByEtcd));
+    entries = 0;
   } catch (const std::exception&) {
-    lock.lock();
-    owed_ += due;
+    // They stay owed.
   }
+  const std::lock_guard lock(mutex_);
+  owed_ += entries;
+  is_adding_ = false;
 }
 
 }  // namespace gracetree::cluster::etcd

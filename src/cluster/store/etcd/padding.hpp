@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "cluster/io/thread_pool.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster::etcd {
@@ -18,15 +19,19 @@ class Padding {
 
   Padding(const Config& config, MemberIndex self) : config_(config), self_(self) {}
 
-  /// To be called before each write, repeats included. Adds the entries that earlier writes call for, once
-  /// they are many. If etcd does not take them, the next call tries again.
+  /// To be called before each write, repeats included. Has the entries added that earlier writes call for,
+  /// once they are many, and does not wait for that. If etcd does not take them, a later call tries again.
   void before_write(std::uint64_t bytes);
 
  private:
+  void add(std::uint64_t entries);
+
   const Config& config_;
   MemberIndex self_;
-  std::mutex mutex_;
+  std::mutex mutex_;        // Guards the next two.
   std::uint64_t owed_ = 0;  // Entries.
+  bool is_adding_ = false;
+  ThreadPool thread_{"gt-padding", 1};
 };
 
 }  // namespace gracetree::cluster::etcd

@@ -78,8 +78,17 @@ void Process::start(const Launch& launch) {
   trusted_ = context.authorities();
   if (release() == Release::k3_6) permit_.grant();
   if (!version_.is_fit_for_3_6()) permit_.withdraw();
+  const fs::path sockets = write_socket(config_, self_).parent_path();
+  make_private_directory(sockets);
   child_.emplace(command_line(config_, self_, release(), launch), log_, Child::Lifetime::kBound,
-                 environment());
+                 environment(), sockets);
+}
+
+void Process::stop() {
+  if (!child_) return;
+  child_.reset();
+  std::error_code ignored;  // The next start replaces the socket.
+  fs::remove_all(write_socket(config_, self_).parent_path(), ignored);
 }
 
 bool Process::follow_certificates() {

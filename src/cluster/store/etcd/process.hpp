@@ -11,6 +11,7 @@ class Process {
  public:
   /// Throws Error if etcd_program is missing, or is a release that must not run on this data.
   Process(const Config& config, MemberIndex self);
+  ~Process() { stop(); }
 
   /// While it is stopped: throws Error if the program has been replaced by such a release, or if something
   /// else listens on its ports.
@@ -18,7 +19,7 @@ class Process {
   /// The process ends with the calling thread at the latest.
   void start(const Launch& launch);
   /// Returns once it has ended.
-  void stop() { child_.reset(); }
+  void stop();
 
   [[nodiscard]] bool running() { return child_ && !child_->exit_status(); }
   [[nodiscard]] pid_t pid() { return running() ? child_->pid() : 0; }
