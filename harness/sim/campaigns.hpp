@@ -7,6 +7,8 @@ namespace gracetree::sim {
 
 /// Tiny fanouts, caches, caps and logs, drawn from the seed, so that a short run meets every limit.
 Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts);
+/// The same with three or five coordinators, far enough apart that their commits overlap.
+Setup distant_setup(std::uint64_t seed, std::uint32_t hosts);
 
 /// Overlapping faults of every kind on a bad network. Checks safety throughout, and recovery at the end.
 void run_chaos(World& world, Duration span);

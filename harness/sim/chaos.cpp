@@ -226,6 +226,14 @@ Setup cramped_setup(std::uint64_t seed, std::uint32_t hosts) {
   return setup;
 }
 
+Setup distant_setup(std::uint64_t seed, std::uint32_t hosts) {
+  Events dice(seed);
+  Setup setup = cramped_setup(seed, hosts);
+  setup.config.coordinators = dice.chance(0.25) ? 5 : 3;
+  setup.weather.coordinators_apart = {dice.between(4ms, 30ms), dice.between(4ms, 30ms)};
+  return setup;
+}
+
 void run_chaos(World& world, Duration span) {
   Events& events = world.events;
   const Weather calm = world.setup.weather;
@@ -237,6 +245,7 @@ void run_chaos(World& world, Duration span) {
   }
   if (events.chance(0.5)) world.store().flakiness = 0.03;
   world.store().lost_elections = 0.2;
+  if (!calm.coordinators_apart.empty()) world.store().overtaking = 0.05;
 
   Chaos chaos(world);
   const Duration gap = events.between(300ms, 4s);

@@ -21,6 +21,7 @@ struct Options {
   std::uint64_t clients = 1'000'000;
   std::uint32_t newcomers = 99;
   bool root_apart = false;
+  bool distant = false;
   std::vector<double> rates{50'000};
   Tenants tenants{.usual_share = 0.04, .usual_slice = 40ms, .victim_every = 5s};
   std::vector<std::string> drills;  ///< Empty for all.
@@ -52,6 +53,7 @@ int run(const Options& options) {
   std::uint64_t records = 0;
   for (std::uint64_t seed = options.setup.seed; seed < options.setup.seed + options.seeds; ++seed) {
     Setup setup = options.mode == "chaos" ? cramped_setup(seed, options.setup.hosts) : options.setup;
+    if (options.mode == "chaos" && options.distant) setup = distant_setup(seed, options.setup.hosts);
     if (options.mode == "age") setup = ageing_setup(options.setup.hosts);
     if (options.mode == "upgrade") setup = upgrade_setup(seed, options.setup.hosts);
     setup.seed = seed;
@@ -152,6 +154,7 @@ int main(int argc, char** argv) {
   app.add_option("--hosts", setup.hosts)->check(CLI::Range(std::size_t{1}, kMaxMembers));
   app.add_option("--seconds", options.seconds, "Simulated time of faults or of measuring")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--distant", options.distant, "For chaos: put the coordinators up to 60 ms apart");
   app.add_flag("--trace", setup.trace, "Print faults, moves and alerts");
   CLI::App& tuning = *app.add_option_group("For all but chaos, age and upgrade");
   app.add_option("--sites", setup.sites, "Deal the hosts to this many sites, 20 ms apart");

@@ -89,14 +89,25 @@ Duration Store::charge(const StoreRequest& request) {
   return busy_until_ - world_.now();
 }
 
+Duration Store::keep_order(Address from, const StoreRequest& write, Duration wait) {
+  auto& [head, last] = last_writes_[from];
+  if (std::exchange(head, *write.puts.back().second) == write.if_head)
+    wait = std::max(wait, last + 1us - world_.now());
+  if (overtaking > 0 && world_.events.chance(overtaking)) return wait + world_.events.between(0ms, 10ms);
+  last = world_.now() + wait;
+  return wait;
+}
+
 void Store::request(Address from, StoreRequest request, std::function<void(StoreReply)> answer) {
   Events& events = world_.events;
   const bool is_logged = request.if_head || request.ordered;
   const Duration usual = is_logged ? world_.setup.commit_time : world_.setup.commit_time / 4;
-  const Duration delay = events.chance(flakiness) ? events.between(0s, 3s) : events.between(usual / 2, usual);
+  const bool is_late = events.chance(flakiness);
+  const Duration delay = is_late ? events.between(0s, 3s) : events.between(usual / 2, usual);
   const Duration flush = is_logged ? std::max(disk_of(from).flush, disk_of(leader_).flush) : 0us;
-  const Duration wait = charge(request) + flush;
-  events.after(wait + delay, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
+  Duration wait = charge(request) + flush + delay;
+  if (request.if_head && !is_late) wait = keep_order(from, request, wait);
+  events.after(wait, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
     if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
     Events& chance = world_.events;
     // A request that is already inside the store takes effect even if its sender has stopped.
@@ -159,6 +170,7 @@ void Store::put(const std::string& key, const Frame& value) {
 StoreReply Store::execute(const StoreRequest& request) {
   const auto head = [this] { return content_.contains(kHeadKey) ? *content_[kHeadKey] : std::string(); };
   if (full && request.if_head) return {.id = request.id, .error = "database space exceeded"};
+  if (request.if_head && request.if_head != head()) ++failed_writes_;
   if (request.if_head == head()) {
     ++writes_;
     for (const auto& [key, value] : request.puts)

@@ -30,6 +30,8 @@ class Store {
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] std::uint64_t writes() const { return writes_; }
+  /// Those that did nothing, since the head was not the one that they expected.
+  [[nodiscard]] std::uint64_t failed_writes() const { return failed_writes_; }
   [[nodiscard]] const Content& content() const { return content_; }
   void roll_back(Content content);
   /// As roll_back(), to the content from when `doomed` was set. The oracle goes on checking the new history.
@@ -49,7 +51,8 @@ class Store {
   /// The share of requests that are lost, fail after taking effect, or take effect seconds late. Ten times
   /// as many of the reads that may be stale are.
   double flakiness = 0;
-  Duration allowance{};  ///< What the coordinators make of their disks' flush times.
+  double overtaking = 0;  ///< The share of writes that the next from their coordinator may overtake.
+  Duration allowance{};   ///< What the coordinators make of their disks' flush times.
   std::function<void(const Batch&)> on_commit;
 
  private:
@@ -64,6 +67,8 @@ class Store {
   [[nodiscard]] bool has_majority(Address member) const;
   /// Returns how long the request waits for the disk and the cores.
   Duration charge(const StoreRequest& request);
+  /// Lengthens a write's `wait`, so that it mostly takes effect after the one whose head it expects.
+  Duration keep_order(Address from, const StoreRequest& write, Duration wait);
   /// Null unless a second coordinator can flush the batch.
   Frame deposit(Address from, const Batch& batch);
   StoreReply execute(const StoreRequest& request);
@@ -90,6 +95,9 @@ class Store {
   std::uint64_t bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;
   std::uint64_t writes_ = 0;
+  std::uint64_t failed_writes_ = 0;
+  /// Of each coordinator's latest write: the head that it proposes, and the time that the next must wait for.
+  std::map<Address, std::pair<std::string, Time>> last_writes_;
 };
 
 }  // namespace gracetree::sim

@@ -85,8 +85,8 @@ alter_source(hears_a_predecessor flow/intake.cpp "|| is_superseded(incarnation)"
 if(TARGET planted_resends_past_a_predecessor AND copy)
   target_sources(planted_resends_past_a_predecessor PRIVATE ${copy})
 endif()
-plant_bug(sends_before_commit coordinator/root.cpp "batch_at_ = now;"
-  "batch_at_ = now; for (auto& c : children.all()) driver.send(c.address, committing_->frame);"
+plant_bug(sends_before_commit coordinator/pipeline.cpp "is_closed_ = !fits"
+  "for (auto& c : root_.children.all()) root_.driver.send(c.address, batch->frame); is_closed_ = !fits"
   "a replica was given a batch that is not in the log" ${chaos})
 plant_bug(ignores_cap flow/intake.cpp "held + wanted > limit" "false"
   "retired bytes went over the cap" ${chaos})

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "cluster/protocol/coordinator/distances.hpp"
 #include "cluster/protocol/coordinator/placement.hpp"
 #include "cluster/protocol/coordinator/replay.hpp"
 #include "cluster/protocol/coordinator/root.hpp"
@@ -281,6 +282,9 @@ class CoordinatorMachine final : public Coordinator {
 
   void share_sightings(Address peer, const Recall& recall, Time now) {
     const bool learnt = recall.answer && sightings_.learn(peer, *recall.answer, now);
+    // A machine that is starved of cores only seems distant.
+    if (learnt && driver_.allowance(peer) == Duration(0))
+      distances_.note(peer, now - Time(Duration(recall.answer->to.asked_at)), now);
     if (recall.question) {
       if (root_) root_->save_sightings();
       sightings_.compare_clocks(peer, *recall.question, now);
@@ -453,6 +457,8 @@ class CoordinatorMachine final : public Coordinator {
       wanted = Summons::kByElection;  // The leader may be the one with that disk.
     }
     leader_watch_.note(state.is_apart ? wanted : std::nullopt, now);
+    // The leader is summoned between two commits, so those must not overlap until it has come.
+    root_->set_distance(state.is_apart ? Duration(0) : distances_.to_majority(config_, now));
   }
 
   void report_slow_disk(Address coordinator, Duration flush, Time now) {
@@ -514,6 +520,7 @@ class CoordinatorMachine final : public Coordinator {
 
   VacancyWatch vacancy_;
   Successors successors_;
+  Distances distances_;
   LeaderWatch leader_watch_;
   std::optional<HandOver> handing_over_;  ///< It is finishing its commit.
   std::optional<HandOver> awaited_;       ///< It has resigned, and has yet to hear a new root.

@@ -26,7 +26,7 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       backfill_(*this, reception_),
       trimmer_(*this),
       load_(*this),
-      intake_(config, ledger),
+      intake_(config, pipeline_.proposed()),
       pacer_(config, succeeds),
       writers_(*this),
       waves_(ledger, now),
@@ -72,7 +72,7 @@ void Root::take_requests(Requests requests, Time now) {
     intake_.add(std::move(run), now);
   }
   for (const Probe& probe : requests.probes) {
-    const Member* member = ledger.find(probe.origin);
+    const Member* member = pipeline_.proposed().find(probe.origin);
     if (member == nullptr || member->identity.session != probe.session) continue;
     if (requests.direct) writers_.note_request(probe.origin, true, now);
     writers_.answer(probe, intake_.received(*member));
@@ -106,14 +106,14 @@ void Root::take_removal(Remove remove, Time now) {
 }
 
 void Root::receive(const LogStore::News& news, Time now) {
-  if (news.head == LogStore::HeadChange::kWritten && committing_ &&
-      store.head().point != committing_->previous)
-    note_commit(*std::exchange(committing_, nullptr), now);
+  while (const std::optional<Pipeline::Proposal> proposal = pipeline_.take_committed())
+    note_commit(*proposal, now);
   if (news.values) backfill_.receive(*news.values, now);
 }
 
-void Root::note_commit(const Batch& batch, Time now) {
-  ensure(store.head().point == batch.point, "a batch leaves the root only once it is committed");
+void Root::note_commit(const Pipeline::Proposal& proposal, Time now) {
+  const Batch& batch = *proposal.batch;
+  const Duration took = now - proposal.proposed_at;
   log.append(batch);
   children.stream(now);
   ledger.apply(batch);
@@ -121,12 +121,12 @@ void Root::note_commit(const Batch& batch, Time now) {
          "a batch has the feature level of the log through it");
   if (!batch.controls.empty()) config.adopt(ledger.effective_settings());
   intake_.note_commit();
-  slowdown_.note_commit(batch, now - batch_at_, intake_.overflowed(), now);
-  pacer_.note_batch(batch, now - batch_at_);
+  slowdown_.note_commit(batch, took, proposal.left_runs, now);
+  pacer_.note_batch(batch, took);
   pacer_.make_room_for(slowdown_.bytes(), slowdown_.quickest_commit());
   writers_.make_room_for(slowdown_.work());
-  writers_.note_commit(batch, now - batch_at_, now);
-  waves_.note_commit(ledger, queued_at_, batch_at_, now);
+  writers_.note_commit(batch, took, now);
+  waves_.note_commit(ledger, proposal.queued_at, proposal.proposed_at, now);
 }
 
 void Root::poll(PollClock& clock) {
@@ -224,7 +224,8 @@ void Root::poll_files(PollClock& clock) {
     if (std::optional<Abort> abort = load_.poll(away, clock)) propose(std::move(*abort));
   }
   // The next batch may be a large one, and a trim that missed it would wait for all its pieces.
-  const bool is_urgent = !committing_ && ledger.load().log > config.log_limit / 2;
+  const bool is_urgent = ledger.load().log > config.log_limit / 2 &&
+                         (pipeline_.empty() || pipeline_.has_room(pacer_.batch_bytes(), clock));
   if ((!is_urgent && now - trim_checked_at_ < config.heartbeat / 2) || losses_.log_lost()) return;
   trim_checked_at_ = now;
   if (const std::optional<Publish> publish = trimmer_.next_publish()) intake_.add(*publish);
@@ -258,7 +259,7 @@ Duration Root::batch_interval() const {
 }
 
 std::uint64_t Root::room() const {
-  return losses_.log_lost() || load_.holds_runs() ? 0 : pacer_.room(ledger.point());
+  return losses_.log_lost() || load_.holds_runs() ? 0 : pacer_.room(ledger.point(), pipeline_.bytes());
 }
 
 bool Root::batch_due(PollClock& clock) {
@@ -266,6 +267,8 @@ bool Root::batch_due(PollClock& clock) {
   const bool has_runs = intake_.has_runs(now) && room() > 0;
   const bool has_news = has_runs || intake_.has_controls() || load_.due() != nullptr;
   if (!has_news && !frees_due()) return false;
+  // A Switch must follow the very record that its loader has confirmed.
+  if (!pipeline_.empty() && (!has_news || load_.due() != nullptr)) return false;
   // A standby's claim needs the head to stay still for a moment.
   if (!connected(now)) return clock.due(batch_at_ + config.heartbeat);
   const Duration interval = batch_interval();
@@ -290,10 +293,11 @@ bool Root::standby_missing(Time now) const {
   return false;
 }
 
-std::optional<BatchBody> Root::next_batch(Time now) {
-  BatchBody body{ledger.point(), store.head().epoch, complete_};
+bool Root::propose_batch(Time now) {
+  const Ledger& proposed = pipeline_.proposed();
+  BatchBody body{proposed.point(), store.head().epoch, complete_};
   const Stage* stage = losses_.log_lost() ? nullptr : load_.due();
-  queued_at_ = now;
+  Time queued_at = now;
   if (stage != nullptr && !intake_.is_superseded(stage->origin)) {
     body.switches_to = *stage;
     Run& run = body.runs.emplace_back();
@@ -301,9 +305,9 @@ std::optional<BatchBody> Root::next_batch(Time now) {
     run.member = ledger.find(stage->origin)->identity.address;
     run.append({.update = stage->header.bytes});
   } else {
-    queued_at_ = intake_.take(body, room(), now).value_or(now);
+    queued_at = intake_.take(body, room(), now).value_or(now);
   }
-  if (body.runs.empty() && body.controls.empty() && !frees_due()) return std::nullopt;
+  if (body.runs.empty() && body.controls.empty() && (!pipeline_.empty() || !frees_due())) return false;
   if (ledger.history() != history_) body.controls.emplace_back(Begin{history_});
   if (ledger.sets() == 0 && !config.first_settings.empty())
     body.controls.emplace(body.controls.begin(), Set{0, config.first_settings});
@@ -318,29 +322,36 @@ std::optional<BatchBody> Root::next_batch(Time now) {
   body.credit =
       writers_.next_credit((intake_.overflowed() || pacer_.fills_the_store()) && !load_.holds_runs(), now);
   if (!body.runs.empty() || !body.controls.empty()) records_at_ = now;
-  set_feature_level(body, ledger, config);
-  return body;
+  set_feature_level(body, proposed, config);
+  batch_at_ = write_at_ = now;
+  pipeline_.propose({encode_batch(std::move(body)), queued_at, now, intake_.overflowed()}, envelope(now),
+                    now);
+  return true;
+}
+
+Pipeline::Envelope Root::envelope(Time now) const {
+  return {pacer_.batch_bytes(), losses_.losses(), connected(now)};
 }
 
 void Root::poll_commit(PollClock& clock) {
-  if (store.writing() || holds_writes_) return;
+  if (holds_writes_) return;
   const Time now = clock.now();
+  if (store.writing()) {
+    if (!connected(now) || !pipeline_.has_room(pacer_.batch_bytes(), clock)) return;
+    pipeline_.look_ahead();
+    if (batch_due(clock)) propose_batch(now);
+    return;
+  }
   const auto write = [&] {
     write_at_ = now;
-    store.commit(committing_, pacer_.batch_bytes(), ledger, losses_.losses(), connected(now), now);
+    pipeline_.write(envelope(now), now);
   };
-  if (committing_) {
+  if (!pipeline_.empty()) {
     // Its next piece. A standby's claim needs the head to stay still for a moment.
     if (connected(now) || clock.due(write_at_ + config.heartbeat)) write();
     return;
   }
-  if (batch_due(clock)) {
-    if (std::optional<BatchBody> body = next_batch(now)) {
-      committing_ = encode_batch(std::move(*body));
-      batch_at_ = now;
-      return write();
-    }
-  }
+  if (batch_due(clock) && propose_batch(now)) return;
   // A standby that cannot hear this root can still see in the store that it is at work, and leave it be.
   const bool show_life = connected(now) && standby_missing(now);
   const bool unstored = losses_.losses() != store.head().losses;

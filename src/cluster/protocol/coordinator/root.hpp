@@ -8,6 +8,7 @@
 #include "cluster/protocol/coordinator/backfill.hpp"
 #include "cluster/protocol/coordinator/lag_watch.hpp"
 #include "cluster/protocol/coordinator/load_watch.hpp"
+#include "cluster/protocol/coordinator/pipeline.hpp"
 #include "cluster/protocol/coordinator/reach_watch.hpp"
 #include "cluster/protocol/coordinator/straggler_watch.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
@@ -48,6 +49,7 @@ class Root : private RootState {
   void resign();
   /// While this is set, it starts no write to the store.
   void hold_writes(bool holds) { holds_writes_ = holds; }
+  void set_distance(Duration round_trip) { pipeline_.set_distance(round_trip); }
 
   /// Whether a standby has answered lately. If none has, this root is on the smaller side of a cut.
   [[nodiscard]] bool connected(Time now) const {
@@ -63,7 +65,7 @@ class Root : private RootState {
   void take_requests(Requests requests, Time now);
   void take_control(Control control, Time now);
   void take_removal(Remove remove, Time now);
-  void note_commit(const Batch& batch, Time now);
+  void note_commit(const Pipeline::Proposal& proposal, Time now);
 
   void poll_claims(PollClock& clock);
   [[nodiscard]] std::optional<std::uint64_t> paced_by() const;
@@ -71,7 +73,9 @@ class Root : private RootState {
   void poll_members(PollClock& clock, const MemberSet& cover);
   void poll_files(PollClock& clock);
   void poll_commit(PollClock& clock);
-  std::optional<BatchBody> next_batch(Time now);
+  /// Returns false if there was nothing to put in one.
+  bool propose_batch(Time now);
+  [[nodiscard]] Pipeline::Envelope envelope(Time now) const;
   [[nodiscard]] std::uint64_t room() const;
   bool batch_due(PollClock& clock);
   [[nodiscard]] Duration batch_interval() const;
@@ -91,6 +95,7 @@ class Root : private RootState {
   Trimmer trimmer_;
   LoadWatch load_;
   LoadTurns turns_{config, ledger};
+  Pipeline pipeline_{*this};
   Intake intake_;
   Slowdown slowdown_;
   Pacer pacer_;
@@ -100,11 +105,9 @@ class Root : private RootState {
   const History history_;
   bool holds_writes_ = false;
   Position complete_;
-  std::shared_ptr<const Batch> committing_;
   Time batch_at_ = kLongAgo;
   Time records_at_ = kLongAgo;  ///< Of the last batch that had more than news of frees.
   Time write_at_ = kLongAgo;
-  Time queued_at_;              ///< Of the oldest run in that batch.
   Time hurried_at_ = kLongAgo;  ///< When an expedited request last cut the gap between batches.
   std::size_t unanswered_ = 0;  ///< Batches that some attached member has not passed, up to `max_waves`.
   Duration unanswered_for_{};   ///< The age of the oldest such batch.

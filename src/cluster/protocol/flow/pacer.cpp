@@ -78,11 +78,12 @@ std::uint64_t Pacer::window() const {
                    large_.empty() ? 0 : window_before_large_});
 }
 
-std::uint64_t Pacer::room(const LogPoint& head) const {
+std::uint64_t Pacer::room(const LogPoint& head, std::uint64_t uncommitted) const {
   if (!applied_) return batch_bytes_;
   const std::uint64_t end =
       *applied_ + window() + (large_.empty() ? 0 : large_.front().end - large_.front().begin);
-  return std::min(batch_bytes_, end > head.offset ? end - head.offset : earned_);
+  const std::uint64_t allowed = end > head.offset ? end - head.offset : earned_;
+  return std::min(batch_bytes_, allowed - std::min(allowed, uncommitted));
 }
 
 }  // namespace gracetree::protocol

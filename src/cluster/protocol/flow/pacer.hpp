@@ -30,8 +30,9 @@ class Pacer {
   /// Until the next call, batches and the window have room to catch up with so many bytes for each commit.
   /// `least_commit_time` is what a batch of any size is known to take just now.
   void make_room_for(std::uint64_t bytes, Duration least_commit_time);
-  /// Bytes that may follow `head` now. A batch may overshoot this by one run.
-  [[nodiscard]] std::uint64_t room(const LogPoint& head) const;
+  /// Bytes that may now follow `head` and the `uncommitted` ones after it. A batch may overshoot this by one
+  /// run.
+  [[nodiscard]] std::uint64_t room(const LogPoint& head, std::uint64_t uncommitted = 0) const;
   /// How far the log may run ahead of the slowest member.
   [[nodiscard]] std::uint64_t window() const;
   /// Whether the last batch's size made its commit slow. The store then has no room for more.

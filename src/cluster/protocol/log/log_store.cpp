@@ -76,9 +76,13 @@ void LogStore::attempt(Pending& pending, Time now) {
 }
 
 void LogStore::write(const Head& head, StoreRequest request, Time now) {
-  request.if_head = head_bytes_;
+  request.if_head = writes_.empty() ? head_bytes_ : writes_.back().head_bytes();
   request.puts.emplace_back(kHeadKey, share(with_checksum(encode(head))));
-  attempt(write_.emplace(Pending{std::move(request), now}), now);
+  attempt(writes_.emplace_back(Write{{std::move(request), now}, head}), now);
+}
+
+void LogStore::repeat_writes(Time now) {
+  for (Write& write : writes_) attempt(write, now);
 }
 
 void LogStore::read(KeyRange range, Time now) {
@@ -86,7 +90,7 @@ void LogStore::read(KeyRange range, Time now) {
 }
 
 void LogStore::claim(Address self, std::uint64_t nonce, Time now) {
-  ensure(!write_, "one write is pending at a time");
+  ensure(writes_.empty(), "a claim follows no pending write");
   StoreRequest request;
   if (!config_.coordinators.is_lone()) request.erase = pieces_of(head_.point.batches + 1);
   write({config_.cluster_id, head_.epoch.next(), self, nonce, 0, true, head_.point, head_.saved, head_.erased,
@@ -122,18 +126,19 @@ std::pair<std::string, Frame> LogStore::next_value(const Batch& batch, std::uint
 
 void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t usual_bytes,
                       const Ledger& ledger, const Losses& losses, bool sure, Time now) {
-  ensure(!writing(), "one write is pending at a time");
-  ensure(ledger.point() == head_.point && (batch == nullptr || batch->previous == head_.point),
+  ensure(!writing() || (batch != nullptr && !deposit_ && !unfinished_ && fits_one_write(*batch, usual_bytes)),
+         "only a whole batch follows a pending write");
+  const Head& before = writes_.empty() ? head_ : writes_.back().head;
+  ensure(ledger.point() == before.point && (batch == nullptr || batch->previous == before.point),
          "a commit extends the head");
   ensure(batch != nullptr || !unfinished_, "nothing comes between the pieces of a batch");
   ensure(!deposit_ || (batch != nullptr && batch->point == deposit_->point),
          "a deposit serves its own batch");
-  if (batch != nullptr && !deposit_ && batch->has_large_run() &&
-      batch->frame->size() > most_bytes(usual_bytes)) {
+  if (batch != nullptr && !deposit_ && batch->has_large_run() && !fits_one_write(*batch, usual_bytes)) {
     deposit_ = Deposit{batch->point, next_id_++, now + 2 * config_.store_timeout + allowance_};
     return driver_.store({.id = deposit_->request, .deposit = batch});
   }
-  Head head = head_;
+  Head head = before;
   ++head.writes;
   head.sure = sure;
   head.losses = losses;
@@ -145,10 +150,10 @@ void LogStore::commit(const std::shared_ptr<const Batch>& batch, std::uint64_t u
     ledger_bytes_ = request.puts.back().second->size();
     unsaved_cost_ = 0;
   }
-  if (can_erase(ledger)) {
+  if (ledger.trimmed().batches > before.erased) {
     head.erased = ledger.trimmed().batches;
-    if (!config_.coordinators.is_lone()) head.erased = std::min(head.erased, head_.erased + kErasePerWrite);
-    request.erase = batches_between(head_.erased, head.erased);
+    if (!config_.coordinators.is_lone()) head.erased = std::min(head.erased, before.erased + kErasePerWrite);
+    request.erase = batches_between(before.erased, head.erased);
   }
   if (batch != nullptr) request.puts.push_back(next_value(*batch, usual_bytes, now));
   if (batch != nullptr && !unfinished_) {
@@ -169,7 +174,7 @@ void LogStore::read_batches(std::uint64_t after, Time now, bool can_wait) {
 }
 
 void LogStore::abandon() {
-  write_.reset();
+  writes_.clear();
   read_.reset();
   deposit_.reset();
   unfinished_.reset();
@@ -177,7 +182,7 @@ void LogStore::abandon() {
 
 void LogStore::retry_now() {
   probe_at_ = kLongAgo;
-  if (write_) write_->retry_at = kLongAgo;
+  if (!writes_.empty()) writes_.front().retry_at = kLongAgo;
   if (read_) read_->retry_at = kLongAgo;
 }
 
@@ -191,12 +196,28 @@ void LogStore::note_failure(const StoreReply& reply, Time now) {
   error_ = reply.error.value_or("");
   // Requests that hang through an election fail when it ends.
   probe_at_ = std::min(probe_at_, now + config_.heartbeat / 4);
-  for (std::optional<Pending>* each : {&write_, &read_}) {
-    std::optional<Pending>& pending = *each;
-    if (pending && pending->attempts.back() == reply.id) {
-      pending->retry_at = std::min(pending->retry_at, now + config_.heartbeat / 4);
-    }
-  }
+  const auto hasten = [&](Pending& pending) {
+    if (pending.attempts.back() == reply.id)
+      pending.retry_at = std::min(pending.retry_at, now + config_.heartbeat / 4);
+  };
+  std::ranges::for_each(writes_, hasten);
+  if (read_) hasten(*read_);
+}
+
+LogStore::HeadChange LogStore::follow_head(const StoreReply& reply, Time now) {
+  if (reply.head == head_bytes_) return HeadChange::kNone;
+  const Head head = decode_stored<Head>(reply.head);
+  require(reply.head.empty() || head.cluster_id == config_.cluster_id, "it belongs to another cluster");
+  const bool newer = std::pair(head.epoch, head.writes) > std::pair(head_.epoch, head_.writes);
+  if (!newer && reply.id < head_known_from_) return HeadChange::kNone;
+  const auto last = std::ranges::find(writes_, reply.head, &Write::head_bytes);
+  const bool written = last != writes_.end();
+  if (written) write_time_ += (now - last->since - write_time_) / 4;
+  writes_.erase(writes_.begin(), written ? last + 1 : writes_.end());
+  head_ = head;
+  head_bytes_ = reply.head;
+  head_known_from_ = next_id_;
+  return written ? HeadChange::kWritten : HeadChange::kForeign;
 }
 
 LogStore::News LogStore::receive(StoreReply reply, Time now) {
@@ -211,19 +232,10 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
     note_failure(reply, now);
     return news;
   }
-  if (reply.head != head_bytes_) {
-    const Head head = decode_stored<Head>(reply.head);
-    require(reply.head.empty() || head.cluster_id == config_.cluster_id, "it belongs to another cluster");
-    const bool newer = std::pair(head.epoch, head.writes) > std::pair(head_.epoch, head_.writes);
-    if (newer || reply.id >= head_known_from_) {
-      const bool written = write_ && reply.head == *write_->request.puts.back().second;
-      news.head = written ? HeadChange::kWritten : HeadChange::kForeign;
-      if (written) write_time_ += (now - write_->since - write_time_) / 4;
-      write_.reset();
-      head_ = head;
-      head_bytes_ = reply.head;
-      head_known_from_ = next_id_;
-    }
+  news.head = follow_head(reply, now);
+  // A write that is answered and still pending has overtaken another, and those behind it fail too.
+  for (Write& write : writes_) {
+    if (write.attempts.back() == reply.id) write.retry_at = kLongAgo;
   }
   if (reply.head == head_bytes_) {
     const Issued& asked = issued.mapped();
@@ -245,17 +257,16 @@ LogStore::News LogStore::receive(StoreReply reply, Time now) {
 void LogStore::poll(PollClock& clock, Duration probe_interval, bool needs_proof) {
   if (deposit_ && deposit_->awaited_until && clock.due(*deposit_->awaited_until))
     deposit_->awaited_until.reset();
-  for (std::optional<Pending>* each : {&write_, &read_}) {
-    std::optional<Pending>& pending = *each;
-    if (!pending) continue;
-    if (clock.now() >= pending->retry_at) attempt(*pending, clock.now());
-    clock.wake_by(pending->retry_at);
-  }
+  if (std::ranges::any_of(writes_, [&](const Write& write) { return clock.now() >= write.retry_at; }))
+    repeat_writes(clock.now());
+  for (const Write& write : writes_) clock.wake_by(write.retry_at);
+  if (read_ && clock.now() >= read_->retry_at) attempt(*read_, clock.now());
+  if (read_) clock.wake_by(read_->retry_at);
   // Probes that wait for a slow store must not take all the driver's threads.
   if (seen_at_ < issued_at_) probe_interval = std::max(probe_interval, allowance_ / kProbesPerAllowance);
   const Duration slack = std::min(config_.heartbeat_slack(), probe_interval / 2);
   // A pending write brings its own proof, and should not wait for the flush of another.
-  const bool ordered = needs_proof && !write_;
+  const bool ordered = needs_proof && writes_.empty();
   const Time& asked_at = ordered ? proof_asked_at_ : issued_at_;
   if (clock.due(probe_at_) || clock.due(asked_at + probe_interval - slack, slack))
     issue({.ordered = ordered}, clock.now());

@@ -3,7 +3,13 @@
 // Every write replaces the head and is conditional on its exact old value. So of two coordinators at most one
 // extends a given log, a write can be repeated safely, and its fate can be read from any later reply: it took
 // effect if the head is the one that it proposed.
+//
+// Several writes may be pending. Each is conditional on the head that the one before it proposes, so they
+// take effect in order or not at all, and a head that one of them proposed proves all the earlier ones. The
+// store may let a write overtake another. That write then does nothing, and all are sent again in order.
 #pragma once
+
+#include <deque>
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
@@ -66,7 +72,7 @@ class LogStore {
  public:
   enum class HeadChange : std::uint8_t {
     kNone,
-    kWritten,  ///< The pending write took effect.
+    kWritten,  ///< One or more of the pending writes took effect.
     kForeign,  ///< Someone else has changed the head. Any pending write is void.
   };
   /// What a reply has shown.
@@ -77,12 +83,12 @@ class LogStore {
 
   LogStore(const Config& config, CoordinatorDriver& driver) : config_(config), driver_(driver) {}
 
-  /// One write and one read may be pending at a time. poll() retries them.
+  /// Only while no write is pending. poll() retries writes, and the one read that may be pending.
   void claim(Address self, std::uint64_t nonce, Time now);
   /// Also saves `ledger`, the one before the batch, when that is due, and erases some of what it has trimmed.
   /// Of a batch that is over twice `usual_bytes` it writes only the next piece, so that no write is long. If
   /// a large record is the reason, it first tries a deposit, and then writes only the reference. It is to be
-  /// given the same batch until the head has it.
+  /// given the same batch until the head has it. Only a batch that fits_one_write() may follow a pending one.
   void commit(const std::shared_ptr<const Batch>& batch, std::uint64_t usual_bytes, const Ledger& ledger,
               const Losses& losses, bool sure, Time now);
   void read_ledger(Time now);
@@ -109,8 +115,15 @@ class LogStore {
   /// seen_at(), but without the part of that request's time which was allowed for.
   [[nodiscard]] Time answered_at() const { return answered_at_; }
   [[nodiscard]] Duration allowance() const { return allowance_; }
-  [[nodiscard]] bool writing() const { return write_ || (deposit_ && deposit_->awaited_until); }
-  [[nodiscard]] Duration writing_for(Time now) const { return write_ ? now - write_->since : Duration(0); }
+  [[nodiscard]] bool writing() const { return !writes_.empty() || (deposit_ && deposit_->awaited_until); }
+  /// The age of the oldest pending write.
+  [[nodiscard]] Duration writing_for(Time now) const {
+    return writes_.empty() ? Duration(0) : now - writes_.front().since;
+  }
+  [[nodiscard]] Duration write_time() const { return write_time_; }
+  [[nodiscard]] bool fits_one_write(const Batch& batch, std::uint64_t usual_bytes) const {
+    return batch.frame->size() <= most_bytes(usual_bytes);
+  }
   [[nodiscard]] bool reading() const { return read_.has_value(); }
   [[nodiscard]] bool can_erase(const Ledger& ledger) const { return ledger.trimmed().batches > head_.erased; }
   [[nodiscard]] const std::string& error() const { return error_; }
@@ -123,6 +136,12 @@ class LogStore {
     std::vector<std::uint64_t> attempts;
 
     [[nodiscard]] bool includes(std::uint64_t id) const;
+  };
+
+  struct Write : Pending {
+    Head head;
+
+    [[nodiscard]] const std::string& head_bytes() const { return *request.puts.back().second; }
   };
 
   struct Issued {
@@ -154,6 +173,8 @@ class LogStore {
   void attempt(Pending& pending, Time now);
   std::uint64_t issue(StoreRequest request, Time now);
   void note_failure(const StoreReply& reply, Time now);
+  HeadChange follow_head(const StoreReply& reply, Time now);
+  void repeat_writes(Time now);
 
   const Config& config_;
   CoordinatorDriver& driver_;
@@ -172,7 +193,7 @@ class LogStore {
   Time issued_at_ = kLongAgo;
   Time proof_asked_at_ = kLongAgo;  ///< Of the last request that was linearizable.
   Time probe_at_ = Time::max();     ///< Soon after a failure, unless something else is asked first.
-  std::optional<Pending> write_;
+  std::deque<Write> writes_;
   std::optional<Pending> read_;
   std::optional<Deposit> deposit_;
   std::optional<Unfinished> unfinished_;
