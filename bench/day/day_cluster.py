@@ -115,6 +115,8 @@ class Cluster:
     def set_up(self) -> None:
         RECORDS.mkdir()
         self._make_networks()
+        if self.options.apart_ms:
+            self._part_coordinators()
         self._write_file()
         for name in self.members:
             self.start(name)
@@ -266,6 +268,15 @@ class Cluster:
                                            f"address add {router}/24 dev {name}\nlink set {name} up\n")
             run("ip", "-netns", name, "-batch", "-", stdin=f"link set lo up\naddress add {address}/24 dev uplink\n"
                                                            f"link set uplink up\nroute add default via {router}\n")
+
+    def _part_coordinators(self) -> None:
+        """The router passes their packets to each other through a process that holds them for a while."""
+        delay = self._spawn("delay", *self.client, "delay", *self.shape, "far", round(500 * self.options.apart_ms))
+        self._await_clients({"the router": delay})
+        for device in "all", "far":
+            Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
+        run("ip", "-batch", "-", stdin="link set far txqueuelen 30000 up\nroute add default dev far table 9\n" + "".join(
+            f"rule add iif {one} to {self.addresses[other]} table 9\n" for one in self.coordinators for other in self.coordinators))
 
     def _write_file(self) -> None:
         run("gracetree", "init", ".", "--coordinators", ",".join(self.addresses[name] for name in self.coordinators),

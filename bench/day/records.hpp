@@ -103,5 +103,6 @@ int run_writer(const Shape& shape, std::span<const std::string> words);
 int run_burst(const Shape& shape, std::span<const std::string> words);
 int run_shift(const Shape& shape, std::span<const std::string> words);
 int run_judge(const Shape& shape, std::span<const std::string> words);
+int run_delay(std::span<const std::string> words);
 
 }  // namespace gracetree::day
