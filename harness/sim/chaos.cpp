@@ -14,6 +14,7 @@ class Chaos {
     if (events_.chance(0.3)) start_load(span);
     if (world_.setup.config.private_blocks) vary_reclaiming(span);
     if (!world_.setup.config.coordinators.is_lone() && events_.chance(0.15)) move_root(span);
+    if (!world_.setup.weather.coordinators_apart.empty() && events_.chance(0.1)) stop_store_member(span);
     const std::uint64_t kind = events_.below(20);
     if (kind < 14) {
       strike_machine(pick(), kind, span);
@@ -73,6 +74,12 @@ class Chaos {
     } else if (occupy(chosen, span + 2 * world_.setup.config.link_timeout + 10ms, [] {})) {
       chosen.restart_cleanly(span);
     }
+  }
+
+  void stop_store_member(Duration span) {
+    const Address member = world_.store().leader();
+    world_.store().set_stopped(member, true);
+    undo(span, [this, member] { world_.store().set_stopped(member, false); });
   }
 
   void start_load(Duration span) {

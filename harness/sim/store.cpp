@@ -15,7 +15,14 @@ constexpr Duration kMeasuringTime = 800ms;
 
 }  // namespace
 
+void Store::set_stopped(Address member, bool is_stopped) {
+  stopped_.erase(member);
+  if (is_stopped) stopped_.insert(member);
+  reconsider();
+}
+
 bool Store::linked(Address a, Address b) const {
+  if (stopped_.contains(a) || stopped_.contains(b)) return false;
   return world_.machine(a).running() && world_.machine(b).running() && world_.passes(a, b, true) &&
          world_.passes(b, a, true);
 }
@@ -66,7 +73,8 @@ Store::SlowDisk Store::disk_of(Address member) const {
 // The agents measure every disk while any makes requests late, and need most of a second for it.
 StoreState Store::state_of(Address member) const {
   const SlowDisk own = disk_of(member);
-  StoreState state{.serving = !mute.contains(member)};
+  const bool has_stopped = stopped_.contains(member);
+  StoreState state{.serving = !mute.contains(member) && !has_stopped, .has_stopped = has_stopped};
   state.is_apart = has_leader() && leader_ != member && linked(member, leader_) && own.flush == 0us;
   const bool is_measured = std::ranges::any_of(slow_disks_, [this](const auto& each) {
     return each.second.flush > 0us && world_.now() - each.second.since >= kMeasuringTime;
@@ -108,7 +116,8 @@ void Store::request(Address from, StoreRequest request, std::function<void(Store
   Duration wait = charge(request) + flush + delay;
   if (request.if_head && !is_late) wait = keep_order(from, request, wait);
   events.after(wait, [this, from, usual, request = std::move(request), answer = std::move(answer)] {
-    if (mute.contains(from)) return answer({.id = request.id, .error = "not serving"});
+    if (mute.contains(from) || stopped_.contains(from))
+      return answer({.id = request.id, .error = "not serving"});
     Events& chance = world_.events;
     // A request that is already inside the store takes effect even if its sender has stopped.
     const bool available = !leaderless_ && world_.now() >= elected_at_ &&

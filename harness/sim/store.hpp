@@ -24,6 +24,8 @@ class Store {
   [[nodiscard]] StoreState state_of(Address member) const;
   /// Each of that member's flushes takes this much longer. So do the writes that it sends or leads.
   void slow_disk(Address member, Duration flush) { slow_disks_[member] = {flush, world_.now()}; }
+  /// Stops or restarts that member alone. Its coordinator runs on.
+  void set_stopped(Address member, bool is_stopped);
   [[nodiscard]] std::uint64_t summonses() const { return summonses_; }
   [[nodiscard]] Address leader() const { return leader_; }
   [[nodiscard]] bool holds_fence(Incarnation incarnation) const { return removed_.contains(incarnation); }
@@ -91,6 +93,7 @@ class Store {
   bool election_was_lost_ = false;
   std::map<Address, SlowDisk> slow_disks_;
   std::uint64_t summonses_ = 0;
+  std::set<Address> stopped_;
   std::set<Incarnation> removed_;
   std::uint64_t bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;

@@ -134,8 +134,10 @@ class EtcdStore : public Store {
 
   protocol::StoreState state() override {
     const bool is_quick = supervisor_.gauge().of(id_) == 0ms;
-    const bool serving = health().serving;
-    return {serving, serving && is_quick && supervisor_.is_apart(), supervisor_.gauge().recent_flushes()};
+    const bool has_stopped = writes_.is_refused() || supervisor_.health().pid == 0;
+    const bool serving = health().serving && !has_stopped;
+    return {serving, has_stopped, serving && is_quick && supervisor_.is_apart(),
+            supervisor_.gauge().recent_flushes()};
   }
 
   void summon_leader(protocol::Summons how, const std::function<void()>& ended) override {

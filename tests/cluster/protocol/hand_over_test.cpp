@@ -77,6 +77,27 @@ TEST_F(ProtocolHandOverOfFive, CleanRestartsNeedNoTimeout) { restart_each_in_tur
 TEST_F(ProtocolHandOver, AKilledRootNeedsNoTimeout) { kill_each_root(); }
 TEST_F(ProtocolHandOverOfFive, AKilledRootNeedsNoTimeout) { kill_each_root(); }
 
+TEST_F(ProtocolHandOver, ARootWhoseMemberOfTheStoreStopsNeedsNoTimeout) {
+  for (int round = 0; round < 4; ++round) {
+    const Address stopped = root().address();
+    world.store().set_stopped(stopped, true);
+    EXPECT_LT(longest_gap(1s), 100ms);
+    EXPECT_NE(root().address(), stopped);
+    EXPECT_EQ(world.store().leader(), root().address());
+    world.store().set_stopped(stopped, false);
+    world.run_for(1s);
+  }
+}
+
+TEST_F(ProtocolHandOver, ARootWhoseRequestsOnlyFailForAMomentStays) {
+  const Epoch before = epoch();
+  world.store().mute = {root().address()};
+  world.run_for(300ms);
+  world.store().mute.clear();
+  world.run_for(1s);
+  EXPECT_EQ(epoch(), before);
+}
+
 TEST_F(ProtocolHandOver, TheNamedStandbySucceedsAndLeadsTheStore) {
   for (const Address steps : {1, 2, 2, 1}) {
     const Address successor = after_root(steps).address();

@@ -93,12 +93,20 @@ TEST_F(ProtocolPipeline, ASwitchFollowsTheRecordThatItsLoaderConfirmed) {
   sim::Setup setup = apart(60ms);
   setup.records_per_second = 20;  // So the loader is often level while the next record is in flight.
   start(setup);
+  Position last_record;
+  world->store().on_commit = [&](const Batch& batch) {
+    if (batch.switches_to) {
+      EXPECT_GE(world->host(3).replica().point.position, last_record);
+    }
+    if (!batch.runs.empty()) last_record = batch.point.position;
+  };
   for (int round = 0; round < 30; ++round) {
     Loads& loads = world->host(3).loads();
     loads.begin();
     ASSERT_TRUE(world->run_until([&] { return !loads.loading(); }, 10s));
   }
   world->drain(5s);
+  world->store().on_commit = nullptr;
   EXPECT_EQ(world->oracle.switches(), 30U);
 }
 

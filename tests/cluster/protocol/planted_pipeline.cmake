@@ -3,7 +3,7 @@
 set(distant ${chaos} --distant)
 
 plant_bug(conditions_on_the_committed_head log/log_store.cpp "writes_.empty() ? head_bytes_ : writes_.back().head_bytes()"
-  "head_bytes_" "the log has a gap" ${distant})
+  "head_bytes_" "the log was overwritten or has a gap" ${distant})
 plant_bug(takes_one_commit_for_all coordinator/pipeline.cpp "const LogPoint& head = root_.store.head().point;"
   "const LogPoint& head = open_.empty() ? proposed_.point() : open_.back().batch->point;" "a replica was given a batch that is not in the log" ${distant})
 plant_bug(admits_by_the_committed_ledger coordinator/root.cpp "intake_(config, pipeline_.proposed())" "intake_(config, ledger)"
@@ -17,7 +17,12 @@ remove_guard(waits_out_an_overtaken_write log/log_store.cpp "if (write.attempts.
   ProtocolPipeline.AWriteThatOvertakesAnotherIsRepeatedWithNoTimeout)
 remove_guard(overlaps_on_slow_disks coordinator/pipeline.cpp "root_.store.write_time() > explained ||" ""
   ProtocolPipeline.CommitsGoOneAtATimeWhereDisksTakeTheTime)
-remove_guard(overlaps_with_no_standby coordinator/root.cpp "!connected(now) || !pipeline_.has_room" "!pipeline_.has_room"
+remove_guard(overlaps_with_no_standby coordinator/root.cpp "connected(now) && pipeline_.has_room" "pipeline_.has_room"
   ProtocolPipeline.ARootThatNoStandbyHearsIsReplaced)
 remove_guard(overlaps_apart_from_the_leader coordinator/coordinator.cpp "state.is_apart ? Duration(0) : " ""
   ProtocolPipeline.TheRootStillSummonsTheStoresLeader)
+
+remove_guard(asks_a_stopped_leader_to_give_way coordinator/vacancy_watch.cpp " && !vacancy.store_stopped" ""
+  ProtocolHandOver.ARootWhoseMemberOfTheStoreStopsNeedsNoTimeout)
+remove_guard(hands_over_at_any_failure coordinator/coordinator.cpp " && driver_.store_state().has_stopped" ""
+  ProtocolHandOver.ARootWhoseRequestsOnlyFailForAMomentStays)

@@ -114,6 +114,7 @@ class CoordinatorMachine final : public Coordinator {
       }
     }
     if (summoned_at_ && clock.due(*summoned_at_ + config_.heartbeat)) summoned_at_.reset();
+    if (root_ && !store_.error().empty()) leave_a_stopped_store(now);
     if (handing_over_) finish_hand_over(clock);
     if (awaited_ && clock.due(awaited_->until)) awaited_.reset();
     if (loading_) load(clock);
@@ -207,6 +208,7 @@ class CoordinatorMachine final : public Coordinator {
     Address successor = 0;
     Time until;             ///< When it stops waiting.
     Duration slow_flush{};  ///< Zero unless this coordinator's disk is the reason.
+    bool store_stopped = false;
   };
 
   [[nodiscard]] bool leading() const { return root_ || loading_; }
@@ -473,18 +475,27 @@ class CoordinatorMachine final : public Coordinator {
                        " ms to flush, far longer than the others'; repair or replace it"});
   }
 
+  /// Its member of the store takes most of a second to restart, and the others can go on without it.
+  void leave_a_stopped_store(Time now) {
+    const std::optional<Address> successor = successors_.choose(now);
+    if (successor && driver_.store_state().has_stopped)
+      handing_over_ = {.successor = *successor, .until = now, .store_stopped = true};
+  }
+
   /// The last batch goes down the tree before the children are dismissed, unless its commit takes too long.
   void finish_hand_over(PollClock& clock) {
     if (store_.writing() && !clock.due(handing_over_->until)) return;
     const HandOver begun = *handing_over_;
-    const Vacancy vacancy{begun.successor, static_cast<std::uint64_t>(begun.slow_flush.count())};
+    const Vacancy vacancy{begun.successor, static_cast<std::uint64_t>(begun.slow_flush.count()),
+                          begun.store_stopped};
     const Frame frame =
         to_frame(Lead{.epoch = store_.head().epoch, .kind = Lead::Kind::kAnswer, .vacancy = vacancy});
     for (const Address other : config_.coordinators.all()) {
       if (other != self_) driver_.send(other, frame);
     }
     step_down("it has handed over to " + driver_.name_of(begun.successor) +
-                  (vacancy.flush_us != 0 ? ", since its own disk is slow" : ""),
+                  (vacancy.flush_us != 0 ? ", since its own disk is slow" : "") +
+                  (vacancy.store_stopped ? ", since its own etcd has stopped" : ""),
               clock.now());
     // The successor needs this machine's member of the store until it has the store's leader.
     awaited_ = {begun.successor, clock.now() + config_.link_timeout};

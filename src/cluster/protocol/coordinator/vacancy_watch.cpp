@@ -29,9 +29,9 @@ void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Ti
   if (vacancy.successor) {
     if (!config_.coordinators.votes(*vacancy.successor)) return;
     resigned_ = true;
-    // A leader whose disk is slow would be slow to give way too.
-    declare(from, *vacancy.successor, vacancy.flush_us != 0 ? Summons::kByElection : Summons::kByTransfer,
-            now);
+    // A leader whose disk is slow would be slow to give way too, and one that has stopped never would.
+    const bool gives_way = vacancy.flush_us == 0 && !vacancy.store_stopped;
+    declare(from, *vacancy.successor, gives_way ? Summons::kByTransfer : Summons::kByElection, now);
   } else {
     found_gone_at_[from] = now;
     count_witnesses(now);

@@ -195,8 +195,9 @@ struct Vacancy {
   /// Set by the root itself, as it resigns. Otherwise a standby has found that the root's process has gone.
   std::optional<Address> successor;
   std::uint64_t flush_us = 0;  ///< Of the root's disk, if it resigns because that is slow.
+  bool store_stopped = false;  ///< It resigns because its own member of the store has stopped.
 
-  static void fields(auto& self, auto& visit) { visit(self.successor, self.flush_us); }
+  static void fields(auto& self, auto& visit) { visit(self.successor, self.flush_us, self.store_stopped); }
 };
 
 /// FlushTimes on the wire.

@@ -32,10 +32,9 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
 
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
 
-  void read() {
-    socket_.async_read_some(asio::buffer(input_), [self = shared_from_this()](auto error, std::size_t size) {
-      if (self->goes_on(error)) self->take_input(size);
-    });
+  void start() {
+    send();
+    read();
   }
 
   void add(std::string request, Done done) {
@@ -84,6 +83,12 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
     return reply;
   } catch (const std::exception& error) {
     return failure(error.what());
+  }
+
+  void read() {
+    socket_.async_read_some(asio::buffer(input_), [self = shared_from_this()](auto error, std::size_t size) {
+      if (self->goes_on(error)) self->take_input(size);
+    });
   }
 
   void take_input(std::size_t size) {
@@ -178,14 +183,18 @@ WriteLink::~WriteLink() try {
 // asio's own connect() would wait while etcd's queue of connections is full.
 bool WriteLink::connect() try {
   if (connection_ && connection_->is_open()) return true;
+  was_refused_ = false;
   const File folder(socket_.parent_path(), O_PATH | O_DIRECTORY);
   const asio::local::stream_protocol::endpoint address(short_path_in(folder, socket_.filename().native()));
   const int made = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (made < 0) return false;
   Socket socket(io_, address.protocol(), made);
-  if (::connect(made, address.data(), static_cast<socklen_t>(address.size())) != 0) return false;
+  if (::connect(made, address.data(), static_cast<socklen_t>(address.size())) != 0) {
+    was_refused_ = errno == ECONNREFUSED;
+    return false;
+  }
   connection_ = std::make_shared<Connection>(std::move(socket), allowance_);
-  connection_->read();
+  connection_->start();
   return true;
 } catch (const std::runtime_error&) {
   return false;

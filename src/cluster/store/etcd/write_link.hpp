@@ -29,6 +29,8 @@ class WriteLink {
 
   /// Connects if need be, without waiting. False if etcd does not listen.
   [[nodiscard]] bool connect();
+  /// Whether etcd's socket is there with nobody behind it, which shows at once that etcd has ended.
+  [[nodiscard]] bool is_refused() { return !connect() && was_refused_; }
   /// Only straight after connect() has succeeded. `done` is called once, by a later handler of the loop.
   void write(const protocol::StoreRequest& request, Done done);
 
@@ -39,6 +41,7 @@ class WriteLink {
   std::filesystem::path socket_;
   Allowance allowance_;
   std::shared_ptr<Connection> connection_;
+  bool was_refused_ = false;  // The last try to connect.
 };
 
 }  // namespace gracetree::cluster::etcd
