@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "cluster/protocol/config.hpp"
 
@@ -25,16 +26,20 @@ class Throttle {
   /// Once a report is overdue, allows no more on its way than there is. This stands in for the pacer, if that
   /// does not wait for the child.
   void stop_growth(std::uint64_t sent, std::uint64_t reported, Time now) {
-    if (timed_ && sent > reported && now - timed_->sent_at > quickest_ + kLongestQueue)
+    if (!marks_.empty() && sent > reported && now - marks_.front().sent_at > quickest_ + kLongestQueue)
       allowance_ = std::clamp(sent - reported, kLeastBytes, allowance_.value_or(kMostBytes));
   }
 
   /// Times one stretch of the log after another, from when it is sent until it is reported.
   void note_sent(std::uint64_t sent, std::uint64_t reported, Time now) {
     if (!timed_ && sent > reported) timed_ = {sent, sent - reported, now};
+    if (marks_.empty() ? sent > reported
+                       : sent > marks_.back().end && now - marks_.back().sent_at >= kBetweenMarks)
+      marks_.push_back({.end = sent, .sent_at = now});
   }
 
   void note_reported(std::uint64_t reported, Time now) {
+    std::erase_if(marks_, [reported](const Stretch& mark) { return mark.end <= reported; });
     if (!timed_ || reported < timed_->end) return;
     const Stretch stretch = *timed_;
     timed_.reset();
@@ -60,6 +65,7 @@ class Throttle {
   static constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 30;
   /// More than the heartbeat for which a report may wait.
   static constexpr Duration kLongestQueue = std::chrono::milliseconds(150);
+  static constexpr Duration kBetweenMarks = kLongestQueue / 4;
 
   struct Stretch {
     std::uint64_t end = 0;
@@ -70,6 +76,8 @@ class Throttle {
   bool named_ = false;
   std::optional<std::uint64_t> allowance_;
   std::optional<Stretch> timed_;
+  /// Points of the unreported log. A stretch is timed only after the last, so it would show a queue too late.
+  std::vector<Stretch> marks_;
   Duration last_{};
   Duration quickest_ = std::chrono::hours(1);
 };
