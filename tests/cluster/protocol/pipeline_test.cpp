@@ -1,6 +1,7 @@
 // Several commits in flight among distant coordinators, in the simulator.
 #include <gmock/gmock.h>
 
+#include "cluster/protocol/coordinator/distances.hpp"
 #include "cluster/protocol/scenarios.hpp"
 #include "harness/sim/campaigns.hpp"
 
@@ -69,6 +70,17 @@ TEST_F(ProtocolPipeline, CommitsGoOneAtATimeWhereDisksTakeTheTime) {
     start(setup);
     EXPECT_LE(writes_in(1s), 1s / (45ms + round_trip));
   }
+}
+
+TEST(ProtocolDistances, OnlyAnswersThatAgreeShowADistance) {
+  const auto distance_from = [](const std::vector<Duration>& round_trips) {
+    protocol::Distances distances;
+    for (const Duration each : round_trips) distances.note(1, each, Time());
+    return distances.to_majority(Config(), Time());
+  };
+  EXPECT_EQ(distance_from({21ms, 90ms, 20ms}), 20ms);
+  EXPECT_EQ(distance_from({20ms, 20ms}), 0ms);
+  EXPECT_EQ(distance_from({26ms, 7ms, 15ms}), 0ms);
 }
 
 TEST_F(ProtocolPipeline, AWriteThatOvertakesAnotherIsRepeatedWithNoTimeout) {

@@ -17,8 +17,6 @@ remove_guard(waits_out_an_overtaken_write log/log_store.cpp "if (write.attempts.
   ProtocolPipeline.AWriteThatOvertakesAnotherIsRepeatedWithNoTimeout)
 remove_guard(overlaps_on_slow_disks coordinator/pipeline.cpp "root_.store.write_time() > explained ||" ""
   ProtocolPipeline.CommitsGoOneAtATimeWhereDisksTakeTheTime)
-remove_guard(overlaps_with_no_standby coordinator/root.cpp "!connected(now) || !pipeline_.has_room" "!pipeline_.has_room"
-  ProtocolPipeline.ARootThatNoStandbyHearsIsReplaced)
 remove_guard(overlaps_apart_from_the_leader coordinator/coordinator.cpp "state.is_apart ? Duration(0) : " ""
   ProtocolPipeline.TheRootStillSummonsTheStoresLeader)
 

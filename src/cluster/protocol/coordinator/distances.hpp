@@ -1,4 +1,7 @@
 // How far the root is from the standbys. It decides only whether commits overlap.
+//
+// A busy machine answers late too, and overlapping commits would only make it busier. But a queue scatters
+// the round trips, and distance does not. So a standby is distant only if its recent answers agree.
 #pragma once
 
 #include <deque>
@@ -16,13 +19,12 @@ class Distances {
     if (recent.size() > kSamples) recent.pop_front();
   }
 
-  /// The round trip within which the root hears enough voters for a majority. Zero if too few have answered
-  /// lately. A busy machine makes most answers late, so each standby counts with its quickest.
+  /// The round trip within which the root hears enough voters for a majority. Zero if that is unknown.
   [[nodiscard]] Duration to_majority(const Config& config, Time now) const {
     std::vector trips{Duration(0)};
     for (const auto& [standby, recent] : samples_) {
-      if (now - recent.back().at < 3 * config.link_timeout)
-        trips.push_back(std::ranges::min(recent, {}, &Sample::round_trip).round_trip);
+      if (config.coordinators.votes(standby) && now - recent.back().at < 3 * config.link_timeout)
+        trips.push_back(agreed_by(recent));
     }
     std::ranges::sort(trips);
     const std::size_t majority = config.coordinators.majority();
@@ -30,12 +32,20 @@ class Distances {
   }
 
  private:
-  static constexpr std::size_t kSamples = 6;
+  static constexpr std::size_t kFewestSamples = 3;
+  static constexpr std::size_t kSamples = 7;
 
   struct Sample {
     Time at;
     Duration round_trip{};
   };
+
+  static Duration agreed_by(std::deque<Sample> samples) {
+    if (samples.size() < kFewestSamples) return {};
+    std::ranges::sort(samples, {}, &Sample::round_trip);
+    const Duration quickest = samples.front().round_trip;
+    return samples[samples.size() / 2].round_trip <= 3 * quickest / 2 ? quickest : Duration(0);
+  }
 
   std::map<Address, std::deque<Sample>> samples_;
 };

@@ -337,7 +337,7 @@ void Root::poll_commit(PollClock& clock) {
   if (holds_writes_) return;
   const Time now = clock.now();
   if (store.writing()) {
-    if (!connected(now) || !pipeline_.has_room(pacer_.batch_bytes(), clock)) return;
+    if (!pipeline_.has_room(pacer_.batch_bytes(), clock)) return;
     pipeline_.look_ahead();
     if (batch_due(clock)) propose_batch(now);
     return;
