@@ -198,7 +198,7 @@ struct RootTimes {
 struct NodeStatus {
   std::string name;
   /// "catching-up", "joined", "leaving", "left" or "fenced"; for a coordinator "starting", "standby",
-  /// "root".
+  /// "root". Any agent is "stopping" once it has been told to end, as while a root hands over.
   std::string state;
   std::string detail;  ///< What it is waiting for, if anything.
   Incarnation incarnation{};
