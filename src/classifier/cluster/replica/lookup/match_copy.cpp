@@ -1,5 +1,6 @@
 #include "classifier/cluster/replica/lookup/match_copy.hpp"
 
+#include "classifier/bulk_sections.hpp"
 #include "classifier/index/number_index.hpp"
 #include "classifier/table/layout.hpp"
 
@@ -28,9 +29,10 @@ std::optional<MatchCopy> MatchCopy::of(const Table& live, std::uint64_t searches
   const auto parts = static_cast<std::uint32_t>(rules / kRulesInSection + 1);
   std::optional<std::uint64_t> first_index;
   std::vector<Rule> some;
+  BulkSections sections(processor);
   for (std::uint32_t part = 0; part < parts; ++part) {
     some.clear();
-    const Guard section(processor);
+    const Guard section = sections.enter();
     const std::uint64_t index = live.scan(part, parts, some);
     if (std::exchange(first_index, index).value_or(index) != index) return std::nullopt;
     copy.rules_.insert(copy.rules_.end(), some.begin(), some.end());

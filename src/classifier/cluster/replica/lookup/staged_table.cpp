@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "classifier/bulk_sections.hpp"
 #include "classifier/in_order.hpp"
 #include "classifier/table/layout.hpp"
 #include "gracetree/processor.hpp"
@@ -109,6 +110,7 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
   if (finder != nullptr && std::ranges::any_of(rules, lacks_fields)) {
     Processor processor(live_.domain(), kProcessorName, Admission::exempt);
     finder->prepare(processor);
+    BulkSections sections(processor);
     std::vector<Match> wanted;
     for (std::size_t first = 0; first < rules.size(); first += kMatchesInSection) {
       const auto some = std::span(rules).subspan(first, std::min(kMatchesInSection, rules.size() - first));
@@ -116,7 +118,7 @@ StagedTable::Piece StagedTable::resolve_piece(const ImagePiece& encoded, MatchFi
       for (const ImageRule& rule : some) {
         if (lacks_fields(rule)) wanted.push_back(rule.line.key.match);
       }
-      const Guard guard(processor);
+      const Guard guard = sections.enter();
       finder->prefetch(wanted);
       std::ranges::for_each(some, add);
     }
@@ -135,6 +137,7 @@ bool StagedTable::takes_from_live() const {
 bool StagedTable::resolve_backlog(std::unique_ptr<TableBuilder>& builder, const std::stop_token& stop) {
   if (!takes_from_live()) given_.clear();
   Processor processor(live_.domain(), kProcessorName, Admission::exempt);
+  BulkSections sections(processor);
   for (std::size_t last = SIZE_MAX;;) {
     std::unique_lock lock(mutex_);
     if (abandoned_ || stop.stop_requested()) return false;
@@ -146,7 +149,7 @@ bool StagedTable::resolve_backlog(std::unique_ptr<TableBuilder>& builder, const 
     lock.unlock();
     last = matches.size();
     for_each_sorted_part(matches, [&](std::span<const Match> part) {
-      const Guard guard(processor);
+      const Guard guard = sections.enter();
       resolve_again(*builder, part);
     });
   }
