@@ -71,7 +71,7 @@ TEST_F(ProtocolQueueDeadline, LeavesTimeForAnswersThatKeepStalling) {
 TEST_F(ProtocolQueueDeadline, LeavesTimeForALongQueueAsSoonAsItShows) {
   answer_steadily(1000, 1ms, 5ms);
   for (Duration took = 100ms; took <= 500ms; took += 100ms) answer_steadily(1, 100ms, took);
-  EXPECT_EQ(wait(), 155ms);
+  EXPECT_EQ(wait(), 105ms);
 }
 
 // Each large record holds the log, and so all answers, for that long.

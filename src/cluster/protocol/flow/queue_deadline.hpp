@@ -47,7 +47,7 @@ class QueueDeadline {
     const Duration spread = slow - std::min(slow, quickest_.took);
     const Duration stall = std::max(slowest.stall, now - std::max(awaited_since, answered_at_));
     const Duration excused = std::max(stall - 2 * spread, Duration(0));
-    return std::max(kLeastWait, std::min(kUsualWait + excused, kVerdictDue - slow - spread));
+    return std::max(kLeastWait, std::min(kUsualWait + excused, kVerdictDue - slow) - spread);
   }
 
  private:
