@@ -38,12 +38,14 @@ class ProtocolClientWindow : public testing::Test {
   std::vector<Client> clients{2};
   Duration commit_time = 2ms;
   std::uint64_t applied_each_step = 20;  // 200,000 records a second.
+  bool answers_whole_batches = false;
 
  private:
   struct Record {
     Client* client;
     std::uint64_t number;
     Time taken_at;
+    bool ends_batch = false;
   };
 
   [[nodiscard]] std::uint64_t name_of(const Client& client) const { return &client - clients.data(); }
@@ -68,22 +70,27 @@ class ProtocolClientWindow : public testing::Test {
       rivals_.note(name_of(*record.client), kWork, now_);
       unapplied_.push_back(record);
     }
+    if (!unapplied_.empty()) unapplied_.back().ends_batch = true;
     commit_ends_ = committing_.empty() ? now_ : now_ + commit_time;
   }
 
   void apply() {
     for (std::uint64_t left = applied_each_step; left > 0 && !unapplied_.empty(); --left) {
-      const auto [client, number, taken_at] = unapplied_.front();
+      applied_.push_back(unapplied_.front());
       unapplied_.pop_front();
-      client->window.note_answered(client->answered = number, now_);
-      client->longest = std::max(client->longest, now_ - taken_at);
+      if (answers_whole_batches && !applied_.back().ends_batch) continue;
+      for (const Record& record : std::exchange(applied_, {})) {
+        Client& client = *record.client;
+        client.window.note_answered(client.answered = record.number, now_);
+        client.longest = std::max(client.longest, now_ - record.taken_at);
+      }
     }
   }
 
   Time now_ = Time{} + 1h;
   Time commit_ends_;
   Rivals rivals_;
-  std::deque<Record> gathered_, committing_, unapplied_;
+  std::deque<Record> gathered_, committing_, unapplied_, applied_;
 };
 
 TEST_F(ProtocolClientWindow, ABurstKeepsTheReplicaBusyAndLittleOfItIsInFrontOfOthers) {
@@ -120,6 +127,19 @@ TEST_F(ProtocolClientWindow, AnOnlyWriterHasALongerQueueThatIsStillBounded) {
   run_for(5s);
   EXPECT_GT(clients[0].longest, ClientWindow::kLongestQueue);
   EXPECT_LT(clients[0].longest, 2 * ClientWindow::kLongestQueue);
+}
+
+TEST_F(ProtocolClientWindow, AShortQueueKeepsBusyAReplicaThatAnswersWholeBatches) {
+  answers_whole_batches = true;
+  commit_time = 700us;
+  applied_each_step = 300;
+  clients[0].waiting = kEndless;
+  for (int change = 0; change < 100; ++change) {
+    ++clients[1].waiting;
+    run_for(5ms);
+  }
+  EXPECT_GT(clients[0].answered, 1'200'000U) << "the replica could have applied 1,500,000";
+  EXPECT_LT(clients[1].longest, 8ms);
 }
 
 TEST_F(ProtocolClientWindow, EqualFloodsHaveLongQueuesUntilALightWriterComes) {

@@ -8,6 +8,9 @@
 // - So the queue holds what the lightest other writer writes in kLongestQueue. Equal floods then have long
 //   queues, and a backlog beside a light writer has a short one.
 // - The queue lasts between kShortestQueue and kLongestQueue, however dear its records are to apply.
+// - A window that went round in one piece would leave the replica idle during each commit. So only half of
+// it,
+//   or the two commits, may be on its way to the log.
 // - Each client gets kLeastRate on top of its own rate. That starts a new one, and evens out rivals' shares.
 // - A client with no backlog has not caused a delay that it meets. Its horizon follows a slow store or a
 //   stall at once, so that its usual load is never held back.
@@ -43,8 +46,13 @@ class ClientWindow {
   [[nodiscard]] std::uint64_t room(Time now) const {
     const bool is_stalled = !parts_.empty() && !parts_.front().of_backlog;
     const Duration stall = is_stalled ? now - moved_at_ : Duration(0);
-    const auto size = static_cast<std::uint64_t>(rate(now) * seconds(horizon() + 2 * stall));
-    return size - std::min(size, taken_ - answered_);
+    const auto room_in = [&](Duration span, std::uint64_t used) {
+      const auto size = static_cast<std::uint64_t>(rate(now) * seconds(span + 2 * stall));
+      return size - std::min(size, used);
+    };
+    const std::uint64_t unlogged = logged_ < parts_.size() ? taken_ - parts_[logged_].begin : 0;
+    return std::min(room_in(horizon(), taken_ - answered_),
+                    room_in(std::max(2 * commit_, horizon() / 2), unlogged));
   }
 
   /// A record has found no room.
