@@ -134,7 +134,9 @@ class EtcdStore : public Store {
 
   protocol::StoreState state() override {
     const bool is_quick = supervisor_.gauge().of(id_) == 0ms;
-    const bool has_stopped = writes_.is_refused() || supervisor_.health().pid == 0;
+    const StoreHealth member = supervisor_.health();
+    if (member.serving) served_pid_ = member.pid;
+    const bool has_stopped = writes_.is_refused() || member.pid == 0 || member.pid != served_pid_;
     const bool serving = health().serving && !has_stopped;
     return {serving, has_stopped, serving && is_quick && supervisor_.is_apart(),
             supervisor_.gauge().recent_flushes()};
@@ -204,6 +206,7 @@ class EtcdStore : public Store {
   etcd::CallWatch calls_;
   Archiver archiver_;
   etcd::WriteLink writes_;
+  int served_pid_ = 0;  // The last etcd that state() found serving.
 };
 
 }  // namespace

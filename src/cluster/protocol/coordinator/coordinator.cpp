@@ -444,6 +444,8 @@ class CoordinatorMachine final : public Coordinator {
 
   void review_placement(const StoreState& state, PollClock& clock) {
     const Time now = clock.now();
+    leave_a_stopped_store(now);
+    if (handing_over_) return clock.wake_by(now + Duration(1));
     std::optional<Summons> wanted;
     if (store_.allowance() == Duration(0) && store_.error().empty()) wanted = Summons::kByTransfer;
     const auto slow_disks =

@@ -61,8 +61,9 @@ struct FlushTimes {
 /// What a coordinator knows of its own member of the store. It may be a second old, and only places the root.
 struct StoreState {
   bool serving = false;
-  bool has_stopped = false;  ///< Its process has ended. One that is slow, or lacks a quorum, has not stopped.
-  bool is_apart = false;     ///< Another member leads, and nothing speaks against this one's leading.
+  /// Its process has ended, and no other serves yet. One that is slow, or lacks a quorum, has not stopped.
+  bool has_stopped = false;
+  bool is_apart = false;  ///< Another member leads, and nothing speaks against this one's leading.
   std::optional<FlushTimes>
       flushes;  ///< The disk is measured only while some coordinator's requests are late.
 };
