@@ -86,7 +86,7 @@ void time_membership(const std::string& name) {
   const auto count = static_cast<std::uint32_t>(fours.size() + sixes.size());
   const rte_lpm_config config{count, count, 0};
   rte_lpm* const lpm = rte_lpm_create("four", 0, &config);
-  const rte_lpm6_config config6{count, 1 << 19, 0};
+  const rte_lpm6_config config6{count, 1 << 21, 0};
   rte_lpm6* const lpm6 = rte_lpm6_create("six", 0, &config6);
   require(lpm != nullptr && lpm6 != nullptr, "DPDK has no memory");
   const auto bytes_of = [](const Address& address) {

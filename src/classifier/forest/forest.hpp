@@ -119,6 +119,9 @@ struct alignas(64) Forest {
   bool is_large : 1 = false;  // for a core's own cache
   bool has_set_signs : 1 = false;
   bool lists_ipv6_sources = false;  // as planned; answers do not depend on it
+  // If has_set_signs: whether many packets reach a rule with a set. Lookups write it, and no answer depends
+  // on it.
+  mutable std::atomic<bool> asks_sets_first = false;
 
   host::Word missing = kLost;  // 0, or the count of the log that `applied` must reach before lookups may come
   Division division;           // never changes

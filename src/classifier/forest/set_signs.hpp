@@ -22,6 +22,7 @@ struct alignas(64) SetSigns {
   static constexpr std::array<unsigned, 8> kPlaces = {15, 23, 14, 22, 13, 21, 11, 19};
   static constexpr std::uint32_t kTaken = 0xE8'E800;
 
+  std::size_t count() const { return static_cast<std::size_t>(std::ranges::find(terms, 0) - terms.begin()); }
   // 0 if the term has no bit.
   std::uint32_t bit_of(Term term) const {
     for (std::size_t i = 0; i < terms.size(); ++i) {

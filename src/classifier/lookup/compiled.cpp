@@ -49,7 +49,7 @@ void ForestSearch::prefetch_hashed(std::span<const WidePacket> packets) const {
 }
 
 // For the packets at `places(0)` to `places(count - 1)`, which are of one family.
-template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Places>
+template <std::size_t kWords, typename AnyPacket, typename Places>
 [[gnu::noinline, gnu::flatten]] void ForestSearch::search_family(const AnyPacket* packets,
                                                                  const Rule** answers, Places places,
                                                                  std::size_t count) const {
@@ -61,8 +61,6 @@ template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Place
       keys[i] = ipv6_key(packets[places(i)]);
     }
   }
-  const SetSigns* const signs = kWithSets && forest_.has_set_signs ? &forest_.set_signs() : nullptr;
-  if (signs != nullptr) sign_keys<kWords>(*signs, sets_, std::span(keys).first(count));
   Candidates found;
   find_candidates<kWords>(forest_, &index_.slot({}), std::span(keys).first(count), found);
   if (!has_positions_) [[unlikely]]
@@ -73,18 +71,12 @@ template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Place
   for_each_below(count, [&](std::size_t i) {
     versions[i] = version_at(index, found.positions[i]);
     prefetch_line(versions[i]);
-    if ((kWords == kIpv6Words || kWithSets) && versions[i] != nullptr) prefetch_line(versions[i] + 1);
+    if (kWords == kIpv6Words && versions[i] != nullptr) prefetch_line(versions[i] + 1);
   });
   std::uint64_t unsettled = 0;
   const auto check = [&](const Scoring scoring) {
     const auto one = [&](std::size_t i) {
-      const StoredRule* const version = versions[i];
-      const AnyPacket& packet = packets[places(i)];
-      const bool may_name_set = kWithSets && version != nullptr && version->rule.key.match.is_wide();
-      if (may_name_set
-              ? scoring.of(version->rule.key) == found.scores[i] &&
-                    matches_with_sets(version->wide_terms(), {packet}, sets_, signs, signs_of(keys[i].back()))
-              : is_answer(version, scoring, found.scores[i], packet)) [[likely]] {
+      if (is_answer(versions[i], scoring, found.scores[i], packets[places(i)])) [[likely]] {
         answers[places(i)] = &versions[i]->rule;
       } else {
         unsettled |= host::bit(i);
@@ -124,7 +116,7 @@ template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Place
 
 template <typename AnyPacket>
 [[gnu::flatten]] const Rule* ForestSearch::find_alone(const AnyPacket& packet) const {
-  if (!hashed_.empty() || !has_positions_ || sets_ || forest_.has_set_signs) return find(packet, kAnyVersion);
+  if (!hashed_.empty() || !has_positions_ || has_sets()) return find(packet, kAnyVersion);
   const auto [score, position] = with_key(packet, [&]<std::size_t kWords>(const Key<kWords>& key) {
     if (kWords == kIpv4Words && forest_.is_large && index_.is_large()) prefetch_alone(basic_part(packet));
     return find_candidate(forest_, key);
@@ -152,13 +144,121 @@ template const Rule* ForestSearch::find_alone(const WidePacket&) const;
   });
 }
 
+// Unless it `asks_sets`, each term that has a sign is taken to hold. It then gives the places of the packets
+// whose candidates have such a term, which it has not answered.
+template <std::size_t kWords, typename AnyPacket>
+[[gnu::noinline, gnu::flatten]] std::span<std::uint16_t> ForestSearch::search_by_signs(
+    const AnyPacket* packets, const Rule** answers, std::span<std::uint16_t> places, bool asks_sets) const {
+  const std::size_t count = places.size();
+  std::array<Key<kWords>, kKeysAtOnce> keys;
+  const std::uint64_t taken = forest_.has_set_signs ? std::uint64_t{SetSigns::kTaken} << kSignsShift : 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    if constexpr (kWords == kIpv4Words) {
+      keys[i] = ipv4_key(basic_part(packets[places[i]]));
+    } else {
+      keys[i] = ipv6_key(packets[places[i]]);
+    }
+    keys[i].back() &= ~taken;
+    answers[places[i]] = nullptr;
+  }
+  const SetSigns* const known = asks_sets && forest_.has_set_signs ? &forest_.set_signs() : nullptr;
+  if (known != nullptr) sign_keys<kWords>(*known, sets_, std::span(keys).first(count));
+  Candidates found;
+  find_candidates<kWords>(forest_, &index_.slot({}), std::span(keys).first(count), found);
+  if (!has_positions_) [[unlikely]]
+    find_positions(found);
+
+  const Index index = index_;
+  const Scoring scoring = forest_.scoring;
+  std::array<const StoredRule*, kKeysAtOnce> versions;
+  std::uint64_t wide = 0, unsettled = 0, postponed = 0;
+  host::for_each_bit(found.keys, [&](std::size_t i) {
+    versions[i] = version_at(index, found.positions[i]);
+    prefetch_line(versions[i]);
+    if (asks_sets && versions[i] != nullptr) prefetch_line(versions[i] + 1);
+  });
+  host::for_each_bit(found.keys, [&](std::size_t i) {
+    if (versions[i] == nullptr || scoring.of(versions[i]->rule.key) != found.scores[i]) [[unlikely]] {
+      unsettled |= host::bit(i);
+      return;
+    }
+    wide |= std::uint64_t{versions[i]->rule.key.match.is_wide()} << i;
+    answers[places[i]] = &versions[i]->rule;
+  });
+  host::for_each_bit(found.keys & ~(wide | unsettled), [&](std::size_t i) {
+    if (!matches(*versions[i], packets[places[i]])) [[unlikely]]
+      unsettled |= host::bit(i);
+  });
+  host::for_each_bit(wide, [&](std::size_t i) {
+    const PackedDetails& terms = versions[i]->wide_terms();
+    if (!asks_sets && has_address_terms(&terms)) {
+      postponed |= host::bit(i);
+    } else if (!(kWords == kIpv4Words && known != nullptr &&
+                 surely_matches(terms, basic_part(packets[places[i]]), *known, signs_of(keys[i].back()))) &&
+               !matches_with_sets(terms, {packets[places[i]]}, sets_, known, signs_of(keys[i].back()))) {
+      unsettled |= host::bit(i);
+    }
+  });
+  // A tie may be between rules that their sets tell apart.
+  if (!asks_sets) postponed |= std::exchange(unsettled, 0);
+  host::for_each_bit(unsettled,
+                     [&](unsigned i) { answers[places[i]] = find(packets[places[i]], kAnyVersion); });
+  std::size_t left = 0;
+  host::for_each_bit(postponed, [&](unsigned i) { places[left++] = places[i]; });
+  return places.first(left);
+}
+
+// If few packets reach a rule with a set, it is quicker to ask the sets only about those, and to search for
+// them again. A few bursts always go that way, to see whether it still is.
+template <std::size_t kWords, typename AnyPacket>
+void ForestSearch::search_family_with_sets(const AnyPacket* packets, const Rule** answers,
+                                           std::span<std::uint16_t> places) const {
+  constexpr std::size_t kSetsAskedForASearch = 3, kFewestToJudge = 16, kBurstsForAProbe = 64;
+  const std::size_t count = places.size();
+  if (count == 0) return;
+  if (forest_.has_set_signs) {
+    const bool asks_first = forest_.asks_sets_first.load(host::kRelaxed);
+    const Key<kIpv4Words> first = ipv4_key(basic_part(packets[places[0]]));
+    if (!asks_first || (count >= kFewestToJudge && mix(first[0] + mix(first[1])) % kBurstsForAProbe == 0)) {
+      places = search_by_signs<kWords>(packets, answers, places, false);
+      const std::size_t terms = forest_.set_signs().count();
+      const std::size_t spent = places.size() * (terms + kSetsAskedForASearch), spared = count * terms;
+      if (count >= kFewestToJudge && (asks_first ? 2 * spent < spared : 4 * spent > 5 * spared))
+        forest_.asks_sets_first.store(!asks_first, host::kRelaxed);
+    }
+  }
+  if (!places.empty()) search_by_signs<kWords>(packets, answers, places, true);
+}
+
+template <typename AnyPacket>
+[[gnu::noinline]] void ForestSearch::search_with_sets(std::span<const AnyPacket> packets,
+                                                      const Rule** answers) const {
+  constexpr bool kMayBeIpv6 = std::is_same_v<AnyPacket, WidePacket>;
+  for (std::size_t first = 0; first < packets.size(); first += kKeysAtOnce) {
+    std::array<std::uint16_t, kKeysAtOnce> ipv4, ipv6;
+    std::size_t fours = 0, sixes = 0;
+    for (std::size_t i = first; i < std::min(first + kKeysAtOnce, packets.size()); ++i) {
+      ipv4[fours] = ipv6[sixes] = static_cast<std::uint16_t>(i);
+      if constexpr (kMayBeIpv6) sixes += packets[i].is_ipv6() ? 1 : 0;
+      fours = i + 1 - first - sixes;
+    }
+    search_family_with_sets<kIpv4Words>(packets.data(), answers, std::span(ipv4).first(fours));
+    if constexpr (kMayBeIpv6)
+      search_family_with_sets<kIpv6Words>(packets.data(), answers, std::span(ipv6).first(sixes));
+  }
+}
+
 void ForestSearch::search_trees(std::span<const Packet> packets, const Rule** answers) const {
+  if (has_sets()) [[unlikely]]
+    return search_with_sets(packets, answers);
   for (std::size_t first = 0; first < packets.size(); first += kKeysAtOnce)
     search_family<kIpv4Words>(&packets[first], answers + first, std::identity{},
                               std::min(kKeysAtOnce, packets.size() - first));
 }
 
 void ForestSearch::search_trees(std::span<const WidePacket> packets, const Rule** answers) const {
+  if (has_sets()) [[unlikely]]
+    return search_with_sets(packets, answers);
   for (std::size_t first = 0; first < packets.size(); first += kKeysAtOnce) {
     std::array<std::uint16_t, kKeysAtOnce> ipv4, ipv6;
     std::size_t fours = 0, sixes = 0;

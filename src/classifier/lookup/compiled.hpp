@@ -90,12 +90,17 @@ class ForestSearch {
   void prefetch_alone(const Packet& packet) const;
 
   template <std::size_t kWords, typename AnyPacket, typename Places>
-  void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const {
-    sets_ || forest_.has_set_signs ? search_family<kWords, true>(packets, answers, places, count)
-                                   : search_family<kWords, false>(packets, answers, places, count);
-  }
-  template <std::size_t kWords, bool kWithSets, typename AnyPacket, typename Places>
   void search_family(const AnyPacket* packets, const Rule** answers, Places places, std::size_t count) const;
+  // For a table whose rules name sets.
+  bool has_sets() const { return sets_ || forest_.has_set_signs; }
+  template <typename AnyPacket>
+  void search_with_sets(std::span<const AnyPacket> packets, const Rule** answers) const;
+  template <std::size_t kWords, typename AnyPacket>
+  void search_family_with_sets(const AnyPacket* packets, const Rule** answers,
+                               std::span<std::uint16_t> places) const;
+  template <std::size_t kWords, typename AnyPacket>
+  std::span<std::uint16_t> search_by_signs(const AnyPacket* packets, const Rule** answers,
+                                           std::span<std::uint16_t> places, bool asks_sets) const;
   void find_positions(Candidates& found) const;
 
   const Index& index_;
