@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kBurst = 32, kAddresses = 1 << 20, kRulesWithSets = 200;
+constexpr std::size_t kMostForLpm6 = 80'000;
 constexpr int kTurns = 5;
 
 void require(bool condition, std::string_view otherwise) {
@@ -77,16 +78,17 @@ void start_dpdk() {
   require(result >= 0, "cannot start DPDK");
 }
 
-// rte_lpm takes time in proportion to its size to add a prefix, so the caller may limit the IPv4 set.
+// DPDK takes minutes to add many IPv6 prefixes, so those of a large set are left out.
 void time_membership(const std::string& name) {
   start_dpdk();
   Host host;
   const AddressSet set = AddressSet::open(host.rules.table().domain(), name).value();
-  const Prefixes fours = host.prefixes(name, Family::kIpv4), sixes = host.prefixes(name, Family::kIpv6);
+  const Prefixes fours = host.prefixes(name, Family::kIpv4), all_sixes = host.prefixes(name, Family::kIpv6);
+  const Prefixes sixes = all_sixes.size() <= kMostForLpm6 ? all_sixes : Prefixes();
   const auto count = static_cast<std::uint32_t>(fours.size() + sixes.size());
   const rte_lpm_config config{count, count, 0};
   rte_lpm* const lpm = rte_lpm_create("four", 0, &config);
-  const rte_lpm6_config config6{count, 1 << 21, 0};
+  const rte_lpm6_config config6{count, 1 << 19, 0};
   rte_lpm6* const lpm6 = rte_lpm6_create("six", 0, &config6);
   require(lpm != nullptr && lpm6 != nullptr, "DPDK has no memory");
   const auto bytes_of = [](const Address& address) {
@@ -134,7 +136,8 @@ void time_membership(const std::string& name) {
                                  [](std::uint32_t hop) { return (hop & RTE_LPM_LOOKUP_SUCCESS) != 0; }),
               "rte_lpm disagrees");
       own6(first), theirs6(first);
-      require(std::ranges::equal(members, hops6, {}, {}, [](std::int32_t hop) { return hop >= 0; }),
+      require(sixes.empty() ||
+                  std::ranges::equal(members, hops6, {}, {}, [](std::int32_t hop) { return hop >= 0; }),
               "rte_lpm6 disagrees");
     }
     compare(fmt::format("{} IPv4, {}% from it", name, percent), kAddresses, own, "rte_lpm", theirs);

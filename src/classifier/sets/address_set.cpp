@@ -46,6 +46,13 @@ SetInfo sets::info_of(const StoredSet& set) {
           set.quota != kNoQuota ? std::optional(set.quota) : std::nullopt};
 }
 
+std::optional<sets::StoredSet> sets::copy_of_set(const Domain& domain, std::string_view name) {
+  return with_sets(domain, [&](const Moment& now) {
+    const StoredSet* const set = now.named(name);
+    return set != nullptr ? std::optional(*set) : std::nullopt;
+  });
+}
+
 std::vector<SetInfo> list_sets(const Domain& domain) {
   return with_sets(domain, [](const sets::Moment& now) {
     std::vector<SetInfo> all;

@@ -216,12 +216,14 @@ Edge RootDraft::replace_in_list(Edge head, std::uint64_t key, const StoredSet* s
     rest = old.next;
     root_.bytes -= old.bytes;
     --root_.sets;
+    root_.closed_sets -= old.closed_at != 0 ? 1 : 0;
   }
   if (set == nullptr) return rest;
   StoredSet next = *set;
   next.next = rest;
   root_.bytes += next.bytes;
   ++root_.sets;
+  root_.closed_sets += next.closed_at != 0 ? 1 : 0;
   return arena_.make(next);
 }
 

@@ -92,7 +92,14 @@ class FeedReader {
     if (!comment.empty() && comment.front() == ';') refuse_entry_after_semicolon(line[remark - 1], comment);
     if (may_be_cut && comment.empty())
       throw InputError("the pipe ended inside this line, which may be cut short; end the last line too");
-    parse_set_entry(entry, prefixes);
+    try {
+      parse_set_entry(entry, prefixes);
+    } catch (const InputError&) {
+      if (!is_set_entry(entry.substr(0, entry.find_first_of(" \t,"))) || is_set_entry(entry)) throw;
+      throw InputError(fmt::format(
+          "{} has a second column; if the first has the whole entry, keep only that, as `cut -f1` does",
+          quoted(entry)));
+    }
     if (prefixes.size() > kMaxPrefixesInSet)
       throw InputError(fmt::format("a set holds at most {} prefixes", kMaxPrefixesInSet));
   }

@@ -78,6 +78,10 @@ struct StoredSet {
   std::array<std::uint64_t, 2> prefixes;
   std::uint64_t bytes;  // of the tries' blocks
   std::uint64_t quota;
+  // See SetReplica::erase(). The position of a deletion that awaits its outcome, or 0; and its author.
+  std::uint64_t closed_at;
+  std::array<char, kMaxNameBytes + 1> closed_by;
+  std::uint64_t last_user;  // the rule for which the last such deletion was refused
   std::array<char, kMaxSetNameBytes + 1> text;
 };
 
@@ -89,6 +93,7 @@ struct Root {
   std::uint64_t bytes;     // of all the sets' tries
   std::uint32_t sets;
   std::uint32_t last_id;
+  std::uint32_t closed_sets;
 };
 
 // Each chunk is an extent of the heap, and holds blocks of one size after its first line.
@@ -99,7 +104,8 @@ template <typename Block>
 inline constexpr BlockSize kSizeOf = sizeof(Block) <= kBlockBytes[0]   ? BlockSize::kSmall
                                      : sizeof(Block) <= kBlockBytes[1] ? BlockSize::kMedium
                                                                        : BlockSize::kLarge;
-static_assert(sizeof(Root) <= sizeof(Node) && kExtentUnitBytes == kLineBytes << 15);
+static_assert(sizeof(Root) <= sizeof(Node) && sizeof(StoredSet) <= sizeof(Ipv6Leaf) &&
+              kExtentUnitBytes == kLineBytes << 15);
 
 struct ChunkHead {
   std::uint32_t zero;  // where a rule has its number; see holds_rule()

@@ -52,5 +52,7 @@ class Moment {
 };
 
 SetInfo info_of(const StoredSet& set);
+// It needs no section, and its edges must not be followed.
+std::optional<StoredSet> copy_of_set(const Domain& domain, std::string_view name);
 
 }  // namespace gracetree::classifier::sets

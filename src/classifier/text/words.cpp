@@ -183,6 +183,11 @@ class WordReader {
     const bool names_set = fields_.rest().starts_with('@');
     if (subject_ == Subject::kPacket && (negated || names_set))
       throw InputError(fmt::format("a packet has one {}", what));
+    if (const std::string_view list = Fields(fields_).word_before("", what);
+        list.find(',') != std::string_view::npos && list.find('@') != std::string_view::npos)
+      throw InputError(
+          fmt::format("a rule has one prefix or one set for each address, and not {}; write a rule for each",
+                      quoted(list)));
     if (!names_set) return read_prefix(what, what_length, prefix);
     const std::string_view word = fields_.word_before("", what);
     set = word.substr(1);

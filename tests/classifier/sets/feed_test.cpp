@@ -61,8 +61,8 @@ TEST(Feeds, WhatIsNoListIsRefusedByNameAndLine) {
            {"\n [\"" + std::string(100'000, 'x'), "2: this is JSON"},
            {"<!DOCTYPE html>\n<html>", "1: this is HTML"},
            {"1.0.0.1\n# note\n1.0.0.256\n", ":3: \"1.0.0.256\" is not an address"},
-           {"1.0.0.1 1.0.0.2", "is not an address"},
-           {"1.0.0.1,1.0.0.2", "is not an address"},
+           {"1.0.0.1 1.0.0.2", "second column"},
+           {"1.0.0.1,1.0.0.2", "second column"},
            {"1.0.0.1;1.0.0.2", "would be taken for a remark"},
            {"1.0.0.1:80", "is not an address"},
            {"1.0.0", "is not an address"},
@@ -141,7 +141,8 @@ TEST(SetTerms, AreWrittenAsTheyAreRead) {
 TEST(SetTerms, MistakesAreNamed) {
   for (const auto& [text, words] :
        std::vector<std::pair<std::string, std::string>>{{"src @", "names no set"},
-                                                        {"src @a,@b", "names no set"},
+                                                        {"src @a,@b", "one prefix or one set"},
+                                                        {"src 1.0.0.0/8,@b", "one prefix or one set"},
                                                         {"src @" + std::string(64, 'x'), "names no set"},
                                                         {"src not", "ends before"},
                                                         {"src not 0.0.0.0/0", "leaves no address"},

@@ -1,6 +1,7 @@
 // What the records of sets mean, on hosts and on coordinators.
 #include <fmt/format.h>
 
+#include "classifier/cluster/sets/set_replica.hpp"
 #include "classifier/lookup/vector.hpp"
 #include "classifier/sets/moment.hpp"
 #include "support.hpp"
@@ -119,6 +120,45 @@ TEST(Sets, ARuleNeedsItsSetAndKeepsItFromDeletion) {
       EXPECT_EQ(rejection_of(each->edit("replace 7 src @a", 1)), Rejection::kNoSet);
     }
   }
+}
+
+TEST(Sets, WithPlacedTablesADeletionClosesTheSetUntilAHolderOfAllHasAnswered) {
+  Member host;
+  // Runs one record through a replica of the sets that takes every table for placed.
+  const auto with_placing = [&](bool holds_all, const auto& work) {
+    host.replica.reset();
+    {
+      TableSet tables(host.domain, {.threads = 1});
+      SetReplica sets(tables);
+      sets.placing = {[] { return true; }, [](const TableReplica&) { return true; },
+                      [=] { return holds_all; }};
+      work(sets);
+    }
+    host.replica = make_replica(host.domain, {.threads = 1});
+  };
+  const auto delete_and_propose = [&] {
+    with_placing(false, [&](SetReplica& sets) {
+      EXPECT_EQ(sets.decide({Position{++host.position}, set_record({SetOperation::kDelete, "a"})}),
+                (Verdict{0, kDeletionIsPending}));
+      EXPECT_FALSE(sets.propose({}));
+    });
+    EXPECT_EQ(rejection_of(host.edit("insert 9 dst @a")), Rejection::kNoSet);
+    Member restored;
+    restored.restore(host.snapshot());
+    EXPECT_TRUE(restored.replica->propose({}));
+    std::string outcome;
+    with_placing(true, [&](SetReplica& sets) { outcome = sets.propose({}).value().update; });
+    return outcome;
+  };
+  ASSERT_TRUE(create_set(host, "a").took_effect() && host.edit("insert 7 src @a").took_effect());
+  const std::string refusal = delete_and_propose();
+  ASSERT_TRUE(host.decide({.update = refusal}).took_effect());
+  EXPECT_EQ(sets::copy_of_set(host.domain, "a").value().last_user, 7U);
+  ASSERT_TRUE(host.edit("replace 7 dst @a").took_effect() && host.edit("delete 7").took_effect());
+  const std::string consent = delete_and_propose();
+  EXPECT_FALSE(host.decide({.update = refusal}).took_effect());
+  ASSERT_TRUE(host.decide({.update = consent}).took_effect());
+  EXPECT_TRUE(list_sets(host.domain).empty() && !host.replica->propose({}));
 }
 
 TEST(Sets, NeedTheFeatureLevel) {

@@ -27,7 +27,8 @@ std::optional<ClusterEvent> as_cluster_event(const SetEvent& event, const Member
                                  creates                                     ? "created"
                                  : header.operation == SetOperation::kDelete ? "deleted"
                                                                              : "set");
-  if (header.quota != kNoQuota) text += fmt::format(", with a quota of {} bytes", header.quota);
+  if (header.quota != kNoQuota && header.operation != SetOperation::kDelete)
+    text += fmt::format(", with a quota of {} bytes", header.quota);
   if (header.quota == kNoQuota && header.operation == SetOperation::kSetQuota) text += ", with no quota";
   return ClusterEvent{event.record.position, event.record.time, describe(event, names).author,
                       std::move(text)};

@@ -142,6 +142,7 @@ class DomainReplica final : public InspectableReplica {
   // The tables take turns, so that a crowd in one does not delay another's expiries.
   std::optional<cluster::Proposal> propose(LogTime now) override {
     end_batch();
+    if (auto proposal = sets_.propose(now)) return proposal;
     const TableSet::Tables& tables = tables_.all();
     Expiry expiry;
     for (std::size_t tried = 0; expiry.empty() && tried < tables.size(); ++tried) {
@@ -150,7 +151,7 @@ class DomainReplica final : public InspectableReplica {
       last_asked_ = next->first;
       expiry = next->second->take_expired(now);
     }
-    Deadline next = kNever;
+    Deadline next = sets_.proposal_due();
     for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
     proposal_due_ = next;
     if (expiry.empty()) return std::nullopt;
@@ -236,7 +237,9 @@ class DomainReplica final : public InspectableReplica {
     if (!decoded.is_change && !record.legacy && is_set_record(record.update)) [[unlikely]] {
       run_ = {};
       end_tables_batches();
-      return sets_.decide(record);
+      const Verdict verdict = sets_.decide(record);
+      proposal_due_ = std::min(proposal_due_.load(), sets_.proposal_due());
+      return verdict;
     }
     const Conditions& conditions = decoded.conditions;
     if (conditions.session != 0) {

@@ -4,7 +4,9 @@
 #include "classifier/cluster/client/room_words.hpp"
 #include "classifier/cluster/sets/set_record.hpp"
 #include "classifier/sets/feed.hpp"
+#include "classifier/sets/moment.hpp"
 #include "classifier/text/fields.hpp"
+#include "host/os/clock.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -143,6 +145,22 @@ class SetClient::Impl {
         header.name, lists.removed);
   }
 
+  // For a deletion that has closed its set, or has found it closed, at that position. Nobody but another
+  // deletion can close a set, so one that is open again has been refused, unless it is a later set of the
+  // name.
+  ChangeReceipt await_deletion(std::string_view name, cluster::Position position) {
+    const auto deadline = std::chrono::steady_clock::now() + parts.timeout;
+    for (; std::chrono::steady_clock::now() < deadline; host::sleep_for(std::chrono::milliseconds(5))) {
+      const std::optional<sets::StoredSet> set = sets::copy_of_set(domain(), name);
+      if (set && set->closed_at != 0) continue;
+      if (set && set->last_user != 0)
+        return RuleClient::interpret(
+            {cluster::Outcome::kRejected, position, rejected(Rejection::kSetInUse, set->last_user)});
+      if (ChangeReceipt now = catch_up()) return now;
+    }
+    return {.reason = "the cluster did not say in time whether a rule names the set"};
+  }
+
   RuleClient& rules;
   const RuleClient::Parts parts;
 
@@ -173,8 +191,11 @@ ChangeReceipt SetClient::set_quota(std::string_view name, std::uint64_t quota_by
 
 ChangeReceipt SetClient::erase(std::string_view name) {
   ChangeReceipt receipt = impl_->change({.operation = SetOperation::kDelete, .name = name}, {});
+  if (receipt && receipt.revision == kDeletionIsPending)
+    receipt = impl_->await_deletion(name, receipt.position);
   if (receipt.rejection != Rejection::kSetInUse) return receipt;
   const std::uint64_t user = std::exchange(receipt.revision, 0);
+  receipt.reason = fmt::format("rule {} of a table that this host does not hold names it", user & UINT32_MAX);
   for (const TableInfo& table : list_tables(impl_->domain())) {
     if (table.id == user >> 32)
       receipt.reason = fmt::format("rule {} of the table {} names it", user & UINT32_MAX, table.name);

@@ -89,8 +89,9 @@ SetHeader decode_set_header(Decoder& in) {
   const unsigned has_revision = in.byte();
   if (has_revision != 0) header.revision = in.number<std::uint64_t>();
   header.quota = in.number<std::uint64_t>() - 1;
-  require_format(header.operation <= SetOperation::kDelete && has_revision <= 1 && is_set_name(header.name),
-                 "the change of a set is not valid");
+  require_format(
+      header.operation <= SetOperation::kEndDeletion && has_revision <= 1 && is_set_name(header.name),
+      "the change of a set is not valid");
   return header;
 }
 
@@ -121,6 +122,10 @@ void SetsImage::write(std::ostream& out) const {
     for (const std::uint64_t number : {std::uint64_t{set.id}, set.revision, set.quota, set.lists.size()})
       encoder.number(number);
     out << std::exchange(head, {}) << set.lists;
+    encoder.number(set.closed_at);
+    encoder.text(set.closed_by);
+    encoder.number(set.last_user);
+    out << std::exchange(head, {});
   }
 }
 
@@ -137,8 +142,8 @@ SetsImage SetsImage::read(std::istream& in) {
     require_format(is_set_name(name) && keys.insert(key_of_set(name)).second &&
                        id > std::exchange(before, id) && id <= last_id,
                    "a set is not valid");
-    image.sets.push_back(
-        {std::move(name), static_cast<std::uint32_t>(id), read_number(in), read_number(in), read_text(in)});
+    image.sets.push_back({std::move(name), static_cast<std::uint32_t>(id), read_number(in), read_number(in),
+                          read_text(in), read_number(in), read_text(in), read_number(in)});
   }
   return image;
 }

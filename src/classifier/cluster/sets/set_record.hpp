@@ -15,6 +15,9 @@ enum class SetOperation : std::uint8_t {
   kCreate,   // with those too, and perhaps a revision
   kSetQuota,
   kDelete,
+  // The outcome of a deletion that has closed the set. Its `revision` is the position of that deletion, and
+  // its `quota` the rule that names the set, or kNoUser.
+  kEndDeletion,
 };
 
 // Each list is valid and in order, and no prefix is in both.
@@ -47,6 +50,11 @@ void encode(Encoder& out, const SetLists& lists);
 SetHeader decode_set_header(Decoder& in);
 SetLists decode_set_lists(Decoder& in);
 
+// A rule as a verdict names it has its table's id in the high half, and its number in the low half.
+inline constexpr std::uint64_t kNoUser = UINT64_MAX;
+// The value of a deletion that has only closed its set.
+inline constexpr std::uint64_t kDeletionIsPending = UINT64_MAX;
+
 // A verdict names no later prefix of a list as the one that failed.
 inline constexpr std::uint32_t kLastNamedEdit = (1 << 20) - 1;
 
@@ -67,6 +75,10 @@ struct SetsImage {
     std::uint64_t revision = 0;
     std::uint64_t quota = kNoQuota;
     std::string lists;  // an encoded SetLists, with the prefixes as added
+    // As in StoredSet.
+    std::uint64_t closed_at = 0;
+    std::string closed_by = {};
+    std::uint64_t last_user = 0;
   };
 
   void write(std::ostream& out) const;

@@ -63,7 +63,7 @@ SetLists SetReplica::lists_of(const cluster::Record& record, Decoder& rest) {
 Verdict SetReplica::decide(const cluster::Record& record) try {
   require_format(record.feature_level >= cluster::FeatureLevel::k0_8, "this level has no sets");
   Decoder in(record.update);
-  const SetHeader header = decode_set_header(in);
+  SetHeader header = decode_set_header(in);
   SetLists lists = lists_of(record, in);
   require_format((header.operation == SetOperation::kEdit || lists.removed.empty()) &&
                      (header.operation <= SetOperation::kCreate || lists.added.empty()),
@@ -73,14 +73,20 @@ Verdict SetReplica::decide(const cluster::Record& record) try {
       record.interrupted && sets && Position{sets.root().position} == record.position) {
     tables_.charge_sets(footprint(sets.root()));
     const StoredSet* const set = sets.named(header.name);
-    return {0, set != nullptr ? set->revision : 0};
+    if (header.operation == SetOperation::kDelete && set != nullptr) return {0, kDeletionIsPending};
+    return {0, header.operation < SetOperation::kDelete ? set->revision : 0};
   }
   if (header.session != 0 && tables_.ended_sessions().has(header.author, header.session))
     return rejected(Rejection::kSessionEnded, 0);
   const sets::Moment before = now();
   const std::uint64_t position_before = before ? before.root().position : 0;
   const Verdict verdict = judge_and_make(record, header, lists);
-  if (observer && verdict.took_effect() && now().root().position != position_before)
+  if (!verdict.took_effect() || now().root().position == position_before) return verdict;
+  if (header.operation == SetOperation::kCreate || header.operation >= SetOperation::kDelete)
+    placing.names_changed();
+  const bool is_gone = header.operation >= SetOperation::kDelete && now().named(header.name) == nullptr;
+  if (is_gone) header.operation = SetOperation::kDelete;
+  if (observer && (is_gone || header.operation < SetOperation::kDelete))
     observer({record, header, lists, verdict.value});
   return verdict;
 } catch (const FormatError&) {
@@ -99,9 +105,10 @@ Verdict SetReplica::judge_and_make(const cluster::Record& record, const SetHeade
   const StoredSet* const found = now().named(header.name);
   if (found == nullptr || (header.id != 0 && header.id != found->id)) return rejected(Rejection::kNoSet, 0);
   StoredSet set = *found;
+  if (header.operation == SetOperation::kEndDeletion) return end_deletion(record, header, set);
   if (header.revision.value_or(set.revision) != set.revision)
     return rejected(Rejection::kOtherRevision, set.revision);
-  if (header.operation == SetOperation::kDelete) return erase(record, set);
+  if (header.operation == SetOperation::kDelete) return erase(record, header, set);
   if (header.operation != SetOperation::kSetQuota) return edit(record, header, set, lists);
   set.quota = header.quota;
   return make(record, header, set, lists);
@@ -119,18 +126,77 @@ Verdict SetReplica::create(const cluster::Record& record, const SetHeader& heade
   return make(record, header, set, lists);
 }
 
-Verdict SetReplica::erase(const cluster::Record& record, const StoredSet& set) {
-  // Members keep the sides of a rollout in different tables, so the verdict names the first user of all.
-  std::uint64_t user = UINT64_MAX;
+// Members keep the sides of a rollout in different tables, so it takes the first user of all.
+std::uint64_t SetReplica::find_user(const StoredSet& set, bool of_placed) {
+  std::uint64_t user = kNoUser;
   for (const auto& [id, table] : tables_.all()) {
+    if (placing.is_placed(*table) != of_placed) continue;
     if (const std::uint32_t number = table->first_rule_with_set(set.name()))
       user = std::min(user, std::uint64_t{table->shown_as()} << 32 | number);
   }
-  if (user != UINT64_MAX) return rejected(Rejection::kSetInUse, user);
+  return user;
+}
+
+// A host may lack a placed table, so no verdict may depend on the rules of one. With such tables, a deletion
+// only closes the set, after which no new rule can name it. A member that has every table then proposes the
+// outcome.
+Verdict SetReplica::erase(const cluster::Record& record, const SetHeader& header, StoredSet set) {
+  if (set.closed_at != 0) return {0, kDeletionIsPending};
+  if (const std::uint64_t user = find_user(set, false); user != kNoUser)
+    return rejected(Rejection::kSetInUse, user);
   RootDraft draft(arena());
-  draft.erase(set);
+  if (!placing.has_placed_tables()) {
+    draft.erase(set);
+    publish(draft, record.position);
+    return {};
+  }
+  set.closed_at = static_cast<std::uint64_t>(record.position);
+  set.closed_by = {};
+  header.author.copy(set.closed_by.data(), kMaxNameBytes);
+  draft.put(set);
+  publish(draft, record.position);
+  next_proposal_ = {};
+  return {0, kDeletionIsPending};
+}
+
+Verdict SetReplica::end_deletion(const cluster::Record& record, const SetHeader& header, StoredSet set) {
+  if (set.closed_at == 0 || header.revision != set.closed_at) return rejected(Rejection::kOtherRevision, 0);
+  RootDraft draft(arena());
+  if (header.quota == kNoUser) {
+    draft.erase(set);
+  } else {
+    std::tie(set.closed_at, set.last_user) = std::pair(0, header.quota);
+    draft.put(set);
+  }
   publish(draft, record.position);
   return {};
+}
+
+LogTime SetReplica::proposal_due() const {
+  const sets::Moment sets = now();
+  return sets && sets.root().closed_sets != 0 ? next_proposal_ : LogTime::max();
+}
+
+// A proposal may be lost, so it is made again while the set stays closed.
+std::optional<cluster::Proposal> SetReplica::propose(LogTime time) {
+  constexpr std::chrono::milliseconds kRepeatAfter{100};
+  if (time < proposal_due() && proposal_due() - time <= kRepeatAfter) return std::nullopt;
+  if (proposal_due() == LogTime::max()) return std::nullopt;
+  next_proposal_ = time + kRepeatAfter;
+  if (!placing.holds_all()) return std::nullopt;
+  const std::vector<const StoredSet*> all = now().all();
+  const StoredSet& set =
+      **std::ranges::find_if(all, [](const StoredSet* each) { return each->closed_at != 0; });
+  cluster::Proposal proposal;
+  Encoder out(proposal.update);
+  encode(out, {.operation = SetOperation::kEndDeletion,
+               .name = set.name(),
+               .author = set.closed_by.data(),
+               .id = set.id,
+               .revision = set.closed_at,
+               .quota = find_user(set, true)});
+  encode(out, SetLists{});
+  return proposal;
 }
 
 Verdict SetReplica::edit(const cluster::Record& record, const SetHeader& header, StoredSet set,
@@ -210,7 +276,14 @@ SetsImage SetReplica::image() const {
   const sets::Moment sets = now();
   SetsImage image{sets ? sets.root().last_id : 0};
   for (const StoredSet* set : sets.all()) {
-    image.sets.push_back({std::string(set->name()), set->id, set->revision, set->quota, {}});
+    image.sets.push_back({std::string(set->name()),
+                          set->id,
+                          set->revision,
+                          set->quota,
+                          {},
+                          set->closed_at,
+                          set->closed_by.data(),
+                          set->last_user});
     Encoder out(image.sets.back().lists);
     encode(out, SetLists{.added = sets.prefixes(*set)});
   }
@@ -236,6 +309,7 @@ void SetReplica::restore(std::istream& in, bool has_readers, const std::function
     throw;
   }
   restore_was_short_ = false;
+  placing.names_changed();
   restore_tables();
   hold_earlier_sets(false);
   arena().shrink();
@@ -264,6 +338,9 @@ void SetReplica::become(const SetsImage& image) {
     lists.removed = now().prefixes(set);
     keep_difference(lists.removed, lists.added);
     std::tie(set.id, set.revision, set.quota) = std::tie(wanted.id, wanted.revision, wanted.quota);
+    std::tie(set.closed_at, set.last_user) = std::tie(wanted.closed_at, wanted.last_user);
+    set.closed_by = {};
+    wanted.closed_by.copy(set.closed_by.data(), kMaxNameBytes);
     RootDraft draft(arena());
     draft.edit(set, lists.removed, lists.added);
     draft.put(set);

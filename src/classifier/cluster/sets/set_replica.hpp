@@ -32,6 +32,19 @@ class SetReplica {
   // the sets that it had until it gets its own new rules.
   void restore(std::istream& in, bool has_readers, const std::function<void()>& restore_tables);
 
+  // As in cluster::Replica.
+  LogTime proposal_due() const;
+  std::optional<cluster::Proposal> propose(LogTime time);
+
+  // What the placing of tables means for the sets. By default no table is placed.
+  struct Placing {
+    std::function<bool()> has_placed_tables = [] { return false; };  // It follows from the log.
+    std::function<bool(const TableReplica&)> is_placed = [](const TableReplica&) { return false; };
+    std::function<bool()> holds_all = [] { return true; };
+    // Called when rules may begin or cease to name some set.
+    std::function<void()> names_changed = [] {};
+  };
+  Placing placing;
   SetObserver observer;
 
  private:
@@ -45,7 +58,10 @@ class SetReplica {
   SetLists lists_of(const cluster::Record& record, Decoder& rest);
   cluster::Verdict judge_and_make(const cluster::Record& record, const SetHeader& header, SetLists& lists);
   cluster::Verdict create(const cluster::Record& record, const SetHeader& header, SetLists& lists);
-  cluster::Verdict erase(const cluster::Record& record, const sets::StoredSet& set);
+  cluster::Verdict erase(const cluster::Record& record, const SetHeader& header, sets::StoredSet set);
+  cluster::Verdict end_deletion(const cluster::Record& record, const SetHeader& header, sets::StoredSet set);
+  // The first rule that names the set, in the placed tables or in the others.
+  std::uint64_t find_user(const sets::StoredSet& set, bool of_placed);
   // Leaves in the lists only what the change alters.
   cluster::Verdict edit(const cluster::Record& record, const SetHeader& header, sets::StoredSet set,
                         SetLists& lists);
@@ -61,6 +77,7 @@ class SetReplica {
   std::optional<sets::Arena>
       arena_;  // The constructor may not open it, for the reason that TableSet::open() has.
   bool has_looked_for_store_ = false;
+  LogTime next_proposal_{};
   bool restore_was_short_ = false;
 
   std::mutex staged_mutex_;  // Guards staged_.

@@ -9,7 +9,10 @@ Rejection judge_terms(const Domain& domain, const AddressTerms& terms, cluster::
   if (!terms.any) return Rejection::kNone;
   if (level < cluster::FeatureLevel::k0_8) return Rejection::kMalformed;
   const sets::Moment now(sets::SetStore::find(domain));
-  const auto exists = [&](const std::string& name) { return now.named(name) != nullptr; };
+  const auto exists = [&](const std::string& name) {
+    const sets::StoredSet* const set = now.named(name);
+    return set != nullptr && set->closed_at == 0;
+  };
   return std::ranges::all_of(terms.sets, exists) ? Rejection::kNone : Rejection::kNoSet;
 }
 
