@@ -34,6 +34,8 @@ void make(const Arguments& arguments, service::SetChange change, std::string_vie
           std::string_view done) {
   change.name = arguments.name;
   const bool syncs = change.kind == Kind::kSync;
+  using Revision = RulesSession::Revision;
+  const Revision revision = change.kind == Kind::kDelete ? Revision::kLeftOut : Revision::kPrinted;
   RulesSession session(arguments);
   const SyncReceipt receipt = or_broken([&] { return session.service().sets().change(std::move(change)); });
   std::string outcome = fmt::format("{} {}", done, arguments.name);
@@ -41,7 +43,7 @@ void make(const Arguments& arguments, service::SetChange change, std::string_vie
     outcome = fmt::format("set {} is unchanged", arguments.name);
   if (receipt.added + receipt.removed != 0)
     outcome += fmt::format(", adding {} and removing {}", receipt.added, receipt.removed);
-  session.finish(receipt, fmt::format("{} {}", verb, classifier::quoted(arguments.name)), outcome);
+  session.finish(receipt, fmt::format("{} {}", verb, classifier::quoted(arguments.name)), outcome, revision);
 }
 
 void create(const Arguments& arguments) {
