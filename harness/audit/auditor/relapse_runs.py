@@ -17,6 +17,7 @@ def seed_of_etcd(rig, sign):
 def restart_coordinators(rig, between=lambda: None):
     for machine in rig.coordinators:
         machine.agent.kill()
+        machine.lose_memory()  # Otherwise each would restart its etcd in place.
     between()
     for machine in rig.coordinators:
         machine.start_agent()

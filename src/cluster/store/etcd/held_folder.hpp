@@ -15,6 +15,8 @@ class HeldFolder {
 
   [[nodiscard]] const fs::path& path() const { return folder_; }
   [[nodiscard]] fs::path log() const { return folder_ / "member/wal"; }
+  /// The file to which etcd writes.
+  [[nodiscard]] const fs::path& newest() const { return held_.rbegin()->first; }
   /// While etcd runs: holds the files that it has made since the last call. Returns whether there were any.
   bool follow();
   /// Whether the folder or its log has been deleted or replaced.
