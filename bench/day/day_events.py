@@ -1,4 +1,5 @@
 """What happens in the day. Each event mends what it broke, and returns a remark for the report."""
+import os
 import signal
 import subprocess
 import time
@@ -118,6 +119,14 @@ def kill_standby(cluster: Cluster) -> str:
     return kill(cluster, next(name for name in cluster.coordinators if name != root))
 
 
+def kill_roots_etcd(cluster: Cluster) -> str:
+    for pid in cluster.processes(cluster.root()):
+        if Path(f"/proc/{pid}/comm").read_text() == "etcd\n":
+            os.kill(pid, signal.SIGKILL)
+    last(cluster)
+    return ""
+
+
 def kill_root_and_host(cluster: Cluster) -> str:
     root, host = cluster.root(), choose(cluster, "top")
     with cluster.faulty(host):
@@ -179,6 +188,7 @@ EVENTS: dict[str, Callable[[Cluster], str]] = {
     "restart-hosts": restart_hosts,
     "kill-standby": kill_standby,
     "kill-root": lambda cluster: kill(cluster, cluster.root()),
+    "kill-root-etcd": kill_roots_etcd,
     "kill-root+host": kill_root_and_host,
     "pause-root": pause_root,
     "cut-root": cut_root,
