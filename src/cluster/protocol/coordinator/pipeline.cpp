@@ -38,6 +38,10 @@ void Pipeline::look_ahead() {
 void Pipeline::propose(Proposal proposal, const Envelope& envelope, Time now) {
   ensure(open_.empty() || proposed_.members_changed_at() == root_.ledger.members_changed_at(),
          "a batch is made only for members that are committed");
+  if (!open_.empty() && !std::exchange(has_overlapped_, true)) {
+    root_.driver.note("its commits overlap, since a majority of the coordinators answers in " +
+                      std::to_string(distance_.count() / 1000) + " ms");
+  }
   const std::shared_ptr<const Batch>& batch = open_.emplace_back(std::move(proposal)).batch;
   const bool fits = root_.store.fits_one_write(*batch, envelope.usual_bytes);
   if (fits || !root_.store.writing())

@@ -62,6 +62,7 @@ class Pipeline {
   Ledger proposed_;
   std::deque<Proposal> open_;
   bool is_closed_ = false;  ///< Nothing may follow the last of those.
+  bool has_overlapped_ = false;
   Duration distance_{};
 };
 

@@ -1,4 +1,4 @@
-"""Puts one member far from the others."""
+"""Puts members far from each other."""
 import collections
 import select
 import socket
@@ -8,7 +8,12 @@ from contextlib import suppress
 
 
 def delay_links(cluster, far, seconds):
-    """Takes the place of the rig's bridge, since a kernel may lack netem. Frames to and from `far` are `seconds()` late."""
+    """Frames to and from `far` are `seconds()` late."""
+    delay_between(cluster, [far], cluster.members, seconds)
+
+
+def delay_between(cluster, some, others, seconds):
+    """Takes the place of the rig's bridge, since a kernel may lack netem. Frames between the two groups are `seconds()` late."""
     ports = []
     for i in range(len(cluster.members)):
         port = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
@@ -17,7 +22,8 @@ def delay_links(cluster, far, seconds):
         port.setsockopt(socket.SOL_SOCKET, 33, 32 << 20)  # SO_RCVBUFFORCE
         port.bind((cluster.switch.unplug(i), 0))
         ports.append(port)
-    distant = ports[cluster.members.index(far)]
+    port_of = dict(zip(cluster.members, ports))
+    distant = {frozenset((port_of[one], port_of[other])) for one in some for other in others}
 
     def forward():
         late, seen = collections.deque(), {}
@@ -28,7 +34,7 @@ def delay_links(cluster, far, seconds):
                     frame = source.recv(70000)
                     seen[frame[16:22]] = source
                     for port in [seen[frame[10:16]]] if frame[10:16] in seen else set(ports) - {source}:
-                        if distant in (source, port):
+                        if frozenset((source, port)) in distant:
                             late.append((time.monotonic() + seconds(), port, frame))
                         else:
                             port.send(frame)
