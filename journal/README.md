@@ -125,6 +125,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Copying an archive, and a read that fetched everything](archive-copy.md)
 - [One answer to "does this disk hold the data?"](disk-inventory.md)
 - [How a coordinator talks to etcd](etcd-client.md)
+- [Shorter commits, and several in flight](shorter-commits.md)
 - [A replicated log without etcd](own-log.md)
 - [Restarting etcd in place, and simulating it](etcd-in-place.md)
 - [Restarting etcd without trusting its disk](etcd-restart.md)

@@ -43,6 +43,6 @@ A calm change was in force on the healthy hosts after 5.7, 5.6 and 6.7 ms at the
 
 ## Not done
 
-- A root whose etcd alone dies still waits for it to restart, or steps down after 1.2 s.
+- A root whose etcd alone dies still waits for it to restart, or steps down after 1.2 s. [That was done later](bugs/root-whose-etcd-dies-keeps-its-office.md).
 - A root whose database is due to be shrunk stays apart from etcd's leader. It could hand over and shrink instead.
-- Commits still run one at a time. `gracetree-bench-etcd pipeline` measures what several in flight would gain. The root would need a second ledger, of what it has proposed, to build the next batch from.
+- Commits still run one at a time. `gracetree-bench-etcd pipeline` measures what several in flight would gain. The root would need a second ledger, of what it has proposed, to build the next batch from. [It has one now](shorter-commits.md).

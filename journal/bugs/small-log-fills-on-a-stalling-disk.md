@@ -42,3 +42,7 @@ By the count of page faults, six members' event loops make over 20 copies of it 
 [Later work](../large-records.md) removed those writes and most copies, and found that a coordinator's low priority made trims late.
 
 `tests/cases/members/small-log-fills-on-a-stalling-disk`, which is expected to fail, delays the flushes of checkpoints.
+
+There each flush takes 0.6 s, and the log holds under 2 s of writes. By reading the code, a checkpoint needs three flushes in a row: its data, its name in the store of files, and its name on the shelf. The second coordinator begins its own three only afterwards.
+So a trim comes at least 3.6 s after its checkpoint began, and since checkpoints do not overlap, the log would have to hold more than that. Flushing the two names together, and copying while the writer flushes, would leave 1.2 s for each checkpoint and up to 2.4 s of log, which still does not fit.
+The case can pass only with one flush for a checkpoint, on two disks at once. That needs files whose names are on the disk ahead of time, which is a new stored format, and it was not built.
