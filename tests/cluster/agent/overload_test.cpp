@@ -268,6 +268,28 @@ TEST(Burst, ThatLosesItsRootIsRefusedAndDoesNotWaitForItsTimeout) {
   EXPECT_TRUE(eventually([&] { return refused > 0; }));
 }
 
+// With no root the host's credit stays used up, until the host refuses all that it has not taken.
+TEST(Burst, ThatHasUsedUpTheCreditKeepsNoLightWriterWaiting) {
+  Rig rig(1, 1);
+  rig.start_all();
+  std::atomic<int> refused{0};
+  std::promise<Receipt> answer;
+  Client burst(rig.config, rig.host(0), {.timeout = 10min});
+  Client light(rig.config, rig.host(0), {.timeout = 10min});
+  ASSERT_TRUE(burst.synchronize() && light.synchronize());
+  rig.stop(0);
+  const std::string filler(4096, '#');
+  for (int i = 0; i < 2000; ++i)
+    burst.submit({.update = filler}, [&](Receipt receipt) { refused += receipt ? 0 : 1; });
+  ASSERT_TRUE(eventually([&] { return refused > 0 || light.node_status().times.queue > 20ms; }));
+  light.submit({.update = "light"}, [&](Receipt receipt) { answer.set_value(receipt); });
+  light.node_status();
+  const bool came_in_time = light.node_status().refused == 0;
+  ASSERT_TRUE(eventually([&] { return refused > 0; }));
+  rig.start(0);
+  EXPECT_TRUE(answer.get_future().get() || !came_in_time);
+}
+
 TEST(ClientLimits, ExpeditedCallsLeaveRoomForOthers) {
   const Rig rig(1, 1);
   int refused = 0;

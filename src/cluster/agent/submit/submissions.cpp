@@ -16,6 +16,7 @@ constexpr auto kTrimWait = 500ms;
 constexpr auto kOldestAwaitingTrim = 800ms;
 /// What one client may hand to the host before the next is served.
 constexpr std::size_t kQuantumWork = 16 << 10;
+constexpr std::uint64_t kMostPastCredit = 4 * kQuantumWork;
 /// A change of root is no overload, so a backlog has this long to drain after one.
 constexpr auto kDrainTime = 300ms;
 constexpr std::size_t kMaxUnfreed = 1 << 16;
@@ -64,9 +65,11 @@ bool awaits_answers(const protocol::Host& host) {
 }
 
 /// Throws Malformed now, so that nothing that reads the requests later can.
-void check_requests(std::string_view requests) {
+std::uint64_t work_of(std::string_view requests) {
   if (requests.empty()) throw Malformed("a frame with no request");
-  while (!requests.empty()) Request::take_from(requests);
+  std::uint64_t work = 0;
+  while (!requests.empty()) work += work_of(Request::take_from(requests));
+  return work;
 }
 
 }  // namespace
@@ -75,7 +78,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   SharedBytes kept = frame.share();
   std::string_view requests = *kept;
   const auto header = RequestsHeader::take_from(requests);
-  check_requests(requests);
+  const std::uint64_t work = std::max(work_of(requests), requests.size());
   // The client sent this before it heard that the host takes no records, and will deal with it when it does.
   if (context_.host() == nullptr || header.incarnation != self) return;
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
@@ -88,7 +91,7 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   }
   // A wait for room has to end before the client's timeout, which began with the call.
   const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
-  source->waiting_.push_back({header, std::move(kept), requests, 0, now() - waited});
+  source->waiting_.push_back({header, std::move(kept), requests, work, 0, now() - waited});
   source->waiting_bytes_ += requests.size();
 }
 
@@ -103,6 +106,7 @@ void Submissions::poll() {
   const auto time = now();
   std::deque<std::shared_ptr<Source>> held;
   while (host != nullptr && !round_robin_.empty() && host->has_room(time)) {
+    past_credit_ = 0;
     auto source = std::move(round_robin_.front());
     round_robin_.pop_front();
     if (outruns_answers(*source, time) || must_yield(*source, *host, time)) {
@@ -111,11 +115,32 @@ void Submissions::poll() {
       (source->is_held() ? held : round_robin_).push_back(std::move(source));
     }
   }
+  if (host != nullptr) admit_light(*host, time);
   round_robin_.insert(round_robin_.end(), held.begin(), held.end());
   // If a change of root takes long, the host itself refuses.
   if (host != nullptr && !round_robin_.empty() && !host->status().rooted) unrooted_at_ = time;
   for (const auto& source : round_robin_) refuse_overdue(source, host, time);
   std::erase_if(round_robin_, [](const auto& source) { return source->waiting_.empty(); });
+}
+
+// For the clients that have had no turn, since the host has no room.
+void Submissions::admit_light(protocol::Host& host, protocol::Time now) {
+  std::erase_if(round_robin_, [&](const std::shared_ptr<Source>& source) {
+    if (past_credit_ >= kMostPastCredit || !source->is_light() || outruns_answers(*source, now)) return false;
+    const std::uint64_t before = source->window_.unanswered();
+    bool has_more = true;
+    do {
+      has_more = admit_some(source, host, now);
+    } while (has_more && !source->is_held());
+    past_credit_ += source->window_.unanswered() - before;
+    return !has_more;
+  });
+}
+
+bool Submissions::Source::is_light() const {
+  std::uint64_t work = window_.unanswered();
+  return std::ranges::all_of(waiting_,
+                             [&work](const Bundle& each) { return (work += each.work) <= kQuantumWork; });
 }
 
 bool Submissions::Source::has_late_answers(protocol::Time now) const {
@@ -236,7 +261,8 @@ Submissions::Taking Submissions::admit(const std::shared_ptr<Source>& source, co
                                   .resent = header.resent,
                                   .sent_after = {static_cast<std::uint64_t>(header.sent_after)},
                                   .steps = submission.steps,
-                                  .emergency = submission.emergency};
+                                  .emergency = submission.emergency,
+                                  .past_credit = true};  // poll() has looked for room.
     if (!someone_runs(submission.handler, host) && !host.recall(record)) return {Outcome::kNoHandler};
     // A change that was made for a larger heap may carry more room than there is.
     const protocol::Time made_at =

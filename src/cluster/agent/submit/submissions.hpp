@@ -3,6 +3,8 @@
 // - Each client has a window, so that its backlog waits in its own queue and not in front of other writers.
 // - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
 //   A share is counted in records' work. Calls of synchronize are merged, and use none of it.
+// - A light client, which has less than one turn's work unanswered, has not used up the room, and so does not
+//   wait for more. Together such clients may pass the room by a few turns.
 // - A large record holds the log for long, so only one is on its way at a time, and the small records that
 //   have gathered behind it go before the next.
 // - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
@@ -41,11 +43,13 @@ class Submissions {
       RequestsHeader header;  ///< `first` moves up as requests are taken.
       SharedBytes frame;
       std::string_view bytes;  ///< The requests in it.
+      std::uint64_t work = 0;  ///< Of all those, and at least their bytes.
       std::size_t taken = 0;
       protocol::Time since;
     };
 
     [[nodiscard]] bool has_late_answers(protocol::Time now) const;
+    [[nodiscard]] bool is_light() const;
     [[nodiscard]] bool is_held() const { return held_by_ || window_is_full_; }
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
@@ -116,6 +120,7 @@ class Submissions {
   [[nodiscard]] bool outruns_answers(const Source& source, protocol::Time now) const;
   /// For a source that is not in round_robin_.
   bool must_yield(Source& source, const protocol::Host& host, protocol::Time now) const;
+  void admit_light(protocol::Host& host, protocol::Time now);
   bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
   std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
                                protocol::Time now);
@@ -142,6 +147,7 @@ class Submissions {
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
+  std::uint64_t past_credit_ = 0;  // The work of light clients that was taken since the host last had room.
   protocol::Rivals rivals_;
   protocol::QueueDeadline deadline_;
   protocol::Time unrooted_at_ = protocol::kLongAgo;  // When requests last waited without a root.

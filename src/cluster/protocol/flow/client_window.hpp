@@ -51,7 +51,7 @@ class ClientWindow {
       return size - std::min(size, used);
     };
     const std::uint64_t unlogged = logged_ < parts_.size() ? taken_ - parts_[logged_].begin : 0;
-    return std::min(room_in(horizon(), taken_ - answered_),
+    return std::min(room_in(horizon(), unanswered()),
                     room_in(std::max(2 * commit_, horizon() / 2), unlogged));
   }
 
@@ -98,6 +98,8 @@ class ClientWindow {
               seconds(std::max(now - part.moved_before, Duration(1)));
     }
   }
+
+  [[nodiscard]] std::uint64_t unanswered() const { return taken_ - answered_; }
 
   /// When the oldest request that has no answer reached the host.
   [[nodiscard]] std::optional<Time> oldest() const {

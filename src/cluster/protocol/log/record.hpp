@@ -26,6 +26,8 @@ struct Record {
   /// Counts as the work of so many more records. The log keeps only each run's sum.
   std::uint32_t steps = 0;
   bool emergency = false;  ///< See usable().
+  /// The host takes it though its credit is used up, and sends it in its turn. The caller keeps these few.
+  bool past_credit = false;
 };
 
 /// A record as it stands in the log.
