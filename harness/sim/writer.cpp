@@ -85,7 +85,7 @@ Duration Writer::longest_wait() const {
 }
 
 void Writer::feed(Host& host, Time clock) {
-  if (!queue_.empty()) window_.yield_to(rivals_, client_, world_.now());
+  if (!queue_.empty()) window_.yield_to(rivals_, client_, 1, world_.now());
   for (; !queue_.empty(); queue_.pop_front()) {
     const Time now = world_.now();
     if (now - queue_.front() > longest_wait()) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <span>
 #include <vector>
 
 namespace gracetree::protocol {
@@ -51,7 +52,8 @@ class ProtocolClientWindow : public testing::Test {
   [[nodiscard]] std::uint64_t name_of(const Client& client) const { return &client - clients.data(); }
 
   void take(Client& client) {
-    client.window.yield_to(rivals_, name_of(client), now_);
+    const auto waiting = std::ranges::count_if(clients, [](const Client& each) { return each.waiting > 0; });
+    client.window.yield_to(rivals_, name_of(client), std::max<std::size_t>(waiting, 1), now_);
     for (client.waiting += client.each_step; client.waiting > 0; --client.waiting) {
       if (client.window.room(now_) == 0) {
         client.window.note_held(now_);
@@ -108,6 +110,18 @@ TEST_F(ProtocolClientWindow, NorIsMuchOfAFloodThatGoesOn) {
   run_for(5s);
   EXPECT_GT(clients[0].answered, 900'000U);
   EXPECT_LT(clients[1].longest, 15ms);
+}
+
+TEST_F(ProtocolClientWindow, NorIsMuchOfACrowdOfFloods) {
+  clients.resize(25);
+  for (Client& client : std::span(clients).subspan(1)) client.waiting = kEndless;
+  for (int change = 0; change < 150; ++change) {
+    if (change == 50) clients[0].longest = {};
+    ++clients[0].waiting;
+    run_for(10ms);
+  }
+  EXPECT_LT(clients[0].longest, 15ms);
+  for (const Client& client : std::span(clients).subspan(1)) EXPECT_GT(client.answered, 8000U);
 }
 
 TEST_F(ProtocolClientWindow, AFloodThatComesLaterGetsAnEqualShare) {

@@ -102,6 +102,7 @@ void Submissions::note_shed(Source& source, std::uint64_t count) {
 
 void Submissions::poll() {
   if (round_robin_.empty()) return;
+  waiting_clients_ = round_robin_.size();
   auto* host = context_.host();
   const auto time = now();
   std::deque<std::shared_ptr<Source>> held;
@@ -175,7 +176,7 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   queue_time_.note(now - source->waiting_.front().since, now);
   source->held_by_.reset();
   source->window_is_full_ = false;
-  source->window_.yield_to(rivals_, source->client_, now);
+  source->window_.yield_to(rivals_, source->client_, waiting_clients_, now);
   // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {

@@ -147,7 +147,8 @@ class Submissions {
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
-  std::uint64_t past_credit_ = 0;  // The work of light clients that was taken since the host last had room.
+  std::uint64_t past_credit_ = 0;    // The work of light clients that was taken since the host last had room.
+  std::size_t waiting_clients_ = 1;  // When poll() began.
   protocol::Rivals rivals_;
   protocol::QueueDeadline deadline_;
   protocol::Time unrooted_at_ = protocol::kLongAgo;  // When requests last waited without a root.

@@ -12,6 +12,7 @@
 // it,
 //   or the two commits, may be on its way to the log.
 // - Each client gets kLeastRate on top of its own rate. That starts a new one, and evens out rivals' shares.
+//   The backlogs of one host share it, or else a crowd of them would fill any queue.
 // - A client with no backlog has not caused a delay that it meets. Its horizon follows a slow store or a
 //   stall at once, so that its usual load is never held back.
 // - A backlog may itself be what makes commits slow, so its horizon follows them only gradually.
@@ -34,8 +35,10 @@ class ClientWindow {
   /// Work a second.
   static constexpr double kLeastRate = 2 << 20;
 
-  /// Sets the length of the queue. `self` is this client's name among the rivals.
-  void yield_to(const Rivals& rivals, std::uint64_t self, Time now) {
+  /// Sets the length of the queue. `self` is this client's name among the rivals. `waiting` counts its host's
+  /// clients that have requests waiting.
+  void yield_to(const Rivals& rivals, std::uint64_t self, std::size_t waiting, Time now) {
+    least_rate_ = kLeastRate / static_cast<double>(has_backlog(now) ? waiting : 1);
     const double own = rate(now);
     const double least = own * seconds(kShortestQueue) / seconds(kLongestQueue);
     const double share = std::clamp(rivals.lightest(self, least, now), least, own) / own;
@@ -68,7 +71,7 @@ class ClientWindow {
                         .taken_at = now,
                         .answered_before = answered_,
                         .moved_before = moved_at_,
-                        .of_backlog = now - held_at_ < horizon()});
+                        .of_backlog = has_backlog(now)});
     }
     parts_.back().last = request;
     taken_ += work;
@@ -125,8 +128,9 @@ class ClientWindow {
 
   static double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
   [[nodiscard]] Duration horizon() const { return 2 * commit_ + queue_time_; }
+  [[nodiscard]] bool has_backlog(Time now) const { return now - held_at_ < horizon(); }
   [[nodiscard]] double rate(Time now) const {
-    return (parts_.empty() && now - moved_at_ > horizon() ? 0 : rate_) + kLeastRate;
+    return (parts_.empty() && now - moved_at_ > horizon() ? 0 : rate_) + least_rate_;
   }
 
   std::deque<Part> parts_;      ///< Those that have no answer, oldest first.
@@ -136,6 +140,7 @@ class ClientWindow {
   double rate_ = 0;             ///< Of answers, over the last part's round trip.
   Duration commit_{};           ///< From being taken until coming back in a batch.
   Time moved_at_ = kLongAgo;    ///< The last answer, or when a request found none unanswered.
+  double least_rate_ = kLeastRate;
   Duration queue_time_ = kShortestQueue;
   Time logged_at_ = kLongAgo;
   Time held_at_ = kLongAgo;
