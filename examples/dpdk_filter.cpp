@@ -66,10 +66,15 @@ class Filter {
   }
 
  private:
-  // A table may be deleted, and made again. Until then it has no rules.
+  // A table may be deleted, and made again, or be placed on other hosts for a while. Until then it has no
+  // rules.
   void find_tables() {
     for (std::size_t i = 0; i < tables_.size(); ++i) {
-      if (!tables_[i] || !tables_[i]->exists()) tables_[i] = Table::open(job_.domain, job_.tables[i]);
+      try {
+        if (!tables_[i] || !tables_[i]->exists()) tables_[i] = Table::open(job_.domain, job_.tables[i]);
+      } catch (const gracetree::classifier::NotHeld&) {
+        tables_[i].reset();
+      }
     }
   }
 

@@ -63,6 +63,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A room that every replica can keep](room.md)
 - [Quotas, and a reserve for emergencies](quotas.md)
 - [Labels and staged rollouts](rollouts.md)
+- [Placing tables on some hosts](placement.md)
 - [Knowing whether a rule has changed since a revision](conditional-edits.md)
 - [Rules change by transaction](rule-transactions.md)
 - [A coordinator's replica](compact-replica.md)

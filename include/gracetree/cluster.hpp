@@ -110,6 +110,34 @@ class Lookout {
   virtual std::optional<Proposal> propose(LogTime now) = 0;
 };
 
+/// For data of which a host holds only some parts, while a coordinator holds all. A host gains a part from a
+/// checkpoint, beside its other work.
+class PartialReplica {
+ public:
+  struct Gain {
+    Position position{};  ///< Of the checkpoint.
+    /// Runs the work on the replica's thread, between batches and not before that position, and waits for it.
+    /// Throws what the work threw, or Error once `stop` is requested.
+    std::function<void(const std::function<void()>& work)> on_replicas_thread;
+    /// Within such work, before readers get the part. It must have had no load since the checkpoint.
+    std::function<void(Part)> note_gained;
+    std::stop_token stop;
+  };
+
+  virtual ~PartialReplica() = default;
+
+  /// Whether hosts may need only parts of a snapshot. Their streams can then seek, and fetch only what is
+  /// read. This call and the next run beside the others, and must be quick.
+  [[nodiscard]] virtual bool is_divided() const = 0;
+  [[nodiscard]] virtual bool holds_all() const = 0;
+  /// Called after each batch. If parts are lacking, starts to keep their records and returns true.
+  virtual bool begin_gaining() = 0;
+  /// Follows on a thread of its own, with a snapshot from that moment or later. It may throw.
+  virtual void gain(std::istream& snapshot, const Gain& gain) = 0;
+  /// Follows that, or takes its place. Drops what is unfinished.
+  virtual void end_gaining() = 0;
+};
+
 /// The application's copy of the data, kept in the member's domain so that it outlives the agent.
 ///
 /// One thread makes every call but stage(), proposal_due() and tallies(). If a call throws, the agent reports
@@ -198,6 +226,9 @@ class Replica {
   /// Called on coordinators when the switch is the next record. The result is dropped before decide() gets
   /// that record. With none, proposals wait for the switch.
   virtual std::unique_ptr<Lookout> post_lookout(const StagedFile& /*file*/) { return nullptr; }
+
+  /// Null if every member holds all of the data.
+  virtual PartialReplica* partial() { return nullptr; }
 
   /// This host's figures for Client::add_up, in order of key. It runs beside the other calls.
   [[nodiscard]] virtual std::vector<Tally> tallies(std::uint32_t /*subject*/) const { return {}; }

@@ -289,11 +289,12 @@ class Client:
                 self._link.scope.setdefault("table_id", table.id)
         return [value_of(Table, table) for table in listed]
 
-    def create_table(self, name: str, *, quota_bytes: int | None = None) -> Receipt:
-        if quota_bytes is None:
+    def create_table(self, name: str, *, quota_bytes: int | None = None, on: str | None = None) -> Receipt:
+        """With a selector in `on`, only those hosts hold the table."""
+        if quota_bytes is None and on is None:
             receipt = self._change_tables("create_table", name)
         else:
-            receipt = self._change_tables("set_table", name, create=True, quota_bytes=quota_bytes)
+            receipt = self._change_tables("set_table", name, create=True, quota_bytes=quota_bytes, placed_on=on)
         if receipt and name == self._link.scope["table"] and not self._link.has_used_table:
             self._link.scope.pop("table_id", None)  # It had only seen the earlier table in a list.
         return receipt
@@ -301,6 +302,10 @@ class Client:
     def set_table(self, name: str, *, quota_bytes: int | None) -> Receipt:
         """Gives a table a quota, or with None removes it. A quota below the table's size is refused."""
         return self._change_tables("set_table", name, quota_bytes=NO_QUOTA if quota_bytes is None else quota_bytes)
+
+    def place_table(self, name: str, on: str) -> Receipt:
+        """Moves a table to the hosts that the selector picks, and returns once they hold it."""
+        return self._change_tables("set_table", name, placed_on=on)
 
     def delete_table(self, name: str) -> Receipt:
         return self._change_tables("delete_table", name)

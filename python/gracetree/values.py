@@ -100,6 +100,7 @@ class Table:
     size_bytes: int = field(default=0, compare=False)
     quota_bytes: int | None = None
     staged_on: list[str] = field(default_factory=list)
+    placed_on: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

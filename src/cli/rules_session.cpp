@@ -30,6 +30,27 @@ bool has_host_here(const cluster::Config& config) {
   return false;
 }
 
+// Of several hosts on this machine, one that holds the table, unless the user has named a host.
+cluster::MemberIndex prefer_holder(const RulesOptions& options, const cluster::Config& config,
+                                   cluster::MemberIndex first) {
+  const std::string& name = options.table_to_hold.empty() ? options.scope.table : options.table_to_hold;
+  if (!options.cluster.host.empty() || name == classifier::kMainTableName) return first;
+  const auto holds = [&](cluster::MemberIndex member) {
+    try {
+      const cluster::Member& host = config.members[member];
+      return host.role == cluster::Role::kHost &&
+             classifier::Table::open(Domain::open(host.domain, {.create = false, .housekeeping = false}),
+                                     name);
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  if (holds(first)) return first;
+  const auto running = cluster::running_members(config);
+  const auto holder = std::ranges::find_if(running, holds);
+  return holder != running.end() ? *holder : first;
+}
+
 std::string user_name() {
   const passwd* const user =
       getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): no other thread has started
@@ -116,7 +137,7 @@ RulesSession::RulesSession(const RulesOptions& options)
     return;
   }
   const cluster::Config config = options.cluster.config();
-  const cluster::MemberIndex host = choose_host(options, config);
+  const cluster::MemberIndex host = prefer_holder(options, config, choose_host(options, config));
   why_no_root_ = [config, host] { return why_no_root(config, host); };
   try {
     service_ = service::connect_to_host(config, host, options.timeout(), options.scope);
@@ -133,7 +154,7 @@ void RulesSession::require_applied(const ChangeReceipt& receipt, std::string_vie
       why == Rejection::kMalformed || why == Rejection::kExists || why == Rejection::kAbsent ||
       why == Rejection::kAmbiguous || why == Rejection::kNoRoom || why == Rejection::kOverQuota ||
       (why >= Rejection::kNoTable && why <= Rejection::kTooManyCounters) ||
-      (why >= Rejection::kInRollout && why <= Rejection::kTooManyLabels) || why >= Rejection::kNoSet;
+      (why >= Rejection::kInRollout && why <= Rejection::kAborted) || why >= Rejection::kNoSet;
   if (is_mistake) throw classifier::InputError(message);
   throw Broken(message);
 }

@@ -13,6 +13,7 @@ struct RulesOptions {
   ClusterOptions cluster;
   remote::Servers servers;
   classifier::RuleScope scope;
+  std::string table_to_hold;  // if the command needs a host that holds another table than the scope has
   double timeout_seconds = 10;
   bool wait = false;
   bool wait_healthy = false;

@@ -30,7 +30,11 @@ void create(const Arguments& arguments) {
 }
 
 void set(const Arguments& arguments) {
-  RulesSession session(arguments);
+  if (!arguments.settings.quota_bytes && !arguments.settings.placed_on)
+    throw InputError("give --quota, --on or both");
+  RulesOptions options = arguments;
+  if (arguments.settings.quota_bytes) options.table_to_hold = arguments.name;
+  RulesSession session(options);
   session.finish(or_broken([&] { return session.service().set_table(arguments.name, arguments.settings); }),
                  "set table " + classifier::quoted(arguments.name), "set table " + arguments.name);
 }
@@ -44,7 +48,10 @@ void erase(const Arguments& arguments) {
 std::vector<TableInfo> tables_of(const Arguments& arguments) {
   if (arguments.local) {
     const cluster::Config config = arguments.cluster.config();
-    return list_tables(open_local_replica(config, config.members[arguments.cluster.member(config)]));
+    std::vector<TableInfo> tables =
+        list_tables(open_local_replica(config, config.members[arguments.cluster.member(config)]));
+    std::erase_if(tables, [](const TableInfo& table) { return !table.is_held; });
+    return tables;
   }
   RulesSession session(arguments);
   return or_broken([&] { return session.service().tables(); });
@@ -63,6 +70,15 @@ CLI::Option* add_quota(CLI::App& command, TableSettings& settings) {
                   kIndexBytesOfRule));
 }
 
+std::string selection(std::string_view what, const std::vector<std::string>& selectors) {
+  return selectors.empty() ? "" : fmt::format(", {} on {}", what, fmt::join(selectors, " or "));
+}
+
+void add_placement(CLI::App& command, TableSettings& settings) {
+  command.add_option("--on", settings.placed_on, "The hosts that hold the table, such as site=east, or all")
+      ->type_name("SELECTOR");
+}
+
 void list(const Arguments& arguments) {
   auto all = nlohmann::ordered_json::array();
   const std::vector<TableInfo> tables = tables_of(arguments);
@@ -76,13 +92,14 @@ void list(const Arguments& arguments) {
                    {"used_bytes", table.used_bytes},
                    {"size_bytes", table.size_bytes},
                    {"quota_bytes", nullptr},
-                   {"staged_on", table.staged_on}});
+                   {"staged_on", table.staged_on},
+                   {"placed_on", table.placed_on},
+                   {"held", table.is_held}});
     if (table.quota_bytes) all.back()["quota_bytes"] = *table.quota_bytes;
     if (!arguments.json)
-      fmt::print(
-          "{:<15} {} rules at revision {}{}{}\n", table.name, table.rules, table.revision,
-          use_of_quota(table),
-          table.staged_on.empty() ? "" : fmt::format(", staged on {}", fmt::join(table.staged_on, " or ")));
+      fmt::print("{:<15} {} rules at revision {}{}{}{}\n", table.name, table.rules, table.revision,
+                 use_of_quota(table), selection("placed", table.placed_on),
+                 selection("staged", table.staged_on));
   }
   if (arguments.json)
     fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}, {"unfinished_restore", unfinished}}.dump());
@@ -101,16 +118,20 @@ const CommandRegistration registration([](CLI::App& app) {
   CLI::App& creation = *runs(arguments->add_change(tables, "create", "Add an empty table"), create);
   creation.add_option("NAME", arguments->name, "Up to 63 letters, digits, '.', '_' and '-'")->required();
   add_quota(creation, arguments->settings);
-  CLI::App& setting = *runs(arguments->add_change(tables, "set", "Change a table's quota"), set);
+  add_placement(creation, arguments->settings);
+  CLI::App& setting =
+      *runs(arguments->add_change(tables, "set", "Change a table's quota, or move it to other hosts"), set);
   setting.add_option("NAME", arguments->name, "Any table")->required();
-  add_quota(setting, arguments->settings)->required();
+  add_quota(setting, arguments->settings);
+  add_placement(setting, arguments->settings);
   runs(arguments->add_change(tables, "delete", "Remove a table and all its rules, for good"), erase)
       ->add_option("NAME", arguments->name, "Any table but main")
       ->required();
   CLI::App* const listing =
       runs(arguments->add_query(tables, "list", "Print each table's name, rules and revision"), list);
   listing->add_flag("--json", arguments->json, "Print JSON");
-  listing->add_flag("--local", arguments->local, "Read the host's tables as they are, with no root")
+  listing
+      ->add_flag("--local", arguments->local, "Read the tables that the host holds as they are, with no root")
       ->excludes("--server");
 });
 

@@ -52,8 +52,9 @@ bool Sampler::add_cluster(Sample& sample, const cluster::Config& config, cluster
   sample.table = classifier::table_status(domain, config);
   if (reach != Reach::root) return true;
   sample.cluster_retired_limit = cap_in_force(domain, domain.counters());
-  for (const classifier::TableInfo& table : classifier::list_tables(domain))
-    sample.tables.push_back({table, classifier::local_counts(domain, table.id)});
+  for (const classifier::TableInfo& table : classifier::list_tables(domain)) {
+    if (table.is_held) sample.tables.push_back({table, classifier::local_counts(domain, table.id)});
+  }
   return true;
 }
 

@@ -206,6 +206,8 @@ class GrpcClient final : public Client {
       all.back().unfinished_restore = table.unfinished_restore();
       if (table.has_quota_bytes()) all.back().quota_bytes = table.quota_bytes();
       all.back().staged_on = {table.staged_on().begin(), table.staged_on().end()};
+      all.back().placed_on = {table.placed_on().begin(), table.placed_on().end()};
+      all.back().is_held = !table.is_elsewhere();
     }
     return all;
   }
@@ -264,7 +266,7 @@ class GrpcClient final : public Client {
 
   // A server that does not know a setting must refuse the request, so one with settings is of another kind.
   ChangeReceipt create_table(std::string_view name, const TableSettings& settings) override {
-    if (settings.quota_bytes) return send_settings(name, settings, true);
+    if (settings.quota_bytes || settings.placed_on) return send_settings(name, settings, true);
     return change_tables(&v1::SwitchRequest::mutable_create_table, name);
   }
   ChangeReceipt set_table(std::string_view name, const TableSettings& settings) override {
@@ -444,9 +446,12 @@ class GrpcClient final : public Client {
   }
 
   ChangeReceipt send_settings(std::string_view name, const TableSettings& settings, bool creates) {
+    if (settings.placed_on && !is_printable(*settings.placed_on))
+      throw InputError("a selector is plain text");
     const auto step = [&](v1::SwitchRequest& request) {
       v1::TableSettings& asked = *request.mutable_set_table();
       asked.set_create(creates);
+      if (settings.placed_on) asked.set_placed_on(*settings.placed_on);
       if (settings.quota_bytes) asked.set_quota_bytes(*settings.quota_bytes);
       return asked.mutable_scope();
     };

@@ -178,7 +178,9 @@ Link::Route Link::route_for(const std::string& table) {
 ChangeReceipt Link::receive(const v1::Receipt& receipt) {
   const bool judged =
       receipt.effect() == v1::Receipt::APPLIED || receipt.rejection() != v1::Receipt::NOT_JUDGED;
-  if (!judged || receipt.rejection() == v1::Receipt::SESSION_ENDED) wants_to_move_ = true;
+  if (!judged || receipt.rejection() == v1::Receipt::SESSION_ENDED ||
+      receipt.rejection() == v1::Receipt::NOT_HELD)
+    wants_to_move_ = true;
   if (receipt.effect() == v1::Receipt::UNKNOWN) has_unknown_ = true;
   return value_of(receipt);
 }

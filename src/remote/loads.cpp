@@ -129,6 +129,7 @@ v1::Receipt set_table(ServedHost& host, Call& call, const v1::TableSettings& ask
   const std::string& name = asked.scope().table();
   TableSettings settings;
   if (asked.has_quota_bytes()) settings.quota_bytes = asked.quota_bytes();
+  if (asked.has_placed_on()) settings.placed_on = asked.placed_on();
   return once_confirmed(call, confirm, [&] {
     return asked.create() ? service->create_table(name, settings) : service->set_table(name, settings);
   });

@@ -320,6 +320,8 @@ class Server final : public v1::Rules::Service {
         table.set_unfinished_restore(info.unfinished_restore);
         if (info.quota_bytes) table.set_quota_bytes(*info.quota_bytes);
         table.mutable_staged_on()->Add(info.staged_on.begin(), info.staged_on.end());
+        table.mutable_placed_on()->Add(info.placed_on.begin(), info.placed_on.end());
+        table.set_is_elsewhere(!info.is_held);
       }
     });
   }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/member_domains.hpp"
 #include "classifier/in_order.hpp"
 #include "classifier/table/timed_section.hpp"
 #include "classifier/text/input.hpp"
@@ -109,7 +110,8 @@ class LocalService final : public HostService {
   }
   std::vector<TableInfo> tables() override {
     catch_up(" (--local lists its tables as they are)");
-    return tables_here();
+    std::vector<TableInfo> tables = tables_here();
+    return std::ranges::all_of(tables, &TableInfo::is_held) ? tables : client_.tables();
   }
 
   RuleHistory history_of(std::string_view table) const override {
@@ -143,7 +145,7 @@ class LocalService final : public HostService {
       for (const Rule* rule : std::span(answers).first(burst.size()))
         lines.push_back(rule != nullptr ? line_of(*rule) : RuleLine{});
     }
-    if (!table.exists()) refuse_table(name_);
+    require_table();
     return lines;
   }
   Family families() override {
@@ -153,7 +155,7 @@ class LocalService final : public HostService {
   void print_answers(const std::filesystem::path& packets) override {
     Processor processor(client_.table().domain(), processor_name());
     classifier::print_answers(client_.table(), processor, packets, stdout, timeout_);
-    if (!client_.table().exists()) refuse_table(name_);
+    require_table();
   }
 
   OpenWatch open_watch(std::optional<std::uint64_t> after) override {
@@ -184,6 +186,12 @@ class LocalService final : public HostService {
 
  private:
   static std::string processor_name() { return fmt::format("rules-command/{}", getpid()); }
+
+  void require_table() const {
+    if (client_.table().exists()) return;
+    refuse_placed_table(client_.table().domain(), name_);
+    refuse_table(name_);
+  }
 
   OpenWatch watch_after(std::uint64_t revision) {
     if (revision != 0) try {

@@ -50,6 +50,8 @@ enum class Rejection : std::uint8_t {
   kNoRollout = 18,        // it is in none, or the one that the step was meant for has ended
   kNoHost = 19,           // no host has that name, or matches that selector
   kTooManyLabels = 20,    // see kMaxLabelsOfHost and kMaxSelectorsOfRollout
+  kNotHeld = 21,          // this host does not hold the table, so send the change through one that does
+  kAborted = 22,          // the last load began a rollout that was aborted, so a rollback has nothing to undo
   kNoSet = 32,            // the set does not exist, or a rule names one that does not
   kSetExists = 33,        // a set has the new name
   kSetInUse = 34,         // a rule names the set
@@ -72,7 +74,7 @@ struct ChangeReceipt {
   std::uint64_t revision = 0;    // the table's, after the change or at its rejection
   cluster::Position position{};  // for cluster::Client::wait_in_force
   std::uint64_t discarded = 0;  // by a rollback: the changes since the last load; see also LoadOptions::stage
-  std::string reason;           // unless it was applied, a sentence for an operator
+  std::string reason;           // a sentence for an operator; if it was applied, mostly empty
   std::uint64_t expired = 0;    // by a load or its preview: the lines that had expired when it began
   std::optional<Side> side{};   // during a rollout: the side that refused an edit, unless both did alike
 
@@ -130,6 +132,9 @@ inline constexpr std::uint64_t kNoQuota = UINT64_MAX;
 // What is left empty stays as it is. Any setting needs cluster::FeatureLevel::k0_8.
 struct TableSettings {
   std::optional<std::uint64_t> quota_bytes{};  // the largest size that the table may have, or kNoQuota
+  // A selector; see rollout.hpp. Only those hosts then hold the table, which may not be `main`. The call
+  // returns once they have it, and only then do the earlier ones give it up.
+  std::optional<std::string> placed_on{};
 };
 
 struct TableInfo {
@@ -143,6 +148,10 @@ struct TableInfo {
   bool unfinished_restore = false;  // A restore of the cluster has begun and has not ended.
   // The selectors of its rollout, if it is in one. `used_bytes` then counts both sides.
   std::vector<std::string> staged_on{};
+  // The selector of the hosts that hold it, or two while it is being moved. With none, all hosts do.
+  std::vector<std::string> placed_on{};
+  // If not, list_tables() knows only its name, its id, its placement and its room.
+  bool is_held = true;
 };
 
 // A member's tables as it has them now: `main`, and then the others by name. It needs no processor.
@@ -258,6 +267,10 @@ class RuleClient {
   ChangeReceipt abort_rollout(std::optional<std::uint64_t> if_revision = {});
   // Asks every host for its side. Throws cluster::Error if this host cannot catch up.
   RolloutStatus rollout_status();
+
+  // As list_tables(), but the hosts that hold the other tables are asked for their revisions, rules and
+  // sizes. Those stay 0 if no holder answers. Throws cluster::Error if this host cannot catch up.
+  std::vector<TableInfo> tables();
 
   // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
   const Table& table() const;

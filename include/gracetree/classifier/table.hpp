@@ -18,6 +18,12 @@ struct TableLocks;
 // The most rules with `counter`, in all the tables of a cluster.
 inline constexpr std::uint32_t kMaxCounters = 65'536;
 
+// The cluster has the table, but it is placed on other hosts, or is still on its way to this one.
+class NotHeld : public Error {
+ public:
+  using Error::Error;
+};
+
 // What follows from a table's changes alone, and so is equal on all its replicas.
 struct Totals {
   std::uint64_t revision = 0;  // one more with each change
@@ -60,11 +66,12 @@ class Table {
   // Error for that. Nothing if there is no table. On a host that has yet to join, also while this process has
   // a reader from before the agent's start.
   static std::optional<Table> open(const Domain& domain);
-  // The same for any table of a cluster's host. The call above opens `main`.
+  // The same for any table of a cluster's host. The call above opens `main`. Throws NotHeld.
   static std::optional<Table> open(const Domain& domain, std::string_view name);
 
   TableId id() const noexcept { return id_; }
   // False once the table has been deleted. The handle then has no rules, even if the name is used again.
+  // The same holds for as long as the table has been moved off this host.
   bool exists() const noexcept;
 
   // The most bytes of blocks that a table with these totals has, even while its index grows. After most rules

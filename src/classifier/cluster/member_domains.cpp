@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/segment/segment.hpp"
 
@@ -55,6 +55,19 @@ void refuse_members_domain(const Domain& domain) {
                     "agent, and use Table::open",
                     name));
   }
+}
+
+void refuse_placed_table(const Domain& domain, std::string_view name) {
+  if (!may_have_placements(domain)) return;
+  const Layout layout = StoredLayout::read(domain);
+  const auto placed = layout.placements.find(layout.id_of_placed(name));
+  if (placed == layout.placements.end()) return;
+  const HostProfile host = own_profile(domain, layout);
+  if (placed->second.selects(host))
+    throw NotHeld(
+        fmt::format("the table {} is on its way to {}, which does not hold it yet", name, host.name));
+  throw NotHeld(fmt::format("{} does not hold the table {}, which is placed on {}", host.name, name,
+                            fmt::join(placed->second.selector_texts(), " or ")));
 }
 
 std::uint64_t blocks_of_replica(const Table& table) {

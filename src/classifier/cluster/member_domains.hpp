@@ -14,6 +14,9 @@ bool may_be_members(const Domain& domain);
 // member, or if it has a name such as `gracetree up` and `init` give.
 void refuse_members_domain(const Domain& domain);
 
+// Throws NotHeld if a placed table has the name. The caller has found that this host lacks it.
+void refuse_placed_table(const Domain& domain, std::string_view name);
+
 class Table;
 // The heap blocks that a replica keeps for the table beside its rules. A table of your own has none.
 std::uint64_t blocks_of_replica(const Table& table);

@@ -207,12 +207,12 @@ void CounterKeeper::sweep(TableId id, const IsCounted& is_counted) {
   });
 }
 
-FirstRevisions CounterKeeper::first_revisions() {
-  FirstRevisions known;
+std::map<TableId, FirstRevisions> CounterKeeper::first_revisions() {
+  std::map<TableId, FirstRevisions> known;
   if (!open()) return known;
   stock_->set.for_each_home(domain_, [&](const CounterHome& home, std::uint32_t /*number*/) {
     if (const std::uint64_t revision = home.stamp.load().first_revision())
-      known.emplace(home.name.load().hash(), revision);
+      known[home.name.load().table].emplace(home.name.load().hash(), revision);
   });
   return known;
 }

@@ -39,7 +39,7 @@ class CounterKeeper {
   void review(const CounterName& name, const IsCounted& is_counted);
   // The same for every counter of the table.
   void sweep(TableId id, const IsCounted& is_counted);
-  FirstRevisions first_revisions();
+  std::map<TableId, FirstRevisions> first_revisions();
   // Says how many counters the room counts, which limits the pages of columns. Then as tend().
   void allow(std::uint64_t counters);
   // Does what readers no longer hold up: frees pages, and gives columns to the counters that have none.

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "classifier/cluster/member_domains.hpp"
 #include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
@@ -103,15 +104,23 @@ TableSlot* TableDirectory::slot_of(TableId id) {
   return nullptr;
 }
 
-std::optional<Table> Table::open(const Domain& domain, std::string_view name) {
-  std::optional<Table> table = open(domain);
+std::optional<Table> open_if_held(const Domain& domain, std::string_view name) {
+  std::optional<Table> table = Table::open(domain);
   if (!table || name == kMainTableName) return table;
   TableDirectory* const directory = TableDirectory::find(domain);
   while (const TableSlot* const slot = directory != nullptr ? directory->slot_named(name) : nullptr) {
-    if (const TableSlot::Occupant occupant = directory->shown_in(*slot); occupant.name.view() == name)
-      return TableAccess::in_slot(*std::move(table), *slot, occupant.id);
+    if (const TableSlot::Occupant occupant = directory->shown_in(*slot); occupant.name.view() == name) {
+      const Table named = TableAccess::in_slot(*std::move(table), *slot, occupant.id);
+      return named.exists() ? std::optional(named) : std::nullopt;
+    }
   }
   return std::nullopt;
+}
+
+std::optional<Table> Table::open(const Domain& domain, std::string_view name) {
+  std::optional<Table> table = open_if_held(domain, name);
+  if (!table && open(domain)) refuse_placed_table(domain, name);
+  return table;
 }
 
 Table TableAccess::in_slot(Table main, const TableSlot& slot, TableId id) {

@@ -2,7 +2,7 @@
 //
 // Each has a slot, whose two heap blocks hold its header and its unlink log. A slot keeps them for good,
 // since any process may still have a handle. A later table may take the slot; TableHeader::occupant tells
-// handles so.
+// handles so. A placed table that leaves the host keeps its slot, which is vacant until it is back and whole.
 #pragma once
 
 #include "classifier/table/layout.hpp"
@@ -83,6 +83,10 @@ struct TableDirectory {
   std::array<TableSlot, kMaxNamedTables + 1> slots;  // A restored table is built beside its namesake.
   // The table that a restore has created and has yet to fill, or kMainTable. It is set before the slot's id.
   std::atomic<TableId> unfinished;
+  std::atomic<bool> may_have_placements;  // Spares others the reading of the layout.
 };
+
+// As Table::open(), but gives nothing in place of NotHeld.
+std::optional<Table> open_if_held(const Domain& domain, std::string_view name);
 
 }  // namespace gracetree::classifier

@@ -36,6 +36,20 @@ class ForkGuardedLookout final : public Lookout {
   ForkGuarded<std::unique_ptr<Lookout>> lookout_;
 };
 
+class ForkGuardedPartialReplica final : public PartialReplica {
+ public:
+  explicit ForkGuardedPartialReplica(PartialReplica* replica) : replica_(replica) {}
+
+  [[nodiscard]] bool is_divided() const override { return replica_->is_divided(); }
+  [[nodiscard]] bool holds_all() const override { return replica_->holds_all(); }
+  bool begin_gaining() override { return replica_->begin_gaining(); }
+  void gain(std::istream& snapshot, const Gain& gain) override { replica_->gain(snapshot, gain); }
+  void end_gaining() override { replica_->end_gaining(); }
+
+ private:
+  ForkGuarded<PartialReplica*> replica_;
+};
+
 /// Must override every hook that the agent calls.
 class ForkGuardedReplica final : public Replica {
  public:
@@ -63,6 +77,7 @@ class ForkGuardedReplica final : public Replica {
   [[nodiscard]] bool has_part(Part part) const override { return replica_->has_part(part); }
   [[nodiscard]] LogTime proposal_due() const override { return replica_->proposal_due(); }
   std::optional<Proposal> propose(LogTime now) override { return replica_->propose(now); }
+  PartialReplica* partial() override { return replica_->partial() != nullptr ? &partial_ : nullptr; }
   [[nodiscard]] std::vector<Tally> tallies(std::uint32_t subject) const override {
     return replica_->tallies(subject);
   }
@@ -83,6 +98,7 @@ class ForkGuardedReplica final : public Replica {
 
  private:
   ForkGuarded<Replica*> replica_;
+  ForkGuardedPartialReplica partial_{replica_->partial()};
 };
 
 }  // namespace gracetree::cluster

@@ -53,8 +53,12 @@ class BlockOutput : private std::streambuf, public std::ostream {
 
 class BlockInput : private std::streambuf, public std::istream {
  public:
-  /// An empty block ends the stream.
-  explicit BlockInput(std::function<std::string()> get) : std::istream(this), get_(std::move(get)) {
+  /// Makes the next block begin so many bytes before the end.
+  using Seek = std::function<void(std::uint64_t bytes_left)>;
+
+  /// An empty block ends the stream. With `seek`, seekg() works from the end.
+  explicit BlockInput(std::function<std::string()> get, Seek seek = {})
+      : std::istream(this), get_(std::move(get)), seek_(std::move(seek)) {
     exceptions(badbit);
   }
 
@@ -76,7 +80,15 @@ class BlockInput : private std::streambuf, public std::istream {
     return block_.empty() ? EOF : static_cast<unsigned char>(block_.front());
   }
 
+  std::streampos seekoff(std::streamoff offset, seekdir from, openmode /*which*/) override {
+    if (!seek_ || from != end || offset > 0) return -1;
+    seek_(static_cast<std::uint64_t>(-offset));
+    setg(nullptr, nullptr, nullptr);
+    return 0;
+  }
+
   std::function<std::string()> get_;
+  Seek seek_;
   std::string block_;
   std::exception_ptr failure_;
 };

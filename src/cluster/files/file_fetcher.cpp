@@ -76,6 +76,15 @@ class FileFetcher::Download {
     context_.is_coordinator() ? try_coordinators() : try_trees();
   }
 
+  /// A member that keeps no copy must not be named as a source for others, so it joins no tree.
+  void try_sources_outside_trees() {
+    for (const MemberIndex coordinator : owner_.coordinators_to_ask()) {
+      if (try_source(coordinator, 0ms)) return;
+    }
+    if (const MemberId parent = owner_.parent_; !context_.coordinators().is_one(parent))
+      try_source(parent, kHostWait);
+  }
+
   void complain(const std::string& problem) {
     if (!std::exchange(complained_, true))
       context_.log.warn("fetching file {:.12}: {}", to_hex(id_.digest), problem);
@@ -502,6 +511,78 @@ class FileFetcher::Reader final : public Download {
   std::exception_ptr failure_;
 };
 
+/// Each fetch asks for half as many chunks as have been read in a row, so little is fetched in vain.
+class FileFetcher::PartReader final : public Download {
+ public:
+  PartReader(FileFetcher& owner, const FileId& id, OnStall on_stall)
+      : Download(owner, id), on_stall_(std::move(on_stall)) {}
+
+  void seek(std::uint64_t bytes_left) {
+    if (bytes_left > id_.bytes) throw Malformed("a part lies before the start of its file");
+    offset_ = id_.bytes - bytes_left;
+    if (!is_done()) read_in_a_row_ = 0;
+  }
+
+  /// Empty at the end.
+  std::string next() {
+    if (offset_ == id_.bytes) return {};
+    for (moved_at_ = Clock::now(); !is_done();) {
+      try_sources_outside_trees();
+      if (failure_) std::rethrow_exception(failure_);
+      if (!is_done() && !owner_.stop_.sleep(kBypassPause)) throw Error("the agent is stopping");
+    }
+    const std::uint32_t index = index_at_offset();
+    chunks_.erase(chunks_.begin(), chunks_.find(index));
+    std::string rest = chunks_.at(index).substr(offset_ - manifest_.chunks()[index].offset);
+    offset_ += rest.size();
+    ++read_in_a_row_;
+    return rest;
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t index_at_offset() const {
+    const auto after = std::ranges::upper_bound(manifest_.chunks(), offset_, {}, &Manifest::Chunk::offset);
+    return static_cast<std::uint32_t>(after - manifest_.chunks().begin() - 1);
+  }
+
+  bool is_unwanted() override {
+    try {
+      if (!failure_) on_stall_(std::chrono::duration_cast<milliseconds>(Clock::now() - moved_at_));
+    } catch (...) {
+      failure_ = std::current_exception();  // try_source() would blame the source.
+    }
+    return failure_ || owner_.stop_.raised();
+  }
+  [[nodiscard]] bool is_done() const override {
+    return !chunks_.empty() && chunks_.contains(index_at_offset());
+  }
+  [[nodiscard]] Pace pace() const override { return Pace::kFull; }
+  void note_part(Clock::time_point came_at) override { moved_at_ = std::max(moved_at_, came_at); }
+
+  std::vector<std::uint32_t> choose_chunks(Manifest manifest) override {
+    manifest_ = std::move(manifest);
+    const std::size_t wanted = std::clamp<std::size_t>(read_in_a_row_ / 2, 1, kChunksPerBypass);
+    std::vector<std::uint32_t> indices(std::min(manifest_.chunks().size() - index_at_offset(), wanted));
+    std::iota(indices.begin(), indices.end(), index_at_offset());
+    return indices;
+  }
+
+  bool take_chunk(std::uint32_t index, std::string_view bytes) override {
+    if (digest_of(bytes) != manifest_.chunks()[index].digest) return false;
+    chunks_.emplace(index, bytes);
+    note_part(Clock::now());
+    return true;
+  }
+
+  const OnStall on_stall_;
+  Manifest manifest_;
+  std::map<std::uint32_t, std::string> chunks_;
+  std::uint64_t offset_ = 0;
+  std::size_t read_in_a_row_ = 0;
+  Clock::time_point moved_at_;
+  std::exception_ptr failure_;
+};
+
 bool FileFetcher::is_done(const FileId& id) const {
   return context_.is_coordinator() ? store_.is_flushed(id) : store_.is_whole(id);
 }
@@ -592,6 +673,12 @@ std::unique_ptr<BlockInput> FileFetcher::open(const FileId& id, OnStall on_stall
     if (consumed != nullptr) *consumed = reader->offset();
     return chunk;
   });
+}
+
+std::unique_ptr<BlockInput> FileFetcher::open_parts(const FileId& id, OnStall on_stall) {
+  const auto reader = std::make_shared<PartReader>(*this, id, std::move(on_stall));
+  return std::make_unique<BlockInput>(std::bind_front(&PartReader::next, reader),
+                                      std::bind_front(&PartReader::seek, reader));
 }
 
 void FileFetcher::await_flushed(const FileId& id, const OnStall& on_stall) {

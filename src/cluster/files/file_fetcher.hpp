@@ -55,6 +55,9 @@ class FileFetcher {
   /// `consumed` counts the bytes.
   std::unique_ptr<BlockInput> open(const FileId& id, OnStall on_stall,
                                    std::atomic<std::uint64_t>* consumed = nullptr, Pace pace = Pace::kFull);
+  /// The same for a host that needs only parts of the file. The stream can seek from the end. Only what is
+  /// read is fetched, if possible from a coordinator, and nothing is stored.
+  std::unique_ptr<BlockInput> open_parts(const FileId& id, OnStall on_stall);
   /// Waits until this member has a whole, flushed copy of a pinned file.
   void await_flushed(const FileId& id, const OnStall& on_stall);
 
@@ -63,6 +66,7 @@ class FileFetcher {
   class Fetch;
   class Wait;
   class Reader;
+  class PartReader;
   struct Fetching {
     Pace pace;
     Clock::time_point part_came_at{};

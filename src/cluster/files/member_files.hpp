@@ -24,12 +24,14 @@ struct CheckpointerState {
   std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
   std::vector<protocol::Position> lacking;  ///< The switches in the log of whose files it has no whole copy.
   bool failing = false;  ///< Its replica threw at the last try, so `applied` may never move.
+  bool divided = false;  ///< As PartialReplica::is_divided().
 
   /// Empty unless the reply is one.
   static std::optional<CheckpointerState> from(const Requests::Reply& reply);
   static void fields(auto& self, auto& visit) {
     visit(self.news, self.applied, self.last_loads, self.offer, self.settled, self.images, self.lacking,
           self.failing);
+    if (visit.version() >= protocol::kFormatVersion) visit(self.divided);
   }
 };
 

@@ -104,6 +104,58 @@ TEST(Crash, AKilledCoordinatorComesThroughRolloutsWithBothSides) {
   kill_agents_during_rollouts({.threads = 1, .compact = true});
 }
 
+// The table keeps leaving the host and coming back, from snapshots that the log has beside its records.
+TEST(Crash, AKilledHostHasAllOfAPlacedTableOrNone) {
+  struct Entry {
+    Logged logged;
+    Verdict verdict = {};
+    std::string snapshot = {};
+  };
+  const auto place = [](std::string_view selector) {
+    return LayoutChange{.kind = LayoutKind::kPlace, .selector = Selector::parse(selector)}.in_record(
+        in_table(1));
+  };
+  std::vector<Entry> log{
+      {{encode_change({.room = 200 << 20,
+                       .retired_reserve = 8 << 20,
+                       .operation = TableOperation::kCreate,
+                       .table_name = "t"})}},
+      {{place("all")}},
+      {{LayoutChange{.kind = LayoutKind::kAllot, .least = {100 << 20, 1000, true}}.in_record(in_table(1))}}};
+  for (RolloutModel model(4, 1); log.size() < 8000;)
+    log.push_back({log.size() % 10 == 0 ? Logged{place(log.size() % 30 == 0 ? "name=b" : "name=a")}
+                                        : model.next().first});
+  AnyMember coordinator(small_domain(), {.threads = 1, .compact = true});
+  for (Entry& entry : log) {
+    entry.verdict = entry.logged.apply_to(coordinator);
+    coordinator.replica->release(Position{coordinator.position});
+    if (coordinator.position % 3 == 0) entry.snapshot = coordinator.snapshot();
+  }
+  const ReplicaOptions options{.threads = 1, .host = "a"};
+  const auto serve = [&](const Domain& domain, Progress& progress, std::uint64_t last) {
+    AnyMember member(domain, options);
+    for (bool interrupted = true; progress.position < last; interrupted = false) {
+      const auto& [logged, verdict, snapshot] = log.at(member.position = progress.position);
+      const Verdict own = logged.apply_to(member, interrupted);
+      if (own != verdict && (rejection_of(own) != Rejection::kNotHeld || open_if_held(domain, "t")))
+        std::abort();
+      progress.position = member.position;
+      member.replica->release(Position{member.position});
+      if (snapshot.empty()) continue;
+      gain(
+          member, [&at = snapshot] { return at; }, [] {});
+      if (open_if_held(domain, "t") && member.snapshot() != snapshot) std::abort();
+    }
+  };
+  const Domain tended = kill_agents(serve), unharmed = small_domain();
+  const std::uint64_t end = progress_in(tended).position / 30 * 30 + 35;  // The table has just left.
+  for (const Domain& domain : {tended, unharmed}) {
+    serve(domain, progress_in(domain), end);
+    ASSERT_EQ(domain.barrier(), Status::ok);
+  }
+  EXPECT_LE(tended.census().live_blocks, unharmed.census().live_blocks + 6) << "nothing of the table is left";
+}
+
 // Each rule is new and lasts for one change, so the pages of remembered edits keep filling. Every third
 // change asks about a revision near the horizon, or about a rule near its last change.
 std::vector<RuleEdit> churn_at(std::uint64_t position) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "classifier/cluster/records/layout.hpp"
+#include "classifier/table/directory.hpp"
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -30,6 +31,21 @@ struct Logged {
     return verdict;
   }
 };
+
+// `meanwhile` runs at each point where the applier could go on with the log.
+inline void gain(AnyMember& host, const std::function<std::string()>& take_snapshot,
+                 const std::function<void()>& meanwhile) {
+  cluster::PartialReplica& replica = *host.replica->partial();
+  if (!replica.begin_gaining()) return;
+  meanwhile();
+  std::istringstream in(take_snapshot());
+  const auto run = [&](const std::function<void()>& work) {
+    meanwhile();
+    work();
+  };
+  replica.gain(in, {Position{host.position}, run, [](cluster::Part) {}, {}});
+  replica.end_gaining();
+}
 
 // Draws a log for one table and the hosts a, b and c, and knows each record's verdict.
 class RolloutModel {

@@ -215,6 +215,27 @@ TEST_F(Rollouts, TheEndOfOneFailsAConditionFromBeforeIt) {
   EXPECT_EQ(edit("replace 1 action 2 if-unchanged-since 5"), (Verdict{0, 6}));
 }
 
+TEST_F(Rollouts, ARollbackUndoesAPromotionButNotAnAbort) {
+  const auto roll_back = [&] {
+    const std::string image = image_of(lines_in({"1 any"})), header = encode_change(conditions_);
+    const cluster::StagedFile file{cluster::LoadId{host_.position + 1}, image.size(), header, true};
+    std::istringstream in(image);
+    host_.replica->stage(file, in, {});
+    return host_.decide({.update = header, .staged = &file});
+  };
+  stage(lines_in({"2 any"}));
+  step(LayoutKind::kAbort);
+  EXPECT_EQ(rejection_of(roll_back()), Rejection::kAborted);
+  ++coordinator_.position;
+  stage(lines_in({"3 any"}));
+  edit("insert 4 src 0.0.0.4");
+  step(LayoutKind::kWiden);
+  step(LayoutKind::kPromote);
+  const Verdict verdict = roll_back();
+  ASSERT_TRUE(verdict.took_effect());
+  EXPECT_EQ(RollbackValue::unpack(verdict.value).discarded, 1);
+}
+
 TEST_F(Rollouts, TheHiddenSideTakesNoRecordAndGoesWithItsTable) {
   ASSERT_EQ(change_tables(TableOperation::kCreate, "t", std::nullopt), Rejection::kNone);
   conditions_.table = 1;

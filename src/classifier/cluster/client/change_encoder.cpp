@@ -35,9 +35,11 @@ void ChangeEncoder::follow_host(cluster::Incarnation incarnation) {
   const std::lock_guard lock(mutex_);
   try {
     const Table& old = domains_.back().table;
-    const Table table = same_table_in(open_hosts_table(member_, kMainTableName).domain(), scope_.table, old);
+    const Domain domain = open_hosts_table(member_, kMainTableName).domain();
+    const Table table = same_table_in(domain, scope_.table, old);
     if (table.domain().id() != old.domain().id()) current_ = &domains_.emplace_back(table, config_);
-    incarnation_ = incarnation;
+    // A placed table may yet come to the new domain.
+    if (table.domain().id() == domain.id() || !current_.load()->is_placed()) incarnation_ = incarnation;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the change finds the host away too
   }
 }

@@ -1,6 +1,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 
 #include "classifier/counters/tallies.hpp"
+#include "classifier/table/directory.hpp"
 #include "classifier/text/fields.hpp"
 #include "gracetree/classifier/watch.hpp"
 #include "host/os/cancellation.hpp"
@@ -24,7 +25,7 @@ Table open_hosts_table(const cluster::Member& member, std::string_view name) {
 }
 
 Table same_table_in(const Domain& domain, std::string_view name, const Table& old) {
-  const std::optional<Table> found = Table::open(domain, name);
+  const std::optional<Table> found = open_if_held(domain, name);
   return found && found->id() == old.id() ? *found : old;
 }
 

@@ -17,13 +17,6 @@ namespace {
 
 using Kind = LayoutChange::Kind;
 
-ChangeReceipt refusal(const Table& table, Rejection rejection, std::string reason = {}) {
-  ChangeReceipt receipt =
-      RuleClient::interpret({cluster::Outcome::kRejected, {}, rejected(rejection, table.revision())});
-  if (!reason.empty()) receipt.reason = std::move(reason);
-  return receipt;
-}
-
 std::optional<Rollout> find_rollout(const Table& table) {
   const Layout layout = StoredLayout::read(table.domain());
   const auto rollout = layout.rollouts.find(table.id());
@@ -66,6 +59,13 @@ void read_sides(const Table& table, std::chrono::milliseconds timeout,
 
 }  // namespace
 
+ChangeReceipt refusal_for(const Table& table, Rejection rejection, std::string reason) {
+  ChangeReceipt receipt =
+      RuleClient::interpret({cluster::Outcome::kRejected, {}, rejected(rejection, table.revision())});
+  if (!reason.empty()) receipt.reason = std::move(reason);
+  return receipt;
+}
+
 std::vector<HostProfile> LayoutClient::known_hosts(const Domain& domain) const {
   const Layout layout = StoredLayout::read(domain);
   std::vector<HostProfile> hosts;
@@ -83,23 +83,41 @@ std::optional<ChangeReceipt> LayoutClient::check_selector(const Table& table, st
   const std::vector<HostProfile> hosts = known_hosts(table.domain());
   if (std::ranges::any_of(hosts, [&](const HostProfile& host) { return selector.selects(host); }))
     return std::nullopt;
-  return refusal(table, Rejection::kNoHost, explain_empty_selection(selector, hosts));
+  return refusal_for(table, Rejection::kNoHost, explain_empty_selection(selector, hosts));
 } catch (const InputError& error) {
-  return refusal(table, Rejection::kMalformed, error.what());
+  return refusal_for(table, Rejection::kMalformed, error.what());
 }
 
 std::optional<ChangeReceipt> LayoutClient::check_load(const Table& table,
                                                       const std::optional<std::string>& stage) {
-  if (SharedState::of(table).hidden_side != kMainTable) return refusal(table, Rejection::kInRollout);
-  return stage ? check_selector(table, *stage) : std::nullopt;
+  if (SharedState::of(table).hidden_side != kMainTable) return refusal_for(table, Rejection::kInRollout);
+  return stage ? check_staging(table, *stage) : std::nullopt;
+}
+
+std::optional<ChangeReceipt> LayoutClient::check_staging(const Table& table,
+                                                         std::string_view selector) const {
+  if (auto refused = check_selector(table, selector)) return refused;
+  const std::vector<HostProfile> hosts = known_holders(table);
+  if (std::ranges::any_of(hosts, std::bind_front(&Selector::selects, Selector::parse(selector))))
+    return std::nullopt;
+  return refusal_for(table, Rejection::kNoHost,
+                     fmt::format("{} selects none of the hosts that hold the table", selector));
+}
+
+std::vector<HostProfile> LayoutClient::known_holders(const Table& table) const {
+  std::vector<HostProfile> hosts = known_hosts(table.domain());
+  const Layout layout = StoredLayout::read(table.domain());
+  if (const auto placed = layout.placements.find(table.id()); placed != layout.placements.end())
+    std::erase_if(hosts, [&](const HostProfile& host) { return !placed->second.selects(host); });
+  return hosts;
 }
 
 // An abort must pass a log or a cap that the bad policy's writers have filled.
-ChangeReceipt LayoutClient::submit(const Table& table, const LayoutChange& change,
+ChangeReceipt LayoutClient::submit(TableId table, const LayoutChange& change,
                                    std::optional<std::uint64_t> if_revision) {
   Conditions conditions = encoder_.conditions_with_room();
   conditions.revision = if_revision;
-  conditions.table = change.kind == Kind::kLabel ? kMainTable : table.id();
+  conditions.table = table;
   return RuleClient::interpret(client_.submit({.update = change.in_record(conditions),
                                                .emergency = change.kind == Kind::kAbort,
                                                .needs = cluster::FeatureLevel::k0_8}));
@@ -114,35 +132,41 @@ ChangeReceipt LayoutClient::label_host(const Table& table, std::string_view host
     LabelChange label = LabelChange::parse(text);
     if (std::ranges::count(change.labels, label.key, &LabelChange::key) != 0)
       throw InputError(fmt::format("the label {} is given twice", label.key));
-    if (change.labels.size() == 2 * kMaxLabelsOfHost) return refusal(table, Rejection::kTooManyLabels);
+    if (change.labels.size() == 2 * kMaxLabelsOfHost) return refusal_for(table, Rejection::kTooManyLabels);
     change.labels.push_back(std::move(label));
   }
   const Labels own = StoredLayout::read(table.domain()).profile_of(change.host, {}).labels;
   const bool is_known = std::ranges::count(known_hosts(table.domain()), host, &HostProfile::name) != 0;
   for (const auto& [key, value] : change.labels) {
     if (!is_known && (value || own.empty())) {
-      return refusal(
+      return refusal_for(
           table, Rejection::kNoHost,
           fmt::format("the cluster has no host named {}; see `gracetree host list`", quoted(host)));
     }
     if (!value && !own.contains(key))
-      return refusal(table, Rejection::kAbsent, fmt::format("{} has no label {}", host, key));
+      return refusal_for(table, Rejection::kAbsent, fmt::format("{} has no label {}", host, key));
   }
-  return submit(table, change, std::nullopt);
+  const Layout before = StoredLayout::read(table.domain());
+  Layout after = before;
+  after.relabel(change.host, change.labels);
+  if (auto refused = check_moves(table, before, after)) return *std::move(refused);
+  ChangeReceipt receipt = submit(kMainTable, change, std::nullopt);
+  if (receipt) receipt.reason = await_moves(table.domain(), before, after).value_or("");
+  return receipt;
 } catch (const InputError& error) {
-  return refusal(table, Rejection::kMalformed, error.what());
+  return refusal_for(table, Rejection::kMalformed, error.what());
 }
 
 ChangeReceipt LayoutClient::take_step(const Table& table, Kind kind, std::string_view selector,
                                       std::optional<std::uint64_t> if_revision) {
   const std::optional<Rollout> rollout = find_rollout(table);
-  if (!rollout) return refusal(table, Rejection::kNoRollout);
+  if (!rollout) return refusal_for(table, Rejection::kNoRollout);
   LayoutChange change{.kind = kind, .staged_at = rollout->staged_at};
   if (kind == Kind::kWiden) {
-    if (auto refused = check_selector(table, selector)) return *std::move(refused);
+    if (auto refused = check_staging(table, selector)) return *std::move(refused);
     change.selector = Selector::parse(selector);
   }
-  return submit(table, change, if_revision);
+  return submit(table.id(), change, if_revision);
 }
 
 RolloutStatus LayoutClient::status(const Table& table) {
@@ -150,7 +174,7 @@ RolloutStatus LayoutClient::status(const Table& table) {
   if (!rollout) return {.revision = table.revision()};
   RolloutStatus status{true, 0, rollout->staged_at, rollout->selector_texts()};
   const cluster::Tallies answers = client_.add_up(rollout->second);
-  std::vector<HostProfile> hosts = known_hosts(table.domain());
+  std::vector<HostProfile> hosts = known_holders(table);
   std::ranges::sort(hosts, {}, &HostProfile::name);
   for (const HostProfile& host : hosts) {
     const std::optional<Side> side = side_of_host(answers.sums, host.name);

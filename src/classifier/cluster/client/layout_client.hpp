@@ -1,4 +1,4 @@
-// A RuleClient's calls for labels and rollouts.
+// A RuleClient's calls for labels, rollouts and placement.
 //
 // The log knows no host's site, so it cannot judge whom a selector picks. The client does that, by the hosts
 // that its agent knows of and the labels that its replica has.
@@ -25,12 +25,22 @@ class LayoutClient {
   // The refusal of a load into this table, for its rollout or for the selector that it is to be staged on.
   std::optional<ChangeReceipt> check_load(const Table& table, const std::optional<std::string>& stage);
   RolloutStatus status(const Table& table);
+  std::optional<ChangeReceipt> check_selector(const Table& table, std::string_view text) const;
+
+  // In layout_client_placement.cpp.
+
+  ChangeReceipt place(const Table& table, std::string_view name, std::string_view selector);
+  std::vector<TableInfo> tables(const Domain& domain);
 
  private:
+  // For a change of the layout that leaves hosts with other tables.
+  std::optional<ChangeReceipt> check_moves(const Table& table, const Layout& before, const Layout& after);
+  // Waits until no host that answers lacks a table that the change has given it. Otherwise says which does.
+  std::optional<std::string> await_moves(const Domain& domain, const Layout& before, const Layout& after);
   std::vector<HostProfile> known_hosts(const Domain& domain) const;
-  std::optional<ChangeReceipt> check_selector(const Table& table, std::string_view text) const;
-  ChangeReceipt submit(const Table& table, const LayoutChange& change,
-                       std::optional<std::uint64_t> if_revision);
+  std::vector<HostProfile> known_holders(const Table& table) const;
+  std::optional<ChangeReceipt> check_staging(const Table& table, std::string_view selector) const;
+  ChangeReceipt submit(TableId table, const LayoutChange& change, std::optional<std::uint64_t> if_revision);
 
   const cluster::Config& config_;
   const cluster::MemberIndex host_;
@@ -38,6 +48,13 @@ class LayoutClient {
   ChangeEncoder& encoder_;
   const std::chrono::milliseconds timeout_;
 };
+
+// With the reason that RuleClient::interpret() gives, unless there is another.
+ChangeReceipt refusal_for(const Table& table, Rejection rejection, std::string reason = {});
+
+// The hosts that the table is placed on, by name, or nothing if it is not placed. Throws cluster::Error.
+std::optional<std::vector<std::string>> holders_of(const cluster::Config& config, cluster::MemberIndex host,
+                                                   const Domain& domain, std::string_view table);
 
 // As RuleClient::list(Side).
 RuleClient::Listing list_side(const Table& table, Side side, std::chrono::milliseconds timeout);

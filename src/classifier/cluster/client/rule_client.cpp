@@ -2,18 +2,21 @@
 
 #include <algorithm>
 
+#include "classifier/cluster/client/allotment_keeper.hpp"
 #include "classifier/cluster/client/client_parts.hpp"
 #include "classifier/cluster/client/difference.hpp"
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/layout_client.hpp"
 #include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/client/load_forecast.hpp"
+#include "classifier/cluster/client/receipts.hpp"
 #include "classifier/cluster/client/room_words.hpp"
 #include "classifier/cluster/client/slabs.hpp"
+#include "classifier/cluster/member_domains.hpp"
 #include "classifier/cluster/records/image.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/room.hpp"
-#include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 #include "gracetree/classifier/sets.hpp"
 #include "gracetree/classifier/watch.hpp"
 #include "host/os/clock.hpp"
@@ -21,8 +24,6 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::string_view kTooLarge =
-    "the change's new blocks would pass retired_limit_bytes, or its record is too long; make it in parts";
 constexpr std::string_view kOutdatedTable =
     "this host was behind, and opened a table that has been deleted; another may have its name, so start "
     "again";
@@ -30,77 +31,6 @@ constexpr std::string_view kWouldEmpty =
     "the table had no rules before its last load, or all of those have expired, so a rollback would empty "
     "it; if "
     "you mean that, add --allow-empty or set allow_empty";
-
-std::string describe(Rejection rejection, std::uint64_t revision) {
-  switch (rejection) {
-    case Rejection::kExists:
-      return "the table already has this rule";
-    case Rejection::kAbsent:
-      return "there is no such rule";
-    case Rejection::kAmbiguous:
-      return "several rules have this number; give the match of the one that you mean";
-    case Rejection::kNoRoom:
-      return "the table has no room";
-    case Rejection::kOverQuota:
-      return "the table would pass its quota";
-    case Rejection::kOtherRevision:
-      return fmt::format("the table is at revision {}", revision);
-    case Rejection::kOvertaken:
-      return "another load came first";
-    case Rejection::kOutgrown:
-      return "the rule was given a larger block while the change was on its way; send it again";
-    case Rejection::kNoTable:
-      return "there is no such table";
-    case Rejection::kTableExists:
-      return "a table has that name already";
-    case Rejection::kTooManyTables:
-      return fmt::format("a cluster has at most {} tables beside main, and a rollout counts as one",
-                         kMaxNamedTables);
-    case Rejection::kTooManyCounters:
-      return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
-    case Rejection::kInRollout:
-      return "the table is in a rollout; first end it with `gracetree rules rollout promote` or `abort`";
-    case Rejection::kNoRollout:
-      return "the table is in no rollout";
-    case Rejection::kTooManyLabels:
-      return fmt::format(
-          "a host has at most {} labels, a rollout {} selectors, and all labels {} KiB together",
-          kMaxLabelsOfHost, kMaxSelectorsOfRollout, Layout::kMostBytesOfLabels >> 10);
-    case Rejection::kSessionEnded:
-      return "the writer's session has ended; send the change again";
-    case Rejection::kChanged:
-      return fmt::format("the rule has changed since that revision; the table is now at {}", revision);
-    case Rejection::kTooOld:
-      return fmt::format(
-          "that revision is too old to tell whether the rule has changed; read the rule again, at revision "
-          "{} or later",
-          revision);
-    case Rejection::kNoSet:
-      return "a rule names a set that does not exist; see `gracetree sets list`";
-    case Rejection::kSetExists:
-      return "a set has that name already";
-    case Rejection::kSetInUse:
-      return "a rule names the set";
-    case Rejection::kTooManySets:
-      return fmt::format("a cluster has at most {} sets", kMaxSets);
-    default:
-      return "the change is not valid";
-  }
-}
-
-ChangeReceipt refusal(Rejection rejection, std::uint64_t revision, std::string reason = {}) {
-  return {.effect = Effect::kRefused,
-          .rejection = rejection,
-          .outcome = cluster::Outcome::kRejected,
-          .revision = revision,
-          .reason = reason.empty() ? describe(rejection, revision) : std::move(reason)};
-}
-
-void name_side(ChangeReceipt& receipt) {
-  if (receipt.side)
-    receipt.reason =
-        fmt::format("on the {} side of the rollout, {}", to_string(*receipt.side), receipt.reason);
-}
 
 Table open_when_joined(const cluster::Member& member, cluster::Client& client,
                        std::chrono::milliseconds timeout, std::string_view name) {
@@ -120,6 +50,19 @@ Table open_when_joined(const cluster::Member& member, cluster::Client& client,
       throw cluster::Error(fmt::format("{} lacks the table, and cannot catch up", member.name));
     return open_hosts_table(member, name);
   }
+}
+
+Table open_or_name_holder(const cluster::Config& config, cluster::MemberIndex host, cluster::Client& client,
+                          std::chrono::milliseconds timeout, std::string_view name) try {
+  return open_when_joined(config.members[host], client, timeout, name);
+} catch (const NotHeld& error) {
+  const cluster::Member& member = config.members[host];
+  auto holders = holders_of(config, host, open_hosts_table(member, kMainTableName).domain(), name)
+                     .value_or(std::vector<std::string>());
+  std::erase(holders, member.name);
+  if (holders.empty()) throw;
+  throw NotHeld(
+      fmt::format("{}; go through a host that holds it, such as {}", error.what(), holders.front()));
 }
 
 // Another host may have just given the name to a new table. With no root this soon gives up, so that the
@@ -189,22 +132,6 @@ ChangeReceipt not_begun(const ChangeReceipt& catching_up) {
                                                            : catching_up.reason};
 }
 
-ChangeReceipt interpret_load(const cluster::LoadReceipt& receipt) {
-  switch (receipt.outcome) {
-    case cluster::LoadOutcome::kSwitched:
-      return RuleClient::interpret({cluster::Outcome::kOk, receipt.position, receipt.verdict});
-    case cluster::LoadOutcome::kRejected:
-      return RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict});
-    case cluster::LoadOutcome::kRefused:
-      return {.effect = Effect::kRefused,
-              .rejection = rejection_of(receipt.verdict),
-              .outcome = receipt.refusal,
-              .reason = receipt.reason};
-    default:
-      return {.reason = receipt.reason};
-  }
-}
-
 void require_author(std::string_view author) {
   if (author.size() > kMaxNameBytes || !is_printable(author))
     throw InputError(
@@ -224,7 +151,7 @@ class RuleClient::Impl {
         client(*owned_client),
         loader(config, host),
         has_latest_table(learn_latest_table(config, host, client, options, scope.table)),
-        table(open_when_joined(member, client, timeout, scope.table)),
+        table(open_or_name_holder(config, host, client, timeout, scope.table)),
         encoder(cluster_file, member, client, scope, table) {}
 
   // The client goes first: it runs its last callbacks, and they may use all the rest.
@@ -234,7 +161,8 @@ class RuleClient::Impl {
 
   // What the log would say of the load now. This spares a hopeless one its upload, and gives the figures.
   ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines,
-                           const std::optional<Contents>& contents, const LoadOptions& options) {
+                           const std::optional<Contents>& contents, const LoadOptions& options,
+                           Allotment& needs) {
     ChangeReceipt now = self.catch_up();
     if (!now) return not_begun(now);
     const Table current = current_table();
@@ -271,7 +199,40 @@ class RuleClient::Impl {
                       contents->totals.rules, live.rules, needed / 1'000'000 + 1, room / 1'000'000,
                       holder.empty() ? "" : ", since ", holder));
     }
+    needs = {next, counts.counters, options.stage.has_value()};
     return now;
+  }
+
+  // Why this host cannot send a change, if its table is placed.
+  std::optional<ChangeReceipt> check_placed(const ChangeOptions& options) {
+    const HostFigures& figures = encoder.last_host();
+    if (figures.table.exists() && !figures.is_placed()) [[likely]]
+      return std::nullopt;
+    if (!figures.table.exists()) return check_held(figures.table);
+    if (options.handler == cluster::HandlerKind{}) return std::nullopt;
+    return refusal(
+        Rejection::kMalformed, figures.table.revision(),
+        "a change of a placed table cannot have a handler, since other hosts do not learn its verdict");
+  }
+
+  std::optional<ChangeReceipt> check_held(const Table& current) const try {
+    if (!current.exists() && StoredLayout::read(current.domain()).id_of_placed(scope.table) == current.id())
+      refuse_placed_table(current.domain(), scope.table);
+    return std::nullopt;
+  } catch (const NotHeld& error) {
+    return refusal(Rejection::kNotHeld, 0, error.what());
+  }
+
+  // Another client's load may have ended meanwhile, and given back what was allotted for this one.
+  ChangeReceipt load_within_allotment(const Allotment& needs, const std::function<ChangeReceipt()>& load) {
+    ChangeReceipt receipt;
+    for (int tries = encoder.host().is_placed() ? 3 : 1; tries > 0; --tries) {
+      if (receipt = allotment.require_for_load(needs); !receipt) return not_begun(receipt);
+      receipt = load();
+      if (receipt.rejection != Rejection::kNoRoom && receipt.rejection != Rejection::kTooManyCounters) break;
+    }
+    if (receipt.effect != Effect::kUnknown) allotment.trim();
+    return receipt;
   }
 
   // A host that has restarted since the client was made has a new domain.
@@ -309,7 +270,8 @@ class RuleClient::Impl {
   ChangeReceipt change_layout(const std::function<ChangeReceipt(const Table&)>& change) {
     if (const ChangeReceipt now = interpret(client.submit({})); !now) return not_begun(now);
     const Table current = current_table();
-    ChangeReceipt receipt = current.exists() ? change(current) : refusal(Rejection::kNoTable, 0);
+    ChangeReceipt receipt =
+        current.exists() ? change(current) : check_held(current).value_or(refusal(Rejection::kNoTable, 0));
     explain_missing_table(receipt);
     explain_room(receipt);
     return receipt;
@@ -317,8 +279,10 @@ class RuleClient::Impl {
 
   ChangeReceipt step_rollout(LayoutChange::Kind kind, std::optional<std::uint64_t> if_revision,
                              std::string_view selector = {}) {
-    return change_layout(
+    ChangeReceipt receipt = change_layout(
         [&](const Table& current) { return layout.take_step(current, kind, selector, if_revision); });
+    if (receipt) allotment.trim();
+    return receipt;
   }
 
   std::string encode_for_tables(TableOperation operation, std::string_view name,
@@ -327,7 +291,29 @@ class RuleClient::Impl {
     conditions.quota = settings.quota_bytes;
     conditions.operation = operation;
     conditions.table_name = name;
+    std::string placement;
+    if (operation == TableOperation::kCreate && settings.placed_on)
+      placement =
+          LayoutChange{.kind = LayoutChange::Kind::kPlace, .selector = Selector::parse(*settings.placed_on)}
+              .encode();
+    conditions.layout = placement;
     return encode_change(conditions);
+  }
+
+  std::optional<ChangeReceipt> check_settings(TableOperation operation, std::string_view name,
+                                              const TableSettings& settings) try {
+    if (settings.placed_on && name == kMainTableName && operation == TableOperation::kSet)
+      return refusal(Rejection::kMalformed, 0, "every host holds main, so it cannot be placed");
+    if (settings.placed_on) {
+      if (const ChangeReceipt now = interpret(client.submit({})); !now) return not_begun(now);
+      if (auto refused = layout.check_selector(current_table(), *settings.placed_on)) return refused;
+    }
+    // Only its holders know whether a table is within a quota.
+    if (operation == TableOperation::kSet && (settings.quota_bytes || !settings.placed_on))
+      Table::open(encoder.host().table.domain(), name);
+    return std::nullopt;
+  } catch (const NotHeld& error) {
+    return refusal(Rejection::kNotHeld, 0, error.what());
   }
 
   ChangeReceipt change_tables(TableOperation operation, std::string_view name,
@@ -340,7 +326,15 @@ class RuleClient::Impl {
     }
     if (operation == TableOperation::kDelete && name == kMainTableName)
       return refusal(Rejection::kMalformed, 0, "main stays for good; load an empty file to clear it");
-    const bool is_new_kind = operation == TableOperation::kSet || settings.quota_bytes;
+    if (auto refused = check_settings(operation, name, settings)) return *std::move(refused);
+    if (operation == TableOperation::kSet && settings.placed_on) {
+      if (settings.quota_bytes) {
+        if (ChangeReceipt receipt = change_tables(operation, name, {settings.quota_bytes}); !receipt)
+          return receipt;
+      }
+      return layout.place(current_table(), name, *settings.placed_on);
+    }
+    const bool is_new_kind = operation == TableOperation::kSet || settings.quota_bytes || settings.placed_on;
     ChangeReceipt receipt = interpret(
         client.submit({.update = encode_for_tables(operation, name, settings),
                        .needs = is_new_kind ? cluster::FeatureLevel::k0_8 : cluster::FeatureLevel::k0_7}));
@@ -381,6 +375,7 @@ class RuleClient::Impl {
 
   void require_own(const Table& current) const {
     if (current.id() == table.id() && current.exists()) return;
+    refuse_placed_table(current.domain(), scope.table);
     if (has_latest_table) refuse_table(scope.table);
     throw cluster::Error(std::string(kOutdatedTable));
   }
@@ -397,12 +392,14 @@ class RuleClient::Impl {
   const Table table;
   ChangeEncoder encoder;
   LayoutClient layout{cluster_file, host_index, client, encoder, timeout};
+  AllotmentKeeper allotment{client, encoder};
 
   struct Unanswered {
     Impl* impl = nullptr;
     Done done;
     BlocksOnTheirWay::Blocks blocks;
     std::uint32_t invalid_edit = 0;
+    AllotmentKeeper::Claim claim;
   };
   Slabs<Unanswered> unanswered;
 };
@@ -423,43 +420,30 @@ RuleClient::Encoded RuleClient::encode(std::span<const RuleEdit> edits,
                                        std::optional<std::uint64_t> if_revision) const {
   impl_->encoder.remember_block(largest_given(edits));
   Encoded change = impl_->encoder.encode(edits, {.if_revision = if_revision});
+  impl_->allotment.end(impl_->allotment.begin(edits, change.retired_bytes, false));
   for (const RuleEdit& edit : edits) {
     if (may_join(edit)) impl_->encoder.remember_join(edit.number, DetailParts::of(edit.details.get()));
   }
   return change;
 }
 
-ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
-  if (receipt.outcome == cluster::Outcome::kOk) {
-    return {.effect = Effect::kApplied,
-            .outcome = cluster::Outcome::kOk,
-            .revision = receipt.verdict.value,
-            .position = receipt.position};
-  }
-  if (receipt.outcome == cluster::Outcome::kRejected) {
-    ChangeReceipt rejected = refusal(rejection_of(receipt.verdict), receipt.verdict.value);
-    rejected.edit = failed_edit_of(receipt.verdict);
-    rejected.position = receipt.position;
-    rejected.side = failed_side_of(receipt.verdict);
-    name_side(rejected);
-    return rejected;
-  }
-  return {.effect = receipt.outcome == cluster::Outcome::kUnknown ? Effect::kUnknown : Effect::kRefused,
-          .outcome = receipt.outcome,
-          .position = receipt.position,
-          .reason = std::string(receipt.outcome == cluster::Outcome::kTooLarge
-                                    ? kTooLarge
-                                    : cluster::describe(receipt.outcome))};
-}
-
 void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const ChangeOptions& options) {
   const Encoded change = impl_->encoder.encode(edits, options);
+  if (auto refused = impl_->check_placed(options)) [[unlikely]] {
+    // An empty record keeps the answer in its place among the others.
+    return impl_->client.submit(
+        {}, [done = std::move(done), refused = *std::move(refused)](const cluster::Receipt& /*receipt*/) {
+          if (done) done(refused);
+        });
+  }
   const auto place = impl_->unanswered.put(
-      {impl_.get(), std::move(done), impl_->encoder.on_their_way.add(edits), first_invalid(edits)});
+      {impl_.get(), std::move(done), impl_->encoder.on_their_way.add(edits), first_invalid(edits),
+       impl_->allotment.begin(edits, change.retired_bytes, options.emergency)});
   impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
                         steps_of(edits), options.emergency, change.needs},
                        [place](const cluster::Receipt& receipt) {
                          const Impl::Unanswered own = place.take();
+                         own.impl->allotment.end(own.claim);
                          const ChangeReceipt answer =
                              own.impl->receive(receipt, own.blocks, own.invalid_edit);
                          if (own.done) own.done(answer);
@@ -468,11 +452,18 @@ void RuleClient::submit(std::span<const RuleEdit> edits, Done done, const Change
 
 ChangeReceipt RuleClient::submit(std::span<const RuleEdit> edits, const ChangeOptions& options) {
   const Encoded change = impl_->encoder.encode(edits, options);
+  if (auto refused = impl_->check_placed(options)) return *std::move(refused);
   const BlocksOnTheirWay::Blocks blocks = impl_->encoder.on_their_way.add(edits);
-  return impl_->receive(
+  const AllotmentKeeper::Claim claim = impl_->allotment.begin(edits, change.retired_bytes, options.emergency);
+  ChangeReceipt receipt = impl_->receive(
       impl_->client.submit({change.update, change.retired_bytes, options.handler, options.payload,
                             steps_of(edits), options.emergency, change.needs}),
       blocks, first_invalid(edits));
+  impl_->allotment.end(claim);
+  if (receipt && !options.emergency &&
+      std::ranges::count(edits, Operation::kErase, &RuleEdit::operation) != 0)
+    impl_->allotment.trim();
+  return receipt;
 }
 
 ChangeReceipt RuleClient::submit(const RuleEdit& edit, const ChangeOptions& options) {
@@ -483,7 +474,8 @@ ChangeReceipt RuleClient::catch_up() { return submit(std::span<const RuleEdit>()
 
 ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOptions& options) {
   const std::optional<Contents> contents = contents_of(lines, options.rule_bytes);
-  ChangeReceipt checked = impl_->check_load(*this, lines, contents, options);
+  Allotment needs;
+  ChangeReceipt checked = impl_->check_load(*this, lines, contents, options, needs);
   if (!checked) return checked;
   const auto write = [&](std::ostream& out) {
     const auto rule_at = [&](std::uint64_t index) {
@@ -492,8 +484,10 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
     write_image(out, contents->totals, rule_at, 0, 0, contents->sizes);
   };
   const std::string header = impl_->header_of_load(options);
-  ChangeReceipt receipt = interpret_load(
-      impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
+  ChangeReceipt receipt = impl_->load_within_allotment(needs, [&] {
+    return interpret_load(
+        impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
+  });
   receipt.expired = checked.expired;
   if (receipt && options.stage) receipt.discarded = receipt.revision - checked.revision - 1;
   impl_->explain_room(receipt);
@@ -503,7 +497,9 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
 
 ChangeReceipt RuleClient::preview(std::span<const RuleLine> lines, LoadPreview& preview,
                                   const LoadOptions& options) {
-  ChangeReceipt checked = impl_->check_load(*this, lines, contents_of(lines, options.rule_bytes), options);
+  Allotment needs;
+  ChangeReceipt checked =
+      impl_->check_load(*this, lines, contents_of(lines, options.rule_bytes), options, needs);
   if (checked) preview = compare(list(), lines, time_of_catch_up(impl_->current_table()));
   return checked;
 }
@@ -521,10 +517,18 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
          waited() < impl_->timeout)
     host::sleep_for(std::chrono::milliseconds(5));
   if (!earlier) return not_begun(earlier);
+  if (auto refused = impl_->check_held(impl_->encoder.host().table)) return *std::move(refused);
   if (auto refused = impl_->layout.check_load(impl_->encoder.host().table, {})) return *std::move(refused);
   const std::string header = impl_->header(options.if_revision, !options.allow_empty.value_or(false));
-  ChangeReceipt receipt = interpret_load(
-      impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
+  ChangeReceipt receipt{.rejection = Rejection::kNoRoom};
+  for (bool is_first = true;
+       receipt.rejection == Rejection::kNoRoom || receipt.rejection == Rejection::kTooManyCounters;
+       is_first = false) {
+    if (!impl_->allotment.double_it(receipt.rejection) && !is_first) break;
+    receipt = interpret_load(
+        impl_->loader.roll_back({header, impl_->timeout, options.progress, table().id(), options.confirm}));
+  }
+  if (receipt.effect != Effect::kUnknown) impl_->allotment.trim();
   if (receipt.effect == Effect::kRefused && receipt.reason.ends_with(kRollbackLeavesNoRule))
     return refusal(Rejection::kMalformed, impl_->encoder.host().table.revision(), std::string(kWouldEmpty));
   impl_->explain_missing_table(receipt);
@@ -609,6 +613,13 @@ RolloutStatus RuleClient::rollout_status() {
   RolloutStatus status = impl_->layout.status(current);
   impl_->require_own(current);
   return status;
+}
+
+std::vector<TableInfo> RuleClient::tables() {
+  if (const ChangeReceipt now = interpret(impl_->client.submit({})); !now)
+    throw cluster::Error("cannot learn whether this host has every change: " + now.reason);
+  return impl_->layout.tables(
+      open_when_joined(impl_->member, impl_->client, impl_->timeout, kMainTableName).domain());
 }
 
 ChangeReceipt RuleClient::create_table(std::string_view name, const TableSettings& settings) {

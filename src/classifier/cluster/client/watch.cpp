@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/member_domains.hpp"
 #include "classifier/cluster/records/record.hpp"
 #include "classifier/cluster/replica/history.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
@@ -83,6 +84,7 @@ class RuleWatch::Impl {
       ++revision_;
       return change_of(head);
     }
+    if (!exists) refuse_placed_table(table.domain(), name_);
     if (!exists) throw WatchEnded(fmt::format("the table {} has been deleted", name_));
     if (recorded > revision_) refuse_gap(recorded);
     if (state == Membership::State::fenced) throw cluster::Error(member_.name + " has been fenced");
@@ -161,6 +163,8 @@ class RuleWatch::Impl {
           domain.membership().state != Membership::State::joined)
         return;
       table = Table::open(domain, name_);
+    } catch (const NotHeld&) {
+      throw;
     } catch (const Error&) {
       return;
     }

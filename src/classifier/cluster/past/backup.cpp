@@ -54,10 +54,14 @@ class Restore {
     const auto has = [&](std::string_view name) {
       return std::ranges::count(found, name, &TableInfo::name) != 0;
     };
+    // A table is placed only once all the rest of it has been restored.
+    const auto is_placed = [&](std::string_view name) {
+      return has(name) && !std::ranges::find(found, name, &TableInfo::name)->placed_on.empty();
+    };
     refuse_other_data(found, wanted, mark);
     std::set<std::string> restored;
     for (const TableInfo& table : found) {
-      if (table.revision == 0) continue;
+      if (table.revision == 0 || !table.placed_on.empty()) continue;
       refuse_other_rules(table.name, state.tables->domain());
       restored.insert(table.name);
     }
@@ -72,6 +76,10 @@ class Restore {
     require_applied(layout.restore_labels(host_labels(state.tables->domain())), "restore the labels");
     for (const SetInfo& set : missing_sets) restore_set(set.name, state.tables->domain());
     for (const TableInfo& table : wanted) {
+      if (is_placed(table.name)) {
+        require_applied(layout.restore_placement(table), "place table " + table.name);
+        continue;
+      }
       if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
       if (table.quota_bytes)
         require_applied(main_.set_table(table.name, {table.quota_bytes}),
@@ -80,6 +88,7 @@ class Restore {
         load(table, state.tables->replica());
       require_applied(layout.restore_rollout(table, state.tables->replica()),
                       "restore the rollout of table " + table.name);
+      require_applied(layout.restore_placement(table), "place table " + table.name);
     }
     log(RestoreMark::Step::kEnd, mark);
   }

@@ -80,11 +80,13 @@ std::string text_of(const Conditions& change) {
 
 std::string text_of(const TableReplay::Candidate& change, const Domain& domain) {
   if (!change.layout) return text_of(change.conditions);
+  if (change.conditions.operation == TableOperation::kCreate)
+    return fmt::format("{}, and {}", text_of(change.conditions), change.layout->describe());
   if (change.layout->kind == LayoutChange::Kind::kLabel) return change.layout->describe();
   const std::vector<TableInfo> tables = list_tables(domain);
   const TableId id = change.record.staged != nullptr ? change.record.staged->part : change.conditions.table;
-  return fmt::format("a rollout of table {} was {}", std::ranges::find(tables, id, &TableInfo::id)->name,
-                     change.layout->describe());
+  return fmt::format("{}table {} was {}", change.layout->is_of_placement() ? "" : "a rollout of ",
+                     std::ranges::find(tables, id, &TableInfo::id)->name, change.layout->describe());
 }
 
 }  // namespace
@@ -101,6 +103,7 @@ std::vector<ClusterEvent> replay_events(TableReplay& replay, const protocol::Log
     }
   };
   const auto changed_tables = [&](const TableReplay::Candidate& change) {
+    if (change.layout && change.layout->kind > LayoutChange::Kind::kPlace) return;
     events.push_back({change.record.position, change.record.time, describe(change, 0, names).author,
                       text_of(change, replay.domain())});
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "classifier/cluster/records/record.hpp"
+#include "classifier/table/directory.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -65,6 +66,46 @@ std::string encode_rollouts(const std::map<TableId, Rollout>& rollouts) {
   return bytes;
 }
 
+void encode_allotment(Encoder& out, const Allotment& allotment) {
+  out.number(allotment.bytes);
+  out.number(allotment.counters);
+  out.byte(allotment.second_side ? 1 : 0);
+}
+
+Allotment decode_allotment(Decoder& in) {
+  const Allotment allotment{in.number<std::uint64_t>(), in.number(), in.byte() != 0};
+  require_format(allotment.bytes < std::uint64_t{1} << 56, "an allotment is not valid");
+  return allotment;
+}
+
+std::string encode_placements(const std::map<TableId, Placement>& placements) {
+  std::string bytes;
+  Encoder out(bytes);
+  out.number(placements.size());
+  for (const auto& [table, placement] : placements) {
+    out.number(table);
+    out.text(placement.name);
+    encode_allotment(out, placement.allotted);
+    encode_allotment(out, placement.ceiling);
+    out.number(placement.second);
+    out.number(placement.borrowed);
+    out.number(static_cast<std::uint64_t>(placement.ceiling_set_at));
+    out.number(placement.selectors.size());
+    for (const Selector& selector : placement.selectors) out.text(selector.text());
+  }
+  return bytes;
+}
+
+bool any_selects(const std::vector<Selector>& selectors, const HostProfile& host) {
+  return std::ranges::any_of(selectors, [&](const Selector& each) { return each.selects(host); });
+}
+
+std::vector<std::string> texts_of(const std::vector<Selector>& selectors) {
+  std::vector<std::string> texts;
+  std::ranges::transform(selectors, std::back_inserter(texts), &Selector::text);
+  return texts;
+}
+
 template <typename Parsed>
 Parsed decode_text(Decoder& in) try {
   return Parsed::parse(in.text());
@@ -74,9 +115,19 @@ Parsed decode_text(Decoder& in) try {
 
 }  // namespace
 
-bool Rollout::selects(const HostProfile& host) const {
-  return std::ranges::any_of(selectors, [&](const Selector& each) { return each.selects(host); });
+Allotment Allotment::at_least(const Allotment& other) const {
+  return {std::max(bytes, other.bytes), std::max(counters, other.counters), second_side || other.second_side};
 }
+
+Allotment Allotment::at_most(const Allotment& other) const {
+  return {std::min(bytes, other.bytes), std::min(counters, other.counters), second_side && other.second_side};
+}
+
+bool Placement::selects(const HostProfile& host) const { return any_selects(selectors, host); }
+
+std::vector<std::string> Placement::selector_texts() const { return texts_of(selectors); }
+
+bool Rollout::selects(const HostProfile& host) const { return any_selects(selectors, host); }
 
 bool Rollout::asks_about(std::string_view key) const {
   return std::ranges::any_of(selectors, [&](const Selector& each) { return each.terms().contains(key); });
@@ -88,13 +139,11 @@ void Rollout::widen(const Selector& selector) {
     selectors.push_back(selector);
 }
 
-std::vector<std::string> Rollout::selector_texts() const {
-  std::vector<std::string> texts;
-  std::ranges::transform(selectors, std::back_inserter(texts), &Selector::text);
-  return texts;
-}
+std::vector<std::string> Rollout::selector_texts() const { return texts_of(selectors); }
 
-std::string Layout::encode() const { return encode_labels(labels) + encode_rollouts(rollouts); }
+std::string Layout::encode() const {
+  return encode_labels(labels) + encode_rollouts(rollouts) + encode_placements(placements);
+}
 
 Layout Layout::decode(std::string_view bytes) {
   Decoder in(bytes);
@@ -105,18 +154,55 @@ Layout Layout::decode(std::string_view bytes) {
     for (std::uint32_t left = in.number(); left > 0; --left)
       rollout.selectors.push_back(decode_text<Selector>(in));
   }
+  for (std::uint32_t placements_left = in.number(); placements_left > 0; --placements_left) {
+    const TableId id = in.number();
+    Placement& placement = layout.placements[id];
+    placement = {std::string(in.text()),
+                 {},
+                 decode_allotment(in),
+                 decode_allotment(in),
+                 in.number(),
+                 in.number<std::uint64_t>(),
+                 cluster::Position{in.number<std::uint64_t>()}};
+    for (std::uint32_t left = in.number(); left > 0; --left)
+      placement.selectors.push_back(decode_text<Selector>(in));
+    require_format(id != kMainTable && TableName::is_valid(placement.name) && !placement.selectors.empty() &&
+                       placement.selectors.size() <= 2 && layout.placements.size() <= kMaxNamedTables,
+                   "a placement is not valid");
+  }
   require_format(in.done() && layout.fits(), "the layout is not valid");
   return layout;
 }
 
 bool Layout::fits() const {
   const auto has_few_selectors = [](const auto& each) {
-    return each.second.selectors.size() <= kMaxSelectorsOfRollout;
+    std::size_t bytes = 0;
+    for (const std::string& text : each.second.selector_texts()) bytes += text.size();
+    return each.second.selectors.size() <= kMaxSelectorsOfRollout && bytes <= kMostBytesOfRollout;
+  };
+  const auto has_short_selectors = [](const auto& each) {
+    return std::ranges::all_of(each.second.selector_texts(),
+                               [](const std::string& text) { return text.size() <= kMostBytesOfPlacement; });
   };
   const auto has_few_labels = [](const auto& host) { return host.second.size() <= kMaxLabelsOfHost; };
   return std::ranges::all_of(rollouts, has_few_selectors) && std::ranges::all_of(labels, has_few_labels) &&
          encode_labels(labels).size() <= kMostBytesOfLabels &&
-         encode_rollouts(rollouts).size() <= kMostBytesOfSelectors;
+         std::ranges::all_of(placements, has_short_selectors);
+}
+
+void Layout::relabel(const std::string& host, const std::vector<LabelChange>& changes) {
+  Labels& own = labels[host];
+  for (const auto& [key, value] : changes) {
+    own.erase(key);
+    if (value) own.emplace(key, *value);
+  }
+  if (own.empty()) labels.erase(host);
+}
+
+TableId Layout::id_of_placed(std::string_view name) const {
+  const auto found =
+      std::ranges::find_if(placements, [&](const auto& each) { return each.second.name == name; });
+  return found != placements.end() ? found->first : kMainTable;
 }
 
 HostProfile Layout::profile_of(std::string name, std::string site) const {
@@ -134,7 +220,10 @@ std::string LayoutChange::encode() const {
     return bytes;
   }
   if (kind != Kind::kStage) out.number(staged_at);
-  if (kind <= Kind::kWiden) out.text(selector.text());
+  if (kind <= Kind::kWiden || kind == Kind::kPlace) out.text(selector.text());
+  if (kind == Kind::kPlace) out.byte(keeps_hosts ? 1 : 0);
+  if (kind > Kind::kPlace) encode_allotment(out, least);
+  if (kind == Kind::kAllot) encode_allotment(out, wanted);
   return bytes;
 }
 
@@ -148,14 +237,17 @@ std::string LayoutChange::in_record(Conditions conditions) const {
 std::optional<LayoutChange> LayoutChange::decode(std::string_view bytes) try {
   Decoder in(bytes);
   LayoutChange change{static_cast<Kind>(in.byte())};
-  require_format(change.kind <= Kind::kAbort, "the change is of an unknown kind");
+  require_format(change.kind <= Kind::kRelease, "the change is of an unknown kind");
   if (change.kind == Kind::kLabel) {
     change.host = decode_word(in);
     while (!in.done()) change.labels.push_back(decode_text<LabelChange>(in));
     return change;
   }
   if (change.kind != Kind::kStage) change.staged_at = in.number<std::uint64_t>();
-  if (change.kind <= Kind::kWiden) change.selector = decode_text<Selector>(in);
+  if (change.kind <= Kind::kWiden || change.kind == Kind::kPlace) change.selector = decode_text<Selector>(in);
+  if (change.kind == Kind::kPlace) change.keeps_hosts = in.byte() != 0;
+  if (change.kind > Kind::kPlace) change.least = decode_allotment(in);
+  if (change.kind == Kind::kAllot) change.wanted = decode_allotment(in);
   require_format(in.done(), "the change is too long");
   return change;
 } catch (const FormatError&) {
@@ -172,6 +264,12 @@ std::string LayoutChange::describe() const {
       return "promoted";
     case Kind::kAbort:
       return "aborted";
+    case Kind::kPlace:
+      return (keeps_hosts ? "also placed on " : "placed on ") + selector.text();
+    case Kind::kAllot:
+    case Kind::kLimit:
+    case Kind::kRelease:
+      return {};
     case Kind::kLabel:
       break;
   }

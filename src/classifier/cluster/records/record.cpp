@@ -28,6 +28,7 @@ constexpr unsigned kHeldRuleUnit = 64;
 constexpr unsigned kOnlySets = 1;
 constexpr unsigned kHasQuota = 2;
 constexpr unsigned kArranges = 4;
+constexpr unsigned kIsPlaced = 8;
 
 // An edit's first byte. The two lowest bits are the operation's place in kOperations.
 constexpr std::array kOperations = {Operation::kReplace, Operation::kInsert, Operation::kErase};
@@ -110,24 +111,50 @@ void decode_table_and_author(Decoder& in, Conditions& conditions) {
 
 unsigned settings_byte(const Conditions& conditions) {
   return (conditions.operation == TableOperation::kSet ? kOnlySets : 0) | (conditions.quota ? kHasQuota : 0) |
-         (conditions.operation == TableOperation::kArrange ? kArranges : 0);
+         (conditions.operation == TableOperation::kArrange ? kArranges
+          : conditions.layout.empty()                      ? 0
+                                                           : kIsPlaced);
 }
 
 void encode_settings(Encoder& out, const Conditions& conditions) {
   out.byte(settings_byte(conditions));
   if (conditions.quota) out.number(*conditions.quota);
-  if (conditions.operation == TableOperation::kArrange) out.text(conditions.layout);
+  if ((settings_byte(conditions) & (kArranges | kIsPlaced)) != 0) out.text(conditions.layout);
 }
 
 void decode_settings(Decoder& in, Conditions& conditions) {
   const unsigned has = in.byte();
-  require_format(has == 0 || (has <= kArranges && conditions.operation == TableOperation::kCreate),
+  const bool is_known = has <= kArranges || (has & ~kHasQuota) == kIsPlaced;
+  require_format(has == 0 || (is_known && conditions.operation == TableOperation::kCreate),
                  "the record has an unknown setting");
   if ((has & kOnlySets) != 0) conditions.operation = TableOperation::kSet;
   if ((has & kHasQuota) != 0) conditions.quota = in.number<std::uint64_t>();
-  if (has != kArranges) return;
-  conditions.operation = TableOperation::kArrange;
-  conditions.layout = in.text();
+  if (has == kArranges) conditions.operation = TableOperation::kArrange;
+  if (has >= kArranges) conditions.layout = in.text();
+}
+
+bool is_known_format(unsigned first_byte) {
+  return first_byte >= kFormat && first_byte <= (kFormatWithConditions | kHasRevision | kHasRoom);
+}
+
+// Gives the record's format, which is known.
+unsigned decode_conditions(Decoder& in, Conditions& conditions) {
+  const unsigned has = in.byte();
+  const unsigned format = has & ~(kHasRevision | kHasRoom);
+  if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
+  if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
+  if (format >= kFormatWithSizes) {
+    if ((has & kHasRoom) != 0) conditions.retired_reserve = in.number() * kRoomUnit;
+    conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
+  }
+  if (format >= kFormatWithDetails) {
+    if (format >= kFormatWithCount) conditions.counted_beyond = in.number();
+    in.speak(Vocabulary::kDetails);
+    decode_table_and_author(in, conditions);
+    if (format == kFormatWithConditions) decode_settings(in, conditions);
+    require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
+  }
+  return format;
 }
 
 }  // namespace
@@ -186,27 +213,32 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
   return decode_change(record, conditions, edits) ? std::optional(conditions) : std::nullopt;
 }
 
+// It follows decode_conditions() as far as the table, but keeps nothing.
+[[gnu::flatten]] std::optional<TableId> table_of_edits(std::string_view record) try {
+  if (record.empty()) return std::nullopt;
+  Decoder in(record);
+  const unsigned has = in.byte();
+  const unsigned format = has & ~(kHasRevision | kHasRoom);
+  if (format < kFormatWithDetails || format > kFormatWithConditions) return std::nullopt;
+  unsigned numbers = (has & kHasRevision) + (has & kHasRoom) + (format >= kFormatWithCount ? 2 : 1);
+  for (; numbers > 0; --numbers) in.number<std::uint64_t>();
+  const unsigned of_table = in.byte();
+  const auto operation = static_cast<TableOperation>(of_table & 3);
+  if ((of_table & (kHasTable | kEndsSession)) != kHasTable ||
+      (operation != TableOperation::kEdit && operation != TableOperation::kExpire))
+    return std::nullopt;
+  return in.number();
+} catch (const FormatError&) {
+  return std::nullopt;
+}
+
 [[gnu::flatten]] bool decode_change(std::string_view record, Conditions& conditions,
                                     std::vector<RuleEdit>& edits) {
   const std::size_t before = edits.size();
   try {
     Decoder in(record);
-    const unsigned has = in.byte();
-    const unsigned format = has & ~(kHasRevision | kHasRoom);
-    if (format < kFormat || format > kFormatWithConditions) return false;
-    if ((has & kHasRevision) != 0) conditions.revision = in.number<std::uint64_t>();
-    if ((has & kHasRoom) != 0) conditions.room = in.number() * kRoomUnit;
-    if (format >= kFormatWithSizes) {
-      if ((has & kHasRoom) != 0) conditions.retired_reserve = in.number() * kRoomUnit;
-      conditions.assumed_block = std::min(in.number(), kMaxRuleBytes / kBlockUnit) * kBlockUnit;
-    }
-    if (format >= kFormatWithDetails) {
-      if (format >= kFormatWithCount) conditions.counted_beyond = in.number();
-      in.speak(Vocabulary::kDetails);
-      decode_table_and_author(in, conditions);
-      if (format == kFormatWithConditions) decode_settings(in, conditions);
-      require_format(!conditions.changes_tables() || in.done(), "a change of tables has edits");
-    }
+    if (!record.empty() && !is_known_format(static_cast<unsigned char>(record.front()))) return false;
+    const unsigned format = decode_conditions(in, conditions);
     while (!in.done()) {
       require_format(edits.size() - before < kMaxEditsInRecord, "the record has too many edits");
       if (conditions.operation == TableOperation::kExpire) [[unlikely]] {

@@ -39,7 +39,8 @@ struct Conditions {
   std::uint32_t counted_beyond = 0;
   // This gives the record format 7, as does kSet. It is for kCreate and kSet.
   std::optional<std::uint64_t> quota = {};
-  // So does this, which is a LayoutChange. It is for kArrange, which begins a rollout in a load's header.
+  // So does this, which is a LayoutChange. It is for kArrange, which begins a rollout in a load's header, and
+  // for kCreate.
   std::string_view layout = {};
 
   // Such a record has a name, which is empty for kArrange, and no edits.
@@ -74,6 +75,9 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
 // The same, into `conditions`, which must be as new. Copying an optional that has just been written costs the
 // applier more than the decoding.
 bool decode_change(std::string_view record, Conditions& conditions, std::vector<RuleEdit>& edits);
+
+// The table whose rules the record would change, if it does nothing else. It reads no edit.
+std::optional<TableId> table_of_edits(std::string_view record);
 
 // A verdict's cause holds the rejection, the edit that failed, and any side that failed alone. Its value is
 // the table's revision.

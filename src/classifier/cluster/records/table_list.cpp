@@ -129,7 +129,8 @@ void write_extras(std::ostream& out, const std::map<TableId, TableExtras>& all) 
     std::string part;
     Encoder encoder(part);
     encoder.number(id);
-    for (const auto& limit : {extras.quota, extras.within_room, extras.last_rollout})
+    for (const auto& limit :
+         {extras.quota, extras.within_room, extras.last_rollout, extras.last_abort, extras.rollout_steps})
       encoder.number(limit ? *limit + 1 : 0);
     encode(encoder, extras.edited);
     write_part(out, part);
@@ -142,7 +143,8 @@ void read_extras(std::istream& in, TableList& list) {
     Decoder decoder(part);
     const TableId id = decoder.number();
     TableExtras& extras = list.extras[id];
-    for (auto* limit : {&extras.quota, &extras.within_room, &extras.last_rollout}) {
+    for (auto* limit : {&extras.quota, &extras.within_room, &extras.last_rollout, &extras.last_abort,
+                        &extras.rollout_steps}) {
       if (const auto one_more = decoder.number<std::uint64_t>(); one_more != 0) *limit = one_more - 1;
     }
     extras.edited = decode_edited(decoder);

@@ -1,6 +1,7 @@
 // What a snapshot starts with if the cluster has counters or held room, has had a named table, has ended a
 // session, remembers edits, or has a quota or a layout. The image of `main` follows, and then those of the
-// listed tables. Any other snapshot is just the image of `main`.
+// listed tables. Placed tables are not listed, and come last; see placed_sections.hpp. Any other snapshot is
+// just the image of `main`.
 #pragma once
 
 #include <iosfwd>
@@ -51,8 +52,12 @@ struct TableExtras {
   std::optional<std::uint64_t> quota = {};
   std::optional<std::uint64_t> within_room = {};
   std::optional<std::uint64_t> last_rollout = {};
+  std::optional<std::uint64_t> last_abort = {};
+  std::optional<std::uint64_t> rollout_steps = {};
 
-  bool empty() const { return edited.pages.empty() && !quota && !within_room && !last_rollout; }
+  bool empty() const {
+    return edited.pages.empty() && !quota && !within_room && !last_rollout && !rollout_steps;
+  }
 };
 
 struct TableList {

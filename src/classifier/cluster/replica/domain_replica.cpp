@@ -1,5 +1,7 @@
 // The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
+#include "classifier/cluster/replica/arrivals.hpp"
 #include "classifier/cluster/replica/expiry_lookout.hpp"
+#include "classifier/cluster/replica/holdings.hpp"
 #include "classifier/cluster/replica/inspectable_replica.hpp"
 #include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/room.hpp"
@@ -21,6 +23,9 @@ class DomainReplica final : public InspectableReplica {
  public:
   DomainReplica(const Domain& domain, ReplicaOptions options) : tables_(domain, std::move(options)) {
     in_batch_.reserve(1 + kMaxNamedTables);  // Noting a begun batch must not throw.
+    sets_.placing = {[this] { return tables_.is_divided(); }, &TableReplica::is_placed,
+                     [this] { return tables_.own_name().empty(); },
+                     [this] { arrivals_.spoil_all(last_set_record_); }};
   }
 
   std::string_view application() const override { return "classifier"; }
@@ -33,8 +38,21 @@ class DomainReplica final : public InspectableReplica {
     end_batch();
     edits_.clear();
     next_record_ = fetched_ = 0;
-    decoded_.assign(records.size(), blank_);
+    next_skipped_ = 0;
+    skipped_.clear();
+    last_skipped_.reset();
+    if (!tables_.holds_all()) {
+      for (const cluster::Record& record : records) {
+        if (is_skipped(record)) skipped_.push_back(record.position);
+      }
+    }
+    decoded_.assign(records.size() - skipped_.size(), blank_);
+    auto skipped = skipped_.begin();
     for (Decoded* next = decoded_.data(); const cluster::Record& record : records) {
+      if (skipped != skipped_.end() && *skipped == record.position) {
+        ++skipped;
+        continue;
+      }
       Decoded& decoded = *next++;
       decoded.position = record.position;
       decoded.first = edits_.size();
@@ -47,8 +65,13 @@ class DomainReplica final : public InspectableReplica {
   }
 
   Verdict decide(const cluster::Record& record) override try {
+    if (next_skipped_ < skipped_.size() && skipped_[next_skipped_] == record.position) {
+      ++next_skipped_;
+      return rejected(Rejection::kNotHeld, 0);
+    }
     const bool alone = next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
     if (alone) begin_batch({&record, 1});
+    if (decoded_.empty()) return rejected(Rejection::kNotHeld, 0);
     try {
       const Verdict verdict = route(record, decoded_[next_record_++]);
       if (alone) end_batch();
@@ -66,6 +89,7 @@ class DomainReplica final : public InspectableReplica {
 
   void end_batch() override {
     decoded_.clear();
+    skipped_.clear();
     run_ = {};
     end_tables_batches();
     sets_.end_batch();
@@ -123,6 +147,7 @@ class DomainReplica final : public InspectableReplica {
     std::uint64_t live = RoomLimits(tables_.domain(), {}).regions();
     std::uint64_t staged = 0;
     for (const auto& [id, table] : tables_.share_all()) {
+      if (table->is_placed()) continue;  // The hosts that must build it answer for themselves.
       const Totals totals = table->totals();
       live += id == kMainTable || totals.revision != 0 ? bytes_when_built(totals) : 0;
       staged += table->staged_bytes();
@@ -170,7 +195,10 @@ class DomainReplica final : public InspectableReplica {
     return lookout;
   }
 
+  cluster::PartialReplica* partial() override { return &arrivals_; }
+
   std::vector<cluster::Tally> tallies(std::uint32_t subject) const override {
+    if (subject == Holdings::kSubject) return Holdings::tallies(tables_.domain(), tables_.own_name());
     TableDirectory* const directory =
         subject != kMainTable ? TableDirectory::find(tables_.domain()) : nullptr;
     if (const TableSlot* const slot = directory != nullptr ? directory->slot_of(subject) : nullptr) {
@@ -237,6 +265,7 @@ class DomainReplica final : public InspectableReplica {
     if (!decoded.is_change && !record.legacy && is_set_record(record.update)) [[unlikely]] {
       run_ = {};
       end_tables_batches();
+      last_set_record_ = record.position;
       const Verdict verdict = sets_.decide(record);
       proposal_due_ = std::min(proposal_due_.load(), sets_.proposal_due());
       return verdict;
@@ -251,10 +280,13 @@ class DomainReplica final : public InspectableReplica {
       run_ = {};
       end_tables_batches();
       if (conditions.operation == TableOperation::kArrange) proposal_due_ = LogTime{};
-      return tables_.decide(record, conditions);
+      arrivals_.foresee(record, conditions);
+      const Verdict verdict = tables_.decide(record, conditions);
+      arrivals_.drop_unwanted();
+      return verdict;
     }
     if (next_record_ > run_.records_end) begin_run(decoded);
-    if (run_.table == nullptr) return rejected(Rejection::kNoTable, 0);
+    if (run_.table == nullptr) return pass_over(record, decoded);
     TableReplica& table = *run_.table;
     if (!decoded.is_change) [[unlikely]] {
       if (record.staged != nullptr) return table.decide_switch(record);
@@ -269,17 +301,25 @@ class DomainReplica final : public InspectableReplica {
       table.prefetch(std::span(edits_).subspan(fetched_, count));
       fetched_ += count;
     }
-    const auto edits = std::span(edits_).subspan(decoded.first, decoded.end - decoded.first);
-    if (table.in_rollout()) [[unlikely]]
-      return table.decide_on_sides(record, conditions, edits);
-    if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision &&
-        !is_conditional(edits.front())) {
-      if (const std::uint64_t revision = table.replace(record, conditions, edits.front()))
-        return {0, revision};
-    }
-    return conditions.operation == TableOperation::kExpire
-               ? table.decide_expiry(record, conditions.held_rule, edits)
-               : table.decide_change(record, conditions, edits);
+    return table.decide_edits(record, conditions,
+                              std::span(edits_).subspan(decoded.first, decoded.end - decoded.first));
+  }
+
+  // Only between batches can a table that this host lacks come to it, or begin to be expected.
+  bool is_skipped(const cluster::Record& record) {
+    const std::optional<TableId> id =
+        !record.legacy && record.staged == nullptr ? table_of_edits(record.update) : std::nullopt;
+    if (!id || (id != last_skipped_ && (!tables_.lacks(*id) || arrivals_.expects(*id)))) return false;
+    last_skipped_ = id;
+    return true;
+  }
+
+  Verdict pass_over(const cluster::Record& record, const Decoded& decoded) {
+    const TableId id = decoded.conditions.table;
+    if (!tables_.lacks(id)) return rejected(Rejection::kNoTable, 0);
+    if (arrivals_.expects(id))
+      decoded.is_change ? arrivals_.keep(id, record) : arrivals_.spoil(id, record.position);
+    return rejected(Rejection::kNotHeld, 0);
   }
 
   void begin_run(const Decoded& first) {
@@ -309,10 +349,12 @@ class DomainReplica final : public InspectableReplica {
 
   mutable TableSet tables_;
   SetReplica sets_{tables_};
+  Arrivals arrivals_{tables_, [this] { proposal_due_ = LogTime{}; }};
   RestoreMark restore_mark_{SharedState::of(tables_.domain()).restore_mark};
 
   std::atomic<LogTime> proposal_due_{};
   TableId last_asked_ = kMainTable;
+  Position last_set_record_{};
 
   // The batch in hand.
   std::vector<RuleEdit> edits_;
@@ -320,6 +362,9 @@ class DomainReplica final : public InspectableReplica {
   const Decoded blank_{};  // Copying this is several times as quick as what the compiler does to clear one.
   std::vector<TableReplica*> in_batch_;
   Run run_;
+  std::vector<Position> skipped_;  // Those records are for tables that this host lacks, and are not decoded.
+  std::size_t next_skipped_ = 0;
+  std::optional<TableId> last_skipped_;
   std::size_t next_record_ = 0;
   std::size_t fetched_ = 0;  // edits whose memory has been asked for
 };

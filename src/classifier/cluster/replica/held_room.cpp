@@ -35,16 +35,20 @@ bool HeldRoom::allows(const cluster::Record& record, const Conditions& condition
 }
 
 void HeldRoom::add_old_tables(const cluster::Record& record, std::span<const BlockSizes> tables) {
-  std::vector next(old_tables().begin(), old_tables().end());
-  if (!next.empty() && next.back().until == record.position) return;
-  std::erase_if(next, [&](const HeldSpans& table) { return table.until <= record.reclaimed; });
-  // The last entry of a full list stands for several tables, until the last of them is freed.
-  if (next.size() < TableList::kMostOldTables) next.emplace_back();
   std::uint64_t more = 0;
   for (const BlockSizes& sizes : tables) {
     more += sizes.footprint() - footprint_of_counters(sizes.notes.counters) +
             bytes_held(sizes.held, record.reclaimed);
   }
+  add_old_bytes(record, more);
+}
+
+void HeldRoom::add_old_bytes(const cluster::Record& record, std::uint64_t more) {
+  std::vector next(old_tables().begin(), old_tables().end());
+  if (!next.empty() && next.back().until == record.position) return;
+  std::erase_if(next, [&](const HeldSpans& table) { return table.until <= record.reclaimed; });
+  // The last entry of a full list stands for several tables, until the last of them is freed.
+  if (next.size() < TableList::kMostOldTables) next.emplace_back();
   next.back().until = record.position;
   next.back().spans += static_cast<std::uint32_t>(more / kExtentUnitBytes);
   set_old_tables(next);

@@ -21,6 +21,8 @@ class HeldRoom {
 
   // Comes before the record deletes or replaces tables of these sizes. Only its first call counts.
   void add_old_tables(const cluster::Record& record, std::span<const BlockSizes> tables);
+  // The same for room that placed tables give back.
+  void add_old_bytes(const cluster::Record& record, std::uint64_t more);
   // Follows each change of a live table's BlockSizes::held.
   void set_old_blocks(TableId table, std::span<const HeldSpans> held);
   std::uint64_t bytes(cluster::Position reclaimed) const;

@@ -46,12 +46,24 @@ class StoredLimit {
 // In the table's SharedState.
 struct StoredLimits {
   bool allow(const Totals& table) const { return size_of(table) <= quota.get().value_or(kNoQuota); }
+  std::uint32_t steps_of_rollout() const {
+    return static_cast<std::uint32_t>(rollout_steps.get().value_or(0));
+  }
+  // It may be repeated.
+  void note_step(std::uint64_t revision) {
+    if (rollout_steps.get() != (revision << 32 | steps_of_rollout()))
+      rollout_steps.set(revision << 32 | (steps_of_rollout() + 1));
+  }
 
   StoredLimit quota;
   // While the table is using the reserve: how much of its footprint lies within the room.
   StoredLimit within_room;
   // The revision that ended the table's last rollout. That changed every rule for some hosts, as a load does.
   StoredLimit last_rollout;
+  StoredLimit last_abort;  // the same, for one that was aborted
+  // Since the last load, the revisions that steps of its rollout gave. It has their count, and above that the
+  // low half of the last.
+  StoredLimit rollout_steps;
 };
 
 }  // namespace gracetree::classifier

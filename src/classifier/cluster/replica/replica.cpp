@@ -61,6 +61,11 @@ void TableReplica::charge_pages() {
 }
 
 void TableReplica::charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes) {
+  if (is_placed_) [[unlikely]] {
+    counters_charged_ = sizes ? sizes->notes.counters : 0;
+    if (bytes != bytes_charged_) bytes_charged_ = bytes;
+    return note_use();
+  }
   commons_.held.set_old_blocks(id_, sizes ? sizes->held : std::span<const HeldSpans>());
   commons_.held.tell_writers(Position{commons_.domain.gate()});
   const std::uint32_t counters = sizes ? sizes->notes.counters : 0;
@@ -71,19 +76,56 @@ void TableReplica::charge(std::uint64_t bytes, const std::optional<BlockSizes>& 
   if (id_ != kMainTable) commons_.main.named_bytes += more;
 }
 
+void TableReplica::place(const std::optional<Allotment>& ceiling) {
+  if (ceiling) shared_.allotment.ceiling.set(*ceiling);
+  if (ceiling.has_value() != is_placed_) {
+    charge(0, std::nullopt);
+    is_placed_ = ceiling.has_value();
+    account();
+  }
+  if (shared_.allotment.is_placed != is_placed_) shared_.allotment.is_placed = is_placed_.load();
+}
+
+Allotment TableReplica::use(Position reclaimed) {
+  Allotment sum{.second_side = in_rollout()};
+  for (TableReplica* const table : {this, other_side_}) {
+    if (table == nullptr) continue;
+    const std::optional<BlockSizes>& sizes = table->sizes_.get();
+    sum.bytes += table->bytes_charged_ + (sizes ? bytes_held(sizes->held, reclaimed) : 0);
+    sum.counters += table->counters_charged_;
+  }
+  return sum;
+}
+
+void TableReplica::note_use() {
+  const Allotment used = use(commons_.reclaimed);
+  shared_.allotment.used.set(used);
+  if (!in_rollout()) return;
+  other_side_->shared_.allotment.used.set(used);
+  other_side_->bytes_of_other_side_ = bytes_charged_.load();
+  bytes_of_other_side_ = other_side_->bytes_charged_.load();
+}
+
+void TableReplica::hand_over() {
+  commons_.page_bytes -= std::exchange(page_bytes_charged_, 0);
+  if (other_side_ != nullptr) std::exchange(other_side_, nullptr)->other_side_ = nullptr;
+}
+
 std::uint64_t TableReplica::bytes_of_others() const {
   const std::uint64_t all = commons_.bytes_used;
+  if (is_placed_) return all - std::min(all, shared_.allotment.ceiling.bytes.load()) + bytes_of_other_side_;
   return all - std::min(all, bytes_charged_.load());
 }
 
 Conditions TableReplica::share_of(Conditions conditions) const {
-  conditions.room -= std::min(conditions.room, bytes_of_others());
+  if (is_placed_ && conditions.room != 0) conditions.room = shared_.allotment.ceiling.bytes;
+  conditions.room -= std::min(conditions.room, is_placed_ ? bytes_of_other_side_.load() : bytes_of_others());
   return conditions;
 }
 
 Conditions TableReplica::share_for(const cluster::Record& record, const Conditions& conditions) const {
   Conditions share = share_of(conditions);
-  if (!may_use_reserve(record, conditions)) return share;
+  if (is_placed_ || !may_use_reserve(record, conditions)) return share;
   const std::uint64_t reserve = emergency_reserve(conditions);
   const std::uint64_t with_reserve = share_of({.room = conditions.room + reserve}).room;
   const std::uint64_t lent = std::min(with_reserve, within_room(share.room) + reserve / 2) - share.room;
@@ -100,7 +142,7 @@ std::uint64_t TableReplica::within_room(std::uint64_t share) const {
 // A record with no room says nothing about it.
 void TableReplica::note_use_of_reserve(const cluster::Record& record, const Conditions& conditions,
                                        std::uint64_t footprint) {
-  if (!conditions.retired_reserve) return;
+  if (!conditions.retired_reserve || is_placed_) return;
   const std::uint64_t share = share_of(conditions).room;
   if (footprint <= share) {
     shared_.limits.within_room.set(std::nullopt);
@@ -114,6 +156,10 @@ void TableReplica::set_quota(std::uint64_t bytes) {
 }
 
 bool TableReplica::may_have(std::uint32_t counters) const {
+  if (is_placed_) {
+    const std::uint32_t beside = in_rollout() ? other_side_->counters_charged_ : 0;
+    return counters <= counters_charged_ || counters + beside <= shared_.allotment.ceiling.counters;
+  }
   return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
 
@@ -344,6 +390,11 @@ bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditi
   const std::optional<BlockSizes>& before = sizes_.get();
   if (conditions.held_rule == HeldRule::kIgnored || !before || !judge_.sizes()) return true;
   judge_.hold_spans(*before, record);
+  if (is_placed_) {
+    const std::uint64_t more = judged_growth(record).bytes, used = use(record.reclaimed).bytes;
+    return more == 0 || used == bytes_charged_ + bytes_of_other_side_ ||
+           used + beside.bytes + more <= shared_.allotment.ceiling.bytes;
+  }
   return commons_.held.allows(record, conditions, commons_.bytes_used + beside.bytes,
                               judged_growth(record).bytes);
 }

@@ -50,6 +50,13 @@ class TableReplica {
   void account();
   // It may be repeated.
   void set_quota(std::uint64_t bytes);
+  // With a ceiling the table is placed. It is then judged by that alone, and is no part of the common sums.
+  void place(const std::optional<Allotment>& ceiling);
+  bool is_placed() const { return is_placed_; }
+  // Of both sides, with the spans that they hold until frees pass `reclaimed`.
+  Allotment use(cluster::Position reclaimed);
+  // Comes before another TableReplica takes over the stored table, which is placed.
+  void hand_over();
   void drop_leftovers() { store_->drop_leftovers(); }
 
   bool in_batch() const { return in_batch_; }
@@ -58,6 +65,19 @@ class TableReplica {
   void prefetch(std::span<const RuleEdit> edits) {
     store_->prefetch(edits);
     if (in_rollout()) other_side_->store_->prefetch(edits);
+  }
+  // Picks among the next three, and decide_on_sides().
+  cluster::Verdict decide_edits(const cluster::Record& record, const Conditions& conditions,
+                                std::span<RuleEdit> edits) {
+    if (in_rollout()) [[unlikely]]
+      return decide_on_sides(record, conditions, edits);
+    if (edits.size() == 1 && keeps_block(edits.front()) && !conditions.revision &&
+        !is_conditional(edits.front())) {
+      if (const std::uint64_t revision = replace(record, conditions, edits.front())) return {0, revision};
+    }
+    return conditions.operation == TableOperation::kExpire
+               ? decide_expiry(record, conditions.held_rule, edits)
+               : decide_change(record, conditions, edits);
   }
   cluster::Verdict decide_change(const cluster::Record& record, const Conditions& conditions,
                                  std::span<RuleEdit> edits);
@@ -100,14 +120,20 @@ class TableReplica {
   cluster::Verdict decide_switch(const cluster::Record& record);
   ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
   TableExtras extras() {
-    return {last_edits_.copy(), shared_.limits.quota.get(), shared_.limits.within_room.get(),
-            shared_.limits.last_rollout.get()};
+    return {last_edits_.copy(),
+            shared_.limits.quota.get(),
+            shared_.limits.within_room.get(),
+            shared_.limits.last_rollout.get(),
+            shared_.limits.last_abort.get(),
+            shared_.limits.rollout_steps.get()};
   }
   void snapshot(std::ostream& out, std::optional<std::uint64_t> revision = std::nullopt);
   RuleSource freeze() { return store_->freeze(); }
   // With a `gate`, processors are reading. They keep the old rules until the new are whole, however short of
   // room that leaves the build.
   void restore(ImageReader& image, const TableList& list, std::optional<cluster::Position> gate);
+  // On any one thread: builds the image for a table that has no rules or readers. restore() then takes that.
+  void build_image(ImageReader& image, std::stop_token stop);
   // Empties the table, if that makes room for the restore of another.
   void give_way();
   // Comes before the record deletes or replaces the table. It counts any hidden side too.
@@ -167,6 +193,7 @@ class TableReplica {
     std::optional<Totals> totals = {};  // from the file's header, unless that is malformed
     std::uint64_t footprint = 0;
     bool malformed = false;
+    bool is_of_checkpoint = false;
     NoteCounts notes = {};
     AddressTerms address_terms = {};
     std::vector<RuleKey> counted = {};
@@ -193,6 +220,8 @@ class TableReplica {
   void raise_largest_block(std::uint32_t bytes);
   NoteCounts notes();
   void charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes);
+  // For a placed table, after what either side is charged has changed.
+  void note_use();
   // Any thread may ask these two.
   std::uint64_t bytes_of_others() const;
   // The conditions, with the room that the other tables leave.
@@ -288,6 +317,8 @@ class TableReplica {
   // This table's part of the common sums.
   std::atomic<std::uint64_t> bytes_charged_ = 0;
   std::uint32_t counters_charged_ = 0;
+  std::atomic<bool> is_placed_ = false;
+  std::atomic<std::uint64_t> bytes_of_other_side_ = 0;  // if it is placed
   std::uint64_t page_bytes_charged_ = 0;
   bool in_batch_ = false;
   bool lacked_page_ = false;  // The record in hand found the heap full for one.

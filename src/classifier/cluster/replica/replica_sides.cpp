@@ -35,12 +35,16 @@ void TableReplica::pair_with(TableReplica& hidden) {
     show_sets();
     hidden.show_sets();
   }
+  if (is_placed_) note_use();
 }
 
 void TableReplica::unpair() {
   if (other_side_ == nullptr) return;
   SharedState& shown = (is_hidden() ? other_side_ : this)->shared_;
-  std::exchange(other_side_, nullptr)->other_side_ = nullptr;
+  TableReplica& other = *std::exchange(other_side_, nullptr);
+  other.other_side_ = nullptr;
+  other.bytes_of_other_side_ = 0;
+  if (other.is_placed_) other.note_use();
   shown.hidden_side = kMainTable;
 }
 
@@ -180,6 +184,7 @@ void TableReplica::fill_hidden_side(const cluster::Record& record, std::uint64_t
   }
   set_stage(nullptr);
   last_edits_.forget();
+  shared_.limits.rollout_steps.set(std::nullopt);
   shared_.last_switch = hidden.shared_.last_switch = revision;
   allow_counters();
 }
@@ -198,7 +203,9 @@ void TableReplica::take_step(const cluster::Record& record, const RolloutStep& s
   advance_to(record, step.revision);
   tell_observer(record.position, step.revision);
   if (shared_.recorded_revision < step.revision) remember(record, ChangeKind::kLoad, step.revision);
+  if (step.revision > shared_.last_switch) shared_.limits.note_step(step.revision);
   if (step.winner) {
+    if (step.winner == Side::kStable) shared_.limits.last_abort.set(step.revision);
     shared_.limits.last_rollout.set(step.revision);
   } else {
     note_edits(record, {}, step.revision);  // Or else the step would raise the horizon.

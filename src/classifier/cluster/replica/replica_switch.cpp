@@ -28,20 +28,23 @@ void TableReplica::snapshot(std::ostream& out, std::optional<std::uint64_t> revi
 }
 
 void TableReplica::restore(ImageReader& image, const TableList& list, std::optional<Position> gate) {
-  abandon_stage();
+  const std::shared_ptr<Stage> built = current_stage();
+  const bool is_built = built && built->is_of_checkpoint;
+  is_built ? set_stage(nullptr) : abandon_stage();
   if (commons_.options.compact) image.gather_deadlines();
   shared_.bytes_beside = bytes_of_others();
   // The room has nothing for a named table that was never changed, nor for a second copy of every table.
   const std::uint64_t revision = image.totals().revision, live_revision = totals().revision;
   if (revision == live_revision && (revision == 0 ? id_ != kMainTable : gate.has_value())) {
     // Only decoding counts the notes, by which later changes are judged.
-    for (ImagePiece piece = image.next(); !piece.blocks.empty(); piece = image.next()) piece.decode();
+    for (ImagePiece piece; !is_built && !(piece = image.next()).blocks.empty();) piece.decode();
   } else {
     if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
-    const std::shared_ptr<StagedRules> next = store_->stage();
+    const std::shared_ptr<StagedRules> next = is_built ? built->rules : store_->stage();
     if (!gate) {
       next->build_snapshot(image);
-    } else if (!next->build_load(image, {.is_next = [] { return true; },
+    } else if (!is_built &&
+               !next->build_load(image, {.is_next = [] { return true; },
                                          .pack_tables = [this] { commons_.pack_tables(id_); }})) {
       throw Error("the checkpoint's rules must be built again");
     }
@@ -73,6 +76,22 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
   if (auto all = image.take_deadlines()) deadlines_.emplace(*store_, std::move(*all));
 }
 
+void TableReplica::build_image(ImageReader& image, std::stop_token stop) try {
+  const auto stage = std::make_shared<Stage>(Stage{{}, false, store_->stage()});
+  stage->is_of_checkpoint = true;
+  set_stage(stage);
+  shared_.bytes_beside = bytes_of_others();
+  if (image.totals().revision == 0) {
+    require_format(image.next().blocks.empty(), "a table that has had no change has rules");
+  } else if (!stage->rules->build_load(
+                 image, {0, std::move(stop), [] { return false; }, [this] { commons_.pack_tables(id_); }})) {
+    throw Error("the table's build was ended");
+  }
+} catch (...) {
+  discard();
+  throw;
+}
+
 void TableReplica::restore_extras(const TableExtras& extras) {
   if (const std::uint64_t pages = extras.edited.pages.size(); pages != 0)
     close_overdraft(commons_.domain, commons_.page_bytes + pages * LastEdits::kPageBytes);
@@ -80,6 +99,8 @@ void TableReplica::restore_extras(const TableExtras& extras) {
   shared_.limits.quota.set(extras.quota);
   shared_.limits.within_room.set(extras.within_room);
   shared_.limits.last_rollout.set(extras.last_rollout);
+  shared_.limits.last_abort.set(extras.last_abort);
+  shared_.limits.rollout_steps.set(extras.rollout_steps);
 }
 
 void TableReplica::give_way() {
@@ -90,7 +111,7 @@ void TableReplica::give_way() {
 
 void TableReplica::hold_room(const cluster::Record& record, const Conditions& conditions) {
   const std::optional<BlockSizes>& sizes = sizes_.get();
-  if (conditions.held_rule == HeldRule::kIgnored || !sizes || totals().revision == 0) return;
+  if (conditions.held_rule == HeldRule::kIgnored || is_placed_ || !sizes || totals().revision == 0) return;
   std::vector<BlockSizes> old{*sizes};
   if (in_rollout() && !is_hidden()) old.push_back(other_side_->sizes_.get().value_or(BlockSizes{}));
   commons_.held.add_old_tables(record, old);
@@ -135,7 +156,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       if (!has_rule && file.is_rollback && conditions && conditions->must_leave_a_rule() && !is_next())
         throw Error(std::string(kRollbackLeavesNoRule));
     };
-    if (!switched && why != Rejection::kOtherRevision && why != Rejection::kInRollout)
+    if (!switched && why != Rejection::kOtherRevision && why != Rejection::kInRollout &&
+        why != Rejection::kAborted)
       require_a_rule(image.totals().rules != 0);
     if (switched || why != Rejection::kNone) {
       stage->rules->abandon();
@@ -186,6 +208,7 @@ Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, 
                                    const Stage& next) const {
   if (!conditions || !next.totals) return Rejection::kMalformed;
   if (shared_.hidden_side != kMainTable && shared_.switching_load != next.load) return Rejection::kInRollout;
+  if (next.is_rollback && shared_.limits.last_abort.get() > shared_.last_switch) return Rejection::kAborted;
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
   if (!shared_.limits.allow(*next.totals)) return Rejection::kOverQuota;
   const std::uint64_t room =
@@ -217,13 +240,14 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
       why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
     if (why == Rejection::kNone) why = judge_counters(conditions, live, *stage);
     if (why != Rejection::kNone) return rejected(why, live.revision);
-    shared_.superseded =
-        static_cast<std::uint32_t>(std::min<std::uint64_t>(live.revision - shared_.last_switch, UINT32_MAX));
+    shared_.superseded = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+        live.revision - shared_.last_switch - shared_.limits.steps_of_rollout(), UINT32_MAX));
     hold_room(record, conditions.value_or(Conditions{}));
     switch_to(*stage, conditions.value_or(Conditions{}), record);
   }
   set_stage(nullptr);
   last_edits_.forget();
+  shared_.limits.rollout_steps.set(std::nullopt);
   const std::uint64_t revision = shared_.last_switch = take_stock();
   if (stage->deadlines) deadlines_.emplace(*store_, *stage->deadlines);
   remember(record, record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad, revision);

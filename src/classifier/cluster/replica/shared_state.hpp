@@ -115,6 +115,26 @@ struct StoredHeldRoom {
   std::array<StoredHeldSpans<TableList::kMostOldTables>, 2> old_tables;
 };
 
+// A placed table's Placement::ceiling, and what it uses of that. Writers read it for each change.
+struct StoredAllotment {
+  struct Amounts {
+    Allotment get() const { return {bytes, counters, second_side}; }
+    void set(const Allotment& amounts) {
+      if (amounts == get()) return;
+      bytes = amounts.bytes;
+      counters = amounts.counters;
+      second_side = amounts.second_side;
+    }
+
+    std::atomic<std::uint64_t> bytes;
+    std::atomic<std::uint32_t> counters;
+    std::atomic<bool> second_side;
+  };
+
+  std::atomic<bool> is_placed;
+  Amounts ceiling, used;
+};
+
 struct SharedState {
   // The latest switch that was begun. It has happened if the table's mark has its position.
   std::atomic<cluster::LoadId> switching_load;
@@ -152,6 +172,7 @@ struct SharedState {
   std::atomic<std::uint64_t> sides_taken;  // rises after each store to `side`
   StoredSideCounts side_counts;
   std::atomic<bool> has_named_sets;  // false only if no rule of the table names one
+  alignas(64) StoredAllotment allotment;
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {

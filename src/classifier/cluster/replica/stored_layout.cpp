@@ -118,6 +118,17 @@ StoredExchange* StoredLayout::exchange() const {
   return block != nullptr ? &block->exchange : nullptr;
 }
 
+bool may_have_placements(const Domain& domain) {
+  const TableDirectory* const directory = TableDirectory::find(domain);
+  return directory != nullptr && directory->may_have_placements;
+}
+
+HostProfile own_profile(const Domain& domain, const Layout& layout, const std::string& name) {
+  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain);
+  return layout.profile_of(!name.empty() ? name : domain.owner().value_or(Owner{}).member,
+                           agent != nullptr ? agent->site.data() : "");
+}
+
 HostLabels host_labels(const Domain& domain) { return StoredLayout::read(domain).labels; }
 
 }  // namespace gracetree::classifier

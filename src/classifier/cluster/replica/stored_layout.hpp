@@ -39,6 +39,10 @@ struct StoredExchange {
   std::array<Baggage, 2> baggage;
 };
 
+// These two are for any thread or process. `name` stands in for the domain's owner, unless it is empty.
+bool may_have_placements(const Domain& domain);
+HostProfile own_profile(const Domain& domain, const Layout& layout, const std::string& name = {});
+
 // For the applier's thread, but for read().
 class StoredLayout {
  public:

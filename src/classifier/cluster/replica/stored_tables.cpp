@@ -32,13 +32,25 @@ const TableSlot* slot_of(const Domain& domain, TableId id) {
   return directory != nullptr ? directory->slot_of(id) : nullptr;
 }
 
-void add_rollouts(const Domain& domain, std::vector<TableInfo>& tables) {
-  for (const auto& [id, rollout] : StoredLayout::read(domain).rollouts) {
+void add_layout(const Domain& domain, std::vector<TableInfo>& tables) {
+  const Layout layout = StoredLayout::read(domain);
+  for (const auto& [id, rollout] : layout.rollouts) {
     const auto table = std::ranges::find(tables, id, &TableInfo::id);
     const TableSlot* const hidden = slot_of(domain, rollout.second);
     if (table == tables.end() || hidden == nullptr) continue;
     table->staged_on = rollout.selector_texts();
     table->used_bytes += SharedState::of(block_of(domain, *hidden)).sizes.footprint;
+  }
+  for (const auto& [id, placement] : layout.placements) {
+    auto table = std::ranges::find(tables, id, &TableInfo::id);
+    if (table == tables.end()) {
+      table = tables.insert(table, {.name = placement.name,
+                                    .id = id,
+                                    .unfinished_restore = tables.front().unfinished_restore,
+                                    .is_held = false});
+    }
+    table->placed_on = placement.selector_texts();
+    table->used_bytes = placement.allotted.bytes;
   }
 }
 
@@ -74,12 +86,27 @@ StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const 
   return table;
 }
 
-void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name) {
+void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name,
+                      bool stays_vacant) {
   TableDirectory::furnish(domain, slot);
+  // A listing that began before the table left must start again.
+  EditedNumbers& edited = SharedState::of(block_of(domain, slot)).edited;
+  const std::uint64_t edits = slot.id == id ? edited.begun + EditedNumbers::kSize : 0;
   block_of(domain, slot).replica.fill({});
-  if (!is_compact(domain)) TableAccess::occupy(TableAccess::create(domain), slot, id);
+  edited.begun = edited.ended = edits;
+  if (!is_compact(domain))
+    TableAccess::occupy(TableAccess::create(domain), slot, stays_vacant ? kVacant : id);
+  if (slot.id == id) return;
   slot.name.store(TableName(name));
   slot.id = id;
+}
+
+bool is_vacant(const Domain& domain, const TableSlot& slot) {
+  return !is_compact(domain) && block_of(domain, slot).header.occupant == kVacant;
+}
+
+void reveal(const Domain& domain, const TableSlot& slot) {
+  block_of(domain, slot).header.occupant = slot.id.load();
 }
 
 std::optional<Table> open_hidden_side(const Table& table) {
@@ -118,7 +145,7 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   for (const TableSlot& slot : directory->slots) {
     const auto [id, name] = directory->shown_in(slot);
     has_hidden = has_hidden || id != slot.id;
-    if (id == kMainTable) continue;
+    if (id == kMainTable || is_vacant(domain, slot)) continue;
     SlotBlock& block = block_of(domain, slot);
     const Totals own =
         main ? TableAccess::in_slot(*main, slot, id).totals() : compact_header(block).totals(domain);
@@ -127,13 +154,13 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
                       SharedState::of(block).limits.quota.get()});
     tables.back().unfinished_restore = tables.front().unfinished_restore;
   }
+  if (has_hidden || directory->may_have_placements) add_layout(domain, tables);
   // As in TableDirectory::slot_named(), the later of two namesakes counts.
   std::sort(tables.begin() + 1, tables.end(), [](const TableInfo& a, const TableInfo& b) {
     return std::tie(a.name, b.id) < std::tie(b.name, a.id);
   });
   const auto are_namesakes = [](const TableInfo& a, const TableInfo& b) { return a.name == b.name; };
   tables.erase(std::unique(tables.begin(), tables.end(), are_namesakes), tables.end());
-  if (has_hidden) add_rollouts(domain, tables);
   return tables;
 }
 

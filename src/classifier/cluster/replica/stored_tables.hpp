@@ -19,7 +19,11 @@ struct StoredTable {
 StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options);
 StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options);
 // Makes a free slot hold an empty table. It may be repeated until its last step, which gives the slot the id.
-void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name);
+// With `stays_vacant`, no handle sees the table until reveal(), and the slot may be one that it has left.
+void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name,
+                      bool stays_vacant = false);
+bool is_vacant(const Domain& domain, const TableSlot& slot);
+void reveal(const Domain& domain, const TableSlot& slot);
 
 // The hidden table of a rollout, as a host has it. Nothing if the table is in none.
 std::optional<Table> open_hidden_side(const Table& table);

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "classifier/cluster/records/legacy.hpp"
+#include "classifier/cluster/records/placed_sections.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/sets/moment.hpp"
@@ -26,12 +27,15 @@ void TableSet::open() {
   const std::lock_guard lock(mutex_);
   if (is_open_) return;
   main_->account();
-  if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_ + layout_bytes_ + set_bytes_;
+  if (tables_.size() == 1)
+    commons_.main.named_bytes = directory_bytes_ + layout_bytes_ + set_bytes_ + allotted_.bytes;
   charge_layout();
   if (const sets::Moment sets(sets::SetStore::find(domain())); sets) charge_sets(footprint(sets.root()));
   if (TableDirectory* const directory = TableDirectory::find(domain())) {
     charge_directory(directory->peak);
-    for (const TableSlot& slot : directory->slots) adopt(slot);
+    for (const TableSlot& slot : directory->slots) {
+      if (!is_away(slot)) adopt(slot);
+    }
   }
   finish_exchange();
   for (const auto& [id, table] : tables_) table->drop_leftovers();
@@ -41,6 +45,7 @@ void TableSet::open() {
 void TableSet::adopt(const TableSlot& slot) {
   if (tables_.contains(slot.id)) return;
   auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
+  table->place(ceiling_of(table->shown_as()));
   const std::lock_guard lock(mutex_);
   tables_.emplace(slot.id, std::move(table)).first->second->account();
   pair_sides();
@@ -81,23 +86,40 @@ std::shared_ptr<TableReplica> TableSet::share(TableId id) {
   return all().contains(id) ? tables_.at(id) : nullptr;
 }
 
-Rejection TableSet::judge(const cluster::Record& record, const Conditions& conditions) const {
+Rejection TableSet::judge(const cluster::Record& record, const Conditions& conditions) {
   const std::string_view name = conditions.table_name;
   const bool creates = conditions.operation == TableOperation::kCreate;
   if (!TableName::is_valid(name)) return Rejection::kMalformed;
   if (name == kMainTableName) return creates ? Rejection::kTableExists : Rejection::kMalformed;
   TableDirectory* const directory = TableDirectory::find(domain());
-  const bool exists = directory != nullptr && directory->slot_named(name) != nullptr;
+  const bool exists =
+      id_of_placed(name) != kMainTable || (directory != nullptr && directory->slot_named(name) != nullptr);
   if (!creates) return exists ? Rejection::kNone : Rejection::kNoTable;
   if (exists) return Rejection::kTableExists;
   const std::optional<std::uint64_t> more = bytes_for_one_more_table();
   if (!more) return Rejection::kTooManyTables;
-  return has_room(record, conditions, *more) ? Rejection::kNone : Rejection::kNoRoom;
+  if (conditions.layout.empty())
+    return has_room(record, conditions, *more) ? Rejection::kNone : Rejection::kNoRoom;
+  const std::optional<LayoutChange> change = LayoutChange::decode(conditions.layout);
+  if (!change || change->kind != LayoutChange::Kind::kPlace) return Rejection::kMalformed;
+  if (change->selector.text().size() > Layout::kMostBytesOfPlacement) return Rejection::kTooManyLabels;
+  return has_room(record, conditions, *more + StoredLayout::kFootprint - layout_bytes_) ? Rejection::kNone
+                                                                                        : Rejection::kNoRoom;
 }
 
-std::optional<std::uint64_t> TableSet::bytes_for_one_more_table() const {
+std::uint32_t TableSet::count_named() {
+  std::uint32_t count = 0;
+  for (const auto& [id, table] : tables_)
+    count += id != kMainTable && placement_of(table->shown_as()) == nullptr ? 1 : 0;
+  if (const std::optional<Layout>& layout = layout_.get()) {
+    for (const auto& [id, placement] : layout->placements) count += placement.allotted.second_side ? 2 : 1;
+  }
+  return count;
+}
+
+std::optional<std::uint64_t> TableSet::bytes_for_one_more_table() {
   const TableDirectory* const directory = TableDirectory::find(domain());
-  const auto named = static_cast<std::uint32_t>(tables_.size());  // with the new table
+  const std::uint32_t named = count_named() + 1;
   if (named > kMaxNamedTables || (directory != nullptr && directory->last_id + 1 == kVacant))
     return std::nullopt;
   return std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
@@ -111,6 +133,7 @@ bool TableSet::has_room(const cluster::Record& record, const Conditions& conditi
 
 // A table never has more than its quota, so one that is too low is refused.
 cluster::Verdict TableSet::set(const Conditions& conditions) {
+  if (lacks(id_of_placed(conditions.table_name))) return rejected(Rejection::kNotHeld, 0);
   TableDirectory* const directory = TableDirectory::find(domain());
   const TableSlot* const slot = directory != nullptr ? directory->slot_named(conditions.table_name) : nullptr;
   if (slot == nullptr && conditions.table_name != kMainTableName) return rejected(Rejection::kNoTable, 0);
@@ -134,6 +157,14 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   }
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = position;
+  if (!conditions.layout.empty()) {
+    create_placed(record, conditions);
+    return {};
+  }
+  if (const TableId placed = id_of_placed(conditions.table_name); placed != kMainTable) {
+    delete_placed(record, placed);
+    return {};
+  }
   TableSlot* const slot = directory.slot_named(conditions.table_name);
   if (conditions.operation == TableOperation::kDelete) {
     if (slot == nullptr) return {};
@@ -164,25 +195,31 @@ void TableSet::pack(std::optional<TableId> needy) {
 
 void TableSet::add_table(TableDirectory& directory, TableId id, std::string_view name) {
   create(directory, id, name);
-  directory.last_id = id;
-  directory.peak = std::max(directory.peak.load(), static_cast<std::uint32_t>(tables_.size() - 1));
+  note_id(directory, id);
+}
+
+void TableSet::note_id(TableDirectory& directory, TableId id) {
+  directory.last_id = std::max(directory.last_id.load(), id);
+  directory.peak = std::max(directory.peak.load(), count_named());
   charge_directory(directory.peak);
 }
 
-void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {
-  TableSlot* slot = directory.slot_of(id);
-  if (slot == nullptr) {
-    // A build for the slot's last table has been abandoned, and ends soon.
-    for (; !erased_.empty(); erased_.pop_back()) {
-      while (!erased_.back().expired()) host::sleep_for(std::chrono::milliseconds(1));
-    }
-    slot = directory.slot_of(kMainTable);
-    make_named_table(domain(), *slot, id, name);
+// A build for the slot's last table has been abandoned, and ends soon.
+TableSlot& TableSet::slot_for(TableDirectory& directory, TableId id) {
+  for (; !erased_.empty(); erased_.pop_back()) {
+    while (!erased_.back().expired()) host::sleep_for(std::chrono::milliseconds(1));
   }
-  adopt(*slot);
+  TableSlot* const own = directory.slot_of(id);
+  return own != nullptr ? *own : *directory.slot_of(kMainTable);
+}
+
+void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {
+  if (directory.slot_of(id) == nullptr) make_named_table(domain(), slot_for(directory, id), id, name);
+  adopt(*directory.slot_of(id));
 }
 
 void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
+  adopt(slot);
   const std::shared_ptr<TableReplica> table = tables_.at(slot.id);
   table->erase(disposal);
   table->unpair();
@@ -191,53 +228,77 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
   tables_.erase(slot.id.exchange(kMainTable));
 }
 
-TableList TableSet::list() {
-  TableList list{.ended_sessions = ended_sessions_.all(), .counters = commons_.counters.first_revisions()};
-  for (const auto& [id, table] : all()) {
-    if (TableExtras extras = table->extras(); !extras.empty()) list.extras[id] = std::move(extras);
+TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& counters) {
+  TableDirectory* const directory = TableDirectory::find(domain());
+  TableList list;
+  if (placed == kMainTable) {
+    list.ended_sessions = ended_sessions_.all();
+    commons_.held.list_in(list);
+    list.layout = layout_.get();
+    if (list.layout)
+      std::erase_if(list.layout->rollouts,
+                    [this](const auto& each) { return placement_of(each.first) != nullptr; });
+  } else {
+    Layout& layout = list.layout.emplace();
+    if (const Rollout* const rollout = rollout_of(placed)) layout.rollouts[placed] = *rollout;
   }
-  commons_.held.list_in(list);
-  list.layout = layout_.get();
-  for (const auto& [id, table] : tables_) {
-    if (table->is_hidden() && table->own_side() == Side::kStable) list.trade_sides(table->shown_as(), id);
-  }
-  if (const TableDirectory* const directory = TableDirectory::find(domain())) {
+  if (directory != nullptr) {
     list.last_id = directory->last_id;
     list.peak = directory->peak;
-    for (const TableSlot& slot : directory->slots) {
-      if (const auto [id, name] = slot.occupant(); id != kMainTable) list.names[id] = name.view();
-    }
+  }
+  for (const auto& [id, table] : tables_) {
+    if ((table->is_placed() ? table->shown_as() : kMainTable) != placed) continue;
+    if (id != kMainTable) list.names[id] = directory->slot_of(id)->occupant().name.view();
+    list.counters.merge(counters[id]);
+    if (TableExtras extras = table->extras(); !extras.empty()) list.extras[id] = std::move(extras);
+    if (const auto sizes = table->image_header().sizes; table->is_placed() && sizes && !sizes->held.empty())
+      list.old_blocks[id] = sizes->held;
+    if (table->is_hidden() && table->own_side() == Side::kStable) list.trade_sides(table->shown_as(), id);
   }
   return list;
 }
 
-std::vector<TableReplica*> TableSet::in_order_of_images() {
-  std::vector<TableReplica*> tables;
-  for (const auto& [id, table] : all())
-    tables.push_back(
-        &tables_.at(table->shown_as())->side(table->is_hidden() ? Side::kStaged : Side::kStable));
-  return tables;
-}
-
-void TableSet::snapshot(std::ostream& out) {
-  list().write(out);
-  for (TableReplica* const table : in_order_of_images()) table->snapshot(out);
-}
-
-std::function<void(std::ostream&)> TableSet::freeze() {
-  std::vector<std::pair<ImageHeader, RuleSource>> images;
-  for (TableReplica* const table : in_order_of_images()) {
-    RuleSource rules = table->freeze();
-    if (!rules) return {};
-    images.emplace_back(table->image_header(), std::move(rules));
+TableSet::WriteImage TableSet::writer_of_snapshot(const std::function<WriteImage(TableReplica&)>& image_of) {
+  std::map<TableId, std::vector<WriteImage>> images;  // by section, and under kMainTable those before them
+  for (const auto& [id, table] : all()) {
+    WriteImage image =
+        image_of(tables_.at(table->shown_as())->side(table->is_hidden() ? Side::kStaged : Side::kStable));
+    if (!image) return {};
+    images[table->is_placed() ? table->shown_as() : kMainTable].push_back(std::move(image));
   }
-  return [list = list(), images = std::move(images)](std::ostream& out) {
-    list.write(out);
-    for (const auto& [header, rules] : images) write_image(out, header, rules);
+  std::map<TableId, FirstRevisions> counters = commons_.counters.first_revisions();
+  std::map<TableId, WriteSection> sections;
+  for (auto& [id, own] : images) {
+    sections[id] = [list = list(id, counters), own = std::move(own)](std::ostream& out) {
+      list.write(out);
+      for (const WriteImage& write : own) write(out);
+    };
+  }
+  WriteSection start = std::move(sections.extract(kMainTable).mapped());
+  if (!is_divided_) return start;
+  return [start = std::move(start), sections = std::move(sections)](std::ostream& out) {
+    start(out);
+    write_sections(out, sections);
   };
 }
 
+void TableSet::snapshot(std::ostream& out) {
+  writer_of_snapshot([](TableReplica& table) { return [&table](std::ostream& to) { table.snapshot(to); }; })(
+      out);
+}
+
+std::function<void(std::ostream&)> TableSet::freeze() {
+  return writer_of_snapshot([](TableReplica& table) -> WriteImage {
+    RuleSource rules = table.freeze();
+    if (!rules) return {};
+    return [header = table.image_header(), rules = std::move(rules)](std::ostream& out) {
+      write_image(out, header, rules);
+    };
+  });
+}
+
 void TableSet::drop(TableSlot& slot, std::optional<cluster::Position> gate) {
+  adopt(slot);
   // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
   if (!gate) main_->release(AppliedPosition::unpack(tables_.at(slot.id)->totals().mark).position);
   erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
@@ -257,6 +318,8 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
+  const Layout layout = list.layout.value_or(Layout{});
+  if (!layout.placements.empty()) directory.may_have_placements = true;
   drop_unfinished(directory, gate);
   std::set<const TableSlot*> awaiting_successors;
   for (const auto& [id, name] : list.names) {
@@ -265,10 +328,16 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   for (TableSlot& slot : directory.slots) {
     const auto [id, name] = slot.occupant();
     const auto listed = list.names.find(id);
-    const bool stays =
-        listed != list.names.end() ? listed->second == name.view() : awaiting_successors.contains(&slot);
-    if (id != kMainTable && !stays) drop(slot, gate);
+    if (id == kMainTable) continue;
+    const auto placed = layout.placements.find(TableName::shown_as(name.view()).value_or(id));
+    const bool stays = placed != layout.placements.end()
+                           ? placed->first != id || placed->second.name == name.view()
+                           : !is_vacant(domain(), slot) &&
+                                 (listed != list.names.end() ? listed->second == name.view()
+                                                             : awaiting_successors.contains(&slot));
+    if (!stays) drop(slot, gate);
   }
+  settle({.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
   directory.last_id = list.last_id;
   charge_directory(directory.peak = list.peak);
 }
@@ -310,6 +379,37 @@ void TableSet::make_room_for_successors(std::span<const TableId> left_out, const
   }
 }
 
+std::vector<TableId> TableSet::restore_images(std::istream& in, const std::vector<TableId>& ids, bool is_last,
+                                              TableList& list, std::optional<cluster::Position> gate,
+                                              std::exception_ptr& shortage) {
+  std::vector<TableId> left_out;
+  for (const TableId id : ids) {
+    using Ending = ImageReader::Ending;
+    ImageReader image(in, LogTime::min(),
+                      is_last && id == ids.back() ? Ending::kWithStream : Ending::kBeforeAnother);
+    const TableId receiver = receiver_of_image(id, image.totals().revision, list, gate.has_value());
+    const bool is_staged = id != kMainTable && TableName::shown_as(list.names.at(id));
+    try {
+      restore_table(receiver, is_staged ? Side::kStaged : Side::kStable, image, list, gate);
+    } catch (const HeapFull&) {
+      if (!gate) {
+        for (const auto& [other, table] : tables_) {
+          const bool in_section = table->is_placed(), is_own_in_section = ids.front() != kMainTable;
+          if (std::pair(in_section, in_section ? table->shown_as() : other) >
+              std::pair(is_own_in_section, is_own_in_section ? ids.front() : id))
+            table->give_way();
+        }
+        throw;
+      }
+      // A later table may have shrunk, and so make room for the next attempt.
+      shortage = std::current_exception();
+      left_out.push_back(receiver);
+      while (!image.next().blocks.empty()) continue;
+    }
+  }
+  return left_out;
+}
+
 void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) {
   if (in.peek() == kLegacyFormat) {
     std::istringstream converted(image_of_legacy_snapshot(in));
@@ -322,24 +422,14 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   std::vector ids{kMainTable};
   for (const auto& [id, name] : list.names) ids.push_back(id);
   std::exception_ptr shortage;
-  std::vector<TableId> left_out;
-  for (const TableId id : ids) {
-    using Ending = ImageReader::Ending;
-    ImageReader image(in, LogTime::min(), id == ids.back() ? Ending::kWithStream : Ending::kBeforeAnother);
-    const TableId receiver = receiver_of_image(id, image.totals().revision, list, gate.has_value());
-    const bool is_staged = id != kMainTable && TableName::shown_as(list.names.at(id));
-    try {
-      restore_table(receiver, is_staged ? Side::kStaged : Side::kStable, image, list, gate);
-    } catch (const HeapFull&) {
-      if (!gate) {
-        for (auto later = tables_.upper_bound(id); later != tables_.end(); ++later) later->second->give_way();
-        throw;
-      }
-      // A later table may have shrunk, and so make room for the next attempt.
-      shortage = std::current_exception();
-      left_out.push_back(receiver);
-      while (!image.next().blocks.empty()) continue;
-    }
+  const std::vector<TableId> left_out = restore_images(in, ids, !is_divided_, list, gate, shortage);
+  if (is_divided_) {
+    const auto is_wanted = [this](TableId id) {
+      return placement_of(id) != nullptr && is_placed_here(*placement_of(id));
+    };
+    read_sections(in, is_wanted,
+                  [&](TableId id, TableList& section) { restore_section(in, id, section, gate, shortage); });
+    has_settled_ = false;
   }
   make_room_for_successors(left_out, list, gate);
   if (shortage) std::rethrow_exception(shortage);

@@ -10,6 +10,11 @@
 
 namespace gracetree::classifier {
 
+// A placed table that a host is to gain, with the hidden table of any rollout. Their slot is vacant.
+struct UnseenTable {
+  std::shared_ptr<TableReplica> shown, hidden;
+};
+
 // For the applier's thread, but for main() and the two calls that share.
 class TableSet {
  public:
@@ -32,6 +37,26 @@ class TableSet {
   // Any thread may ask. As StoredSideCounts::tallies().
   std::vector<cluster::Tally> side_tallies(const TableSlot& hidden, TableId shown) const;
 
+  // In table_set_placement.cpp. Any thread may make the first three calls.
+
+  bool is_divided() const { return is_divided_; }
+  bool holds_all() const { return holds_all_; }
+  std::string own_name() const;  // empty on a coordinator
+  // Null if the table is not placed.
+  const Placement* placement_of(TableId id);
+  // kMainTable unless the name is that of a placed table.
+  TableId id_of_placed(std::string_view name);
+  // Whether the table exists, and this host does not hold it.
+  bool lacks(TableId id) { return !all().contains(id) && placement_of(id) != nullptr; }
+  // The tables that it lacks although they are placed on it. The rest is for use outside a batch.
+  const std::vector<TableId>& awaited();
+  // For a table that is awaited and has no leftovers. A rollout trades the figures of its sides in `section`.
+  UnseenTable make_unseen(TableId id, TableList& section);
+  // Readers get the table. Nothing else may share it.
+  void reveal_unseen(UnseenTable table, const TableList& section);
+  // Frees what the domain has of a table that it lacks. `table` is what make_unseen() gave, if anything.
+  void erase_unseen(TableId id, UnseenTable table = {});
+
   // These are for use outside a batch.
   cluster::Verdict decide(const cluster::Record& record, const Conditions& conditions);
   void snapshot(std::ostream& out);
@@ -43,27 +68,33 @@ class TableSet {
   TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options);
   // The constructor may not open the named tables: it runs before the Agent has checked that no other runs.
   void open();
-  TableList list();
+  // With `placed`, the list of that table's section.
+  TableList list(TableId placed, std::map<TableId, FirstRevisions>& counters);
+  // Gives nothing if `image_of` does.
+  using WriteImage = std::function<void(std::ostream&)>;
+  WriteImage writer_of_snapshot(const std::function<WriteImage(TableReplica&)>& image_of);
   // Any table's scattered rules may have the spans that another needs, and a new index needs a run of them.
   void pack(std::optional<TableId> needy);
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
-  Rejection judge(const cluster::Record& record, const Conditions& conditions) const;
+  Rejection judge(const cluster::Record& record, const Conditions& conditions);
+  // As every member counts them: a placed table's rollout counts once it is allotted.
+  std::uint32_t count_named();
   // What the directory then takes more. Nothing if there are too many tables.
-  std::optional<std::uint64_t> bytes_for_one_more_table() const;
+  std::optional<std::uint64_t> bytes_for_one_more_table();
   bool has_room(const cluster::Record& record, const Conditions& conditions, std::uint64_t more) const;
   cluster::Verdict set(const Conditions& conditions);
   // Creates the table with the next id. It may be repeated.
   void add_table(TableDirectory& directory, TableId id, std::string_view name);
-  // In the order of a snapshot's images.
-  std::vector<TableReplica*> in_order_of_images();
+  // Follows the giving of an id, and may be repeated.
+  void note_id(TableDirectory& directory, TableId id);
+  // The table's own, or else a free one.
+  TableSlot& slot_for(TableDirectory& directory, TableId id);
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
 
   // In table_set_layout.cpp.
 
-  // Empty on a coordinator.
-  std::string own_name() const;
   Side own_side(const Rollout& rollout);
   // Null if the table is in none.
   const Rollout* rollout_of(TableId id);
@@ -86,7 +117,37 @@ class TableSet {
   // The table that gets the image which a snapshot has under this id. The images come in order.
   TableId receiver_of_image(TableId id, std::uint64_t revision, TableList& list, bool has_readers);
 
+  // In table_set_placement.cpp.
+
+  bool is_placed_here(const Placement& placement);
+  std::optional<Allotment> ceiling_of(TableId id);
+  // Whether the slot is of a placed table, or of its rollout, that this host does not hold.
+  bool is_away(const TableSlot& slot);
+  void charge_allotments();
+  // Brings the tables in line with the placements. It may be repeated.
+  void settle(const Disposal& disposal);
+  void give_up(TableId id, const Disposal& disposal);
+  cluster::Verdict arrange_placement(const cluster::Record& record, const Conditions& conditions,
+                                     const LayoutChange& change);
+  // Unless they refuse the record, these two change the placement.
+  Rejection place(const cluster::Record& record, const Conditions& conditions, const LayoutChange& change,
+                  Placement& placement);
+  Rejection allot(const cluster::Record& record, const Conditions& conditions, const LayoutChange& change,
+                  Placement& placement);
+  // These two are for a record that has passed, and may be repeated.
+  void create_placed(const cluster::Record& record, const Conditions& conditions);
+  void delete_placed(const cluster::Record& record, TableId id);
+  void set_rollout(TableId id, const TableList& section);
+  void restore_section(std::istream& in, TableId id, TableList& section,
+                       std::optional<cluster::Position> gate, std::exception_ptr& shortage);
+
   // The steps of a restore.
+
+  // Restores the listed tables from their images, and gives those that had no room. `is_last` ends the
+  // stream.
+  std::vector<TableId> restore_images(std::istream& in, const std::vector<TableId>& ids, bool is_last,
+                                      TableList& list, std::optional<cluster::Position> gate,
+                                      std::exception_ptr& shortage);
 
   // Deletes the tables that are not listed. Readers keep one whose name is, until its successor is whole.
   void become(const TableList& list, std::optional<cluster::Position> gate);
@@ -106,6 +167,11 @@ class TableSet {
   std::uint64_t directory_bytes_ = 0;
   std::uint64_t layout_bytes_ = 0;
   std::uint64_t set_bytes_ = 0;
+  Allotment allotted_;  // to all the placed tables
+  std::vector<TableId> awaited_;
+  bool has_settled_ = false;
+  std::atomic<bool> is_divided_ = false;
+  std::atomic<bool> holds_all_ = true;
   std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.
   bool lacked_only_new_tables_ = false;              // at the end of the last restore
 

@@ -3,7 +3,6 @@
 // No verdict depends on which side a host is on, since only that host knows its own site. So a new label
 // gives a revision to every table whose rollout asks about its key, whether or not a host changes sides.
 #include "classifier/cluster/replica/table_set.hpp"
-#include "cluster/agent/apply/resume_state.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -14,16 +13,9 @@ using Kind = LayoutChange::Kind;
 }  // namespace
 
 Side TableSet::own_side(const Rollout& rollout) {
-  const cluster::ResumeState* const agent = cluster::ResumeState::find(domain());
   const std::string name = own_name();
   if (name.empty() || !layout_.get()) return Side::kStable;
-  const HostProfile host = layout_.get()->profile_of(name, agent != nullptr ? agent->site.data() : "");
-  return rollout.selects(host) ? Side::kStaged : Side::kStable;
-}
-
-std::string TableSet::own_name() const {
-  if (commons_.options.compact) return {};
-  return !commons_.options.host.empty() ? commons_.options.host : domain().owner().value_or(Owner{}).member;
+  return rollout.selects(own_profile(domain(), *layout_.get(), name)) ? Side::kStaged : Side::kStable;
 }
 
 std::vector<cluster::Tally> TableSet::side_tallies(const TableSlot& hidden, TableId shown) const {
@@ -56,13 +48,17 @@ void TableSet::charge_layout() {
   const std::uint64_t more = bytes - std::exchange(layout_bytes_, bytes);  // modulo 2^64
   commons_.bytes_used += more;
   commons_.main.named_bytes += more;
+  charge_allotments();
 }
 
 Verdict TableSet::arrange(const cluster::Record& record, const Conditions& conditions) {
   const std::optional<LayoutChange> change = LayoutChange::decode(conditions.layout);
   if (!change || (change->kind == Kind::kStage) != (record.staged != nullptr))
     return rejected(Rejection::kMalformed, 0);
-  const TableId id = record.staged != nullptr ? record.staged->part : conditions.table;
+  TableId id = record.staged != nullptr ? record.staged->part : conditions.table;
+  if (change->kind == Kind::kLabel && placement_of(id) != nullptr) id = kMainTable;
+  if (change->is_of_placement()) return arrange_placement(record, conditions, *change);
+  if (lacks(id)) return rejected(Rejection::kNotHeld, 0);
   TableReplica* const table = find(id);
   if (table == nullptr || table->is_hidden()) return rejected(Rejection::kNoTable, 0);
   finish_exchange();
@@ -75,20 +71,17 @@ Verdict TableSet::arrange(const cluster::Record& record, const Conditions& condi
   }
   if (change->kind == Kind::kStage) add_hidden_side(record);
   for (const RolloutStep& step : layout_.last_decision().steps) take_step(record, conditions, step);
-  return {0, table->totals().revision};
+  const Verdict verdict{0, table->totals().revision};
+  if (change->kind == Kind::kLabel) settle(TableReplica::terms_at(record.position, record.gate()).disposal);
+  return verdict;
 }
 
 Rejection TableSet::decide_labels(const cluster::Record& record, const Conditions& conditions,
                                   const LayoutChange& change) {
   Layout layout = layout_.get().value_or(Layout{});
   const HostProfile before = layout.profile_of(change.host, {});
-  Labels& labels = layout.labels[change.host];
-  for (const auto& [key, value] : change.labels) {
-    labels.erase(key);
-    if (value) labels.emplace(key, *value);
-  }
-  const HostProfile after{change.host, {}, labels};
-  if (labels.empty()) layout.labels.erase(change.host);
+  layout.relabel(change.host, change.labels);
+  const HostProfile after = layout.profile_of(change.host, {});
   if (!layout.fits()) return Rejection::kTooManyLabels;
   if (!has_room(record, conditions, StoredLayout::kFootprint - layout_bytes_)) return Rejection::kNoRoom;
   LayoutDecision decision{record.position};
@@ -96,7 +89,7 @@ Rejection TableSet::decide_labels(const cluster::Record& record, const Condition
     const auto matters = [&, &asking = rollout](const LabelChange& label) {
       return asking.asks_about(label.key) && before.value_of(label.key) != after.value_of(label.key);
     };
-    if (std::ranges::any_of(change.labels, matters))
+    if (!lacks(id) && std::ranges::any_of(change.labels, matters))
       decision.steps.push_back({id, tables_.at(id)->totals().revision + 1, std::nullopt});
   }
   set_layout(std::move(layout), std::move(decision));
@@ -107,14 +100,17 @@ Rejection TableSet::decide_staging(const cluster::Record& record, const Conditio
                                    const LayoutChange& change) {
   const TableId id = record.staged->part;
   TableReplica& table = *tables_.at(id);
-  const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table();
+  const Placement* const placement = placement_of(id);
+  const std::optional<std::uint64_t> for_slot = placement != nullptr ? 0 : bytes_for_one_more_table();
   if (table.in_rollout()) return Rejection::kInRollout;
+  if (placement != nullptr && !placement->ceiling.second_side) return Rejection::kNoRoom;
   if (!for_slot) return Rejection::kTooManyTables;
   const std::uint64_t revision = table.totals().revision + 1;
   const TableDirectory* const directory = TableDirectory::find(domain());
   Layout layout = layout_.get().value_or(Layout{});
   layout.rollouts[id] = {
       (directory != nullptr ? directory->last_id.load() : kMainTable) + 1, revision, {change.selector}};
+  if (placement != nullptr) layout.rollouts[id].second = placement->second;
   if (!layout.fits()) return Rejection::kTooManyLabels;
   const std::uint64_t more = *for_slot + StoredLayout::kFootprint - layout_bytes_;
   if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
@@ -157,8 +153,9 @@ void TableSet::add_hidden_side(const cluster::Record& record) {
 
 void TableSet::take_step(const cluster::Record& record, const Conditions& conditions,
                          const RolloutStep& step) {
+  // An earlier try may have ended the rollout, or given up the table.
+  if (lacks(step.table) || !tables_.at(step.table)->in_rollout()) return;
   TableReplica& table = *tables_.at(step.table);
-  if (!table.in_rollout()) return;  // An earlier try has ended it.
   const Side wanted = step.winner ? *step.winner : own_side(*rollout_of(step.table));
   if (!step.winner || !table.has_ended_rollout(step.revision))
     table.take_step(record, step, wanted, *layout_.exchange());

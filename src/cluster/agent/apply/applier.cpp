@@ -49,6 +49,11 @@ Applier::Applier(Context& context, Domain& domain, Replica& replica, ResumeState
       grace_(context, domain, [this] { announce(); }) {
   if (const auto image = loads_.next.get().image) next_image_ = files.store.pin(*image);
   publish_last_loads();
+  if (partial_ != nullptr && !context.is_coordinator()) {
+    gainer_.emplace(
+        context, files, *partial_, [this] { enqueue([this] { gain_parts(); }); },
+        std::bind_front(&Applier::set_last_load, this));
+  }
   job_thread_ = start_thread("gt-apply", [this] { run_jobs(); });
 }
 
@@ -71,6 +76,7 @@ void Applier::apply(protocol::Delivery batch) {
       if (drops == drops_) apply_now(batch);
     });
     lookout_.note_done();
+    gain_parts();
   });
 }
 

@@ -10,6 +10,7 @@
 //   cluster has confirmed the cache's history.
 #pragma once
 
+#include "cluster/agent/apply/gainer.hpp"
 #include "cluster/agent/apply/local_grace.hpp"
 #include "cluster/agent/apply/lookout_post.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
@@ -58,7 +59,7 @@ class Applier {
   /// The host has left, so it fetches and builds no load's file. A switch that lacks its file fails, until
   /// note_following(). The next session must call stage() again.
   void note_left();
-  void note_following() { has_left_ = false; }
+  void note_following();
   /// As protocol::HostDriver::pass_applied().
   void pass_applied();
   /// Whether a Lookout proposes in the replica's place.
@@ -93,6 +94,7 @@ class Applier {
   }
   void note_logged(const CheckpointFile& checkpoint) { checkpoints_.note_logged(checkpoint); }
 
+  [[nodiscard]] bool is_divided() const { return partial_ != nullptr && partial_->is_divided(); }
   [[nodiscard]] Marks marks() const;
   /// As protocol::HostDriver's call of this name.
   [[nodiscard]] protocol::Position released() const { return {released_}; }
@@ -130,6 +132,7 @@ class Applier {
   void forget_deleted_parts();
   void publish_last_loads();
   void advance_staging();
+  void gain_parts();
   /// Whether a checkpoint must be built beside what processors read.
   enum class Readers : std::uint8_t { kNone, kPresent };
   [[nodiscard]] Readers readers_within_log() const;
@@ -145,6 +148,7 @@ class Applier {
   Context& context_;
   Domain& domain_;
   Replica& replica_;
+  PartialReplica* const partial_ = replica_.partial();
   ResumeState& resume_;
   std::atomic<std::uint64_t>& released_;
   LoadState& loads_;
@@ -188,6 +192,7 @@ class Applier {
   Stager stager_;
   LocalGrace grace_;
   LookoutPost lookout_{context_};
+  std::optional<Gainer> gainer_;  // Only a host has one.
   std::jthread checkpoint_writer_;
   std::thread job_thread_;
 };

@@ -61,6 +61,23 @@ void Applier::note_left() {
   });
 }
 
+void Applier::note_following() {
+  has_left_ = false;
+  if (gainer_) enqueue([this] { gain_parts(); });
+}
+
+void Applier::gain_parts() {
+  if (!gainer_ || stop_.raised() || resume_.restoring != 0 ||
+      resume_.started > resume_.point().position.value)
+    return;
+  try {
+    gainer_->step(resume_.point());
+  } catch (...) {
+    context_.log.warn("cannot gain what is placed on this host: {}", current_failure());
+  }
+  if (cache_ != nullptr) cache_->note_partial(!partial_->holds_all());
+}
+
 void Applier::advance_staging() {
   if (resume_.restoring != 0) return;
   retry_until_done("discard a staged file", [this] {
@@ -384,6 +401,7 @@ void Applier::restore(const CheckpointFile& checkpoint, Readers readers) {
   replace_replica(checkpoint, {}, readers);
   end_restore(checkpoint.point);
   emit(context_.options.events.restored, to_public(checkpoint.point.position));
+  gain_parts();
   if (cache_ != nullptr) cache_->note_restored(checkpoint);
 }
 
@@ -394,7 +412,8 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
   call_ = nullptr;
   await_checkpoint();
   stager_.drop();
-  checkpoints_.load(checkpoint, check, [&](const CheckpointHeader& header, std::istream& snapshot) {
+  if (gainer_) gainer_->cancel();
+  const auto restore = [&](const CheckpointHeader& header, std::istream& snapshot) {
     resume_.restoring = 1;
     if (readers == Readers::kPresent) {
       resume_.started = position.value;
@@ -408,7 +427,12 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
     for (const LastLoad& load : loads_.last_loads()) loads_.set({.part = load.part});
     for (const LastLoad& load : header.last_loads) loads_.set(load);
     publish_last_loads();
-  });
+  };
+  if (checkpoints_.is_divided() && !files_.store.is_whole(checkpoint.file)) {
+    checkpoints_.load_parts(checkpoint, restore);
+  } else {
+    checkpoints_.load(checkpoint, check, restore);
+  }
   resume_.started = resume_.finished = position.value;
 }
 

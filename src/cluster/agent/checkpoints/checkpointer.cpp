@@ -32,6 +32,7 @@ CheckpointerState Checkpointer::state(protocol::Position needed) {
   if (!is_disk_known() || refuses_log_) state.offer.reset();
   state.news = news();
   state.failing = !applier_.trouble().failure.empty();
+  state.divided = applier_.is_divided();
   policy_.note_need(needed);
   return state;
 }

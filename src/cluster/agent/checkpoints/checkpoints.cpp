@@ -112,6 +112,7 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
       if (best && rank <= best_rank) return true;
       best = {*state->offer, checkpointer};
       best_rank = rank;
+      is_divided_ = state->divided && !context_.is_coordinator();
       return true;
     });
   }
@@ -142,8 +143,8 @@ CheckpointFile Checkpoints::find(protocol::Position at_least) {
   const CheckpointFile checkpoint = offer->first.checkpoint;
   fetching_ = files_.store.pin(checkpoint.file);
   if (!files_.store.has_copy(checkpoint.file)) {
-    context_.log.info("fetching the checkpoint at position {}, {} bytes", checkpoint.point.position.value,
-                      checkpoint.file.bytes);
+    context_.log.info("fetching {}the checkpoint at position {}, {} bytes", is_divided_ ? "parts of " : "",
+                      checkpoint.point.position.value, checkpoint.file.bytes);
   }
   files_.fetcher.note_origin(checkpoint.file, offer->second);
   if (context_.is_coordinator())
@@ -167,6 +168,13 @@ void Checkpoints::load(const CheckpointFile& checkpoint, const FileFetcher::OnSt
                                             context_.is_coordinator() ? Pace::kFull : Pace::kAheadOfDisk);
   restore(read_header(files_, checkpoint, *contents), *contents);
   // A replica that caught the stream's exception must not take a part of the snapshot for the whole.
+  contents->rethrow_failure();
+  fetching_.reset();
+}
+
+void Checkpoints::load_parts(const CheckpointFile& checkpoint, const Restore& restore) {
+  const auto contents = files_.fetcher.open_parts(checkpoint.file, patience_until(stop_));
+  restore(read_header(files_, checkpoint, *contents), *contents);
   contents->rethrow_failure();
   fetching_.reset();
 }

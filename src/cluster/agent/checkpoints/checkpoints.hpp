@@ -32,6 +32,10 @@ class Checkpoints {
   /// Reads the file, fetching whatever is missing. `check`, if there is one, runs before each chunk and may
   /// throw.
   void load(const CheckpointFile& checkpoint, const FileFetcher::OnStall& check, const Restore& restore);
+  /// The same through FileFetcher::open_parts().
+  void load_parts(const CheckpointFile& checkpoint, const Restore& restore);
+  /// Whether the coordinator that find() last chose said that hosts may need only parts.
+  [[nodiscard]] bool is_divided() const { return is_divided_; }
 
  private:
   std::optional<std::pair<CheckpointOffer, MemberIndex>> best_offer(protocol::Position at_least);
@@ -41,6 +45,7 @@ class Checkpoints {
   MemberFiles& files_;
   std::atomic<bool> coordinator_answered_ = true;  // When offers were last asked for.
   const StopFlag& stop_;
+  bool is_divided_ = false;
   Pin fetching_;  // So that what has arrived outlasts a failed attempt.
   std::mutex logged_mutex_;
   std::optional<CheckpointFile> logged_;

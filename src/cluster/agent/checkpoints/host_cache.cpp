@@ -62,7 +62,7 @@ void HostCache::replay(const std::function<void(const protocol::Delivery&)>& vis
 
 // A small one, and the little log after it, come over the network as quickly.
 bool HostCache::is_worth_keeping(const CheckpointFile& checkpoint) const {
-  return checkpoint.file.bytes >= context_.logged.early_checkpoint_bytes;
+  return !is_partial_ && checkpoint.file.bytes >= context_.logged.early_checkpoint_bytes;
 }
 
 void HostCache::append(const protocol::Delivery& batch) {

@@ -50,6 +50,8 @@ class HostCache {
   void note_seen(const CachedLog::Seen& seen);
   /// Whether the host is falling behind the log. No checkpoint is fetched meanwhile.
   void note_lag(bool lags) { lags_ = lags; }
+  /// Whether the host holds only parts of the data. It then keeps no checkpoint, which has all of them.
+  void note_partial(bool is_partial) { is_partial_ = is_partial; }
   /// The replica was restored from this checkpoint, so keeping it costs no fetch.
   void note_restored(const CheckpointFile& checkpoint);
   /// What is on the disk is of no use. It is deleted if the log extends it, and otherwise set aside.
@@ -97,6 +99,7 @@ class HostCache {
 
   std::atomic<bool> given_up_ = false;  // The folder has the mark of given_up_changes.hpp.
   std::atomic<bool> lags_ = false;
+  std::atomic<bool> is_partial_ = false;
   std::atomic<protocol::CacheVerdict> verdict_{};  // As discard() was told.
 
   std::mutex disk_mutex_;         // Guards log_.

@@ -1,0 +1,132 @@
+#include "classifier/cluster/client/allotment_keeper.hpp"
+
+#include "classifier/cluster/replica/rule_store.hpp"
+#include "classifier/details/details.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using Kind = LayoutChange::Kind;
+
+// The index grows by whole spans, and other clients' changes may be on their way too.
+Allotment with_margin(const Allotment& use) {
+  const std::uint64_t bytes = std::max(use.bytes, kSmallestTable * (use.second_side ? 2 : 1));
+  return {bytes + bytes / 16 + kExtentUnitBytes, use.counters, use.second_side};
+}
+
+// What is asked for, so that requests are rare.
+Allotment generous(const Allotment& needed) {
+  return {(needed.bytes + needed.bytes / 16) / kExtentUnitBytes * kExtentUnitBytes + kExtentUnitBytes,
+          needed.counters != 0
+              ? std::max(needed.counters, std::min(kMaxCounters, needed.counters + needed.counters / 8 + 64))
+              : 0,
+          needed.second_side};
+}
+
+Allotment use_of(const HostFigures& figures) {
+  Allotment use = figures.shared.allotment.used.get();
+  use.second_side = figures.in_rollout();
+  return use;
+}
+
+}  // namespace
+
+std::string AllotmentKeeper::encode(const LayoutChange& change, bool emergency) {
+  Conditions conditions = encoder_.conditions_with_room();
+  conditions.table = encoder_.last_host().table.id();
+  if (emergency) conditions.held_rule = HeldRule::kEmergency;
+  return change.in_record(conditions);
+}
+
+ChangeReceipt AllotmentKeeper::submit(const LayoutChange& change) {
+  return RuleClient::interpret(
+      client_.submit({.update = encode(change), .needs = cluster::FeatureLevel::k0_8}));
+}
+
+AllotmentKeeper::Claim AllotmentKeeper::begin(std::span<const RuleEdit> edits, std::uint64_t new_blocks,
+                                              bool emergency) {
+  const HostFigures& figures = encoder_.last_host();
+  if (!figures.is_placed() || !needs_room(edits)) return {};
+  const unsigned sides = figures.in_rollout() ? 2 : 1;
+  Claim claim;
+  std::bitset<host::kSizeClasses> sizes;
+  for (const RuleEdit& edit : edits) {
+    if (edit.operation == Operation::kErase || keeps_block(edit)) continue;
+    claim.bytes += sides * kIndexBytesOfRule;
+    claim.counters += has_counter(edit.details.get()) ? sides : 0;
+    sizes.set(host::class_of(largest_given({&edit, 1})));
+  }
+  if (claim.bytes == 0) return {};
+  claim.bytes += new_blocks;
+  std::unique_lock lock(mutex_);
+  claimed_.bytes += claim.bytes;
+  claimed_.counters += claim.counters;
+  sizes_ |= sizes;
+  // After the claims, which end only once the table has the changes.
+  Allotment needed = with_margin(use_of(figures));
+  needed.counters += claimed_.counters;
+  needed.bytes += claimed_.bytes + sides * (sizes_.count() - 1) * kExtentUnitBytes;
+  if (claimed_.counters != 0) needed.bytes += sides * footprint_of_counters(claimed_.counters);
+  const bool is_asked_for =
+      !emergency && last_request_ && !last_request_->is_answered && last_request_->wanted.covers(needed);
+  lock.unlock();
+  if (!is_asked_for && !figures.shared.allotment.ceiling.get().covers(needed)) ask_for(needed, emergency);
+  return claim;
+}
+
+// The request is noted only once it is on its way, so that no other thread's change overtakes it.
+void AllotmentKeeper::ask_for(const Allotment& needed, bool emergency) {
+  const auto request = std::make_shared<Request>();
+  request->wanted = generous(needed);
+  client_.submit({.update = encode({.kind = Kind::kAllot, .wanted = request->wanted}, emergency),
+                  .emergency = emergency,
+                  .needs = cluster::FeatureLevel::k0_8},
+                 [request](const cluster::Receipt& /*receipt*/) { request->is_answered = true; });
+  const std::lock_guard lock(mutex_);
+  last_request_ = request;
+}
+
+void AllotmentKeeper::end(const Claim& claim) {
+  if (claim.bytes == 0) return;
+  const std::lock_guard lock(mutex_);
+  claimed_.bytes -= claim.bytes;
+  claimed_.counters -= claim.counters;
+  if (claimed_.bytes == 0) sizes_.reset();
+}
+
+ChangeReceipt AllotmentKeeper::require_for_load(const Allotment& next) {
+  const HostFigures& figures = encoder_.host();
+  if (!figures.is_placed()) return {.effect = Effect::kApplied};
+  const Allotment use = use_of(figures);
+  // A table that has had no change counts as the smallest once a rollout begins.
+  const Allotment least = next.second_side ? Allotment{std::max(use.bytes, kSmallestTable) + next.bytes,
+                                                       use.counters + next.counters, true}
+                                           : Allotment{needed_for_load(use.bytes, next.bytes), next.counters};
+  return submit({.kind = Kind::kAllot, .least = least, .wanted = generous(with_margin(least))});
+}
+
+bool AllotmentKeeper::double_it(Rejection for_lack_of) {
+  const HostFigures& figures = encoder_.host();
+  if (!figures.is_placed()) return false;
+  Allotment least = figures.shared.allotment.ceiling.get(), wanted = least;
+  if (for_lack_of == Rejection::kTooManyCounters) {
+    wanted.counters = std::max(4 * least.counters++, 1024U);
+  } else {
+    wanted.bytes = 2 * std::max(least.bytes++, 4 * kSmallestTable);
+  }
+  return static_cast<bool>(submit({.kind = Kind::kAllot, .least = least, .wanted = wanted}));
+}
+
+void AllotmentKeeper::trim() {
+  const HostFigures& figures = encoder_.host();
+  if (!figures.is_placed() || !figures.table.exists()) return;
+  const Allotment enough = generous(with_margin(use_of(figures)));
+  if (generous(generous(enough)).covers(figures.shared.allotment.ceiling.get())) return;
+  const ChangeReceipt limited = submit({.kind = Kind::kLimit, .least = enough});
+  const Allotment use = use_of(figures);
+  // The figures are those at the limit only if this host has had the table in this domain ever since.
+  if (!limited || &encoder_.host() != &figures || !figures.table.exists()) return;
+  submit({.kind = Kind::kRelease, .staged_at = static_cast<std::uint64_t>(limited.position), .least = use});
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,140 @@
+// Moves tables between hosts, and refuses a move that would leave a table nowhere or a host short of memory.
+#include <fmt/format.h>
+
+#include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/client/layout_client.hpp"
+#include "classifier/cluster/client/room_words.hpp"
+#include "classifier/cluster/replica/holdings.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
+#include "classifier/text/fields.hpp"
+#include "cluster/client/session.hpp"
+#include "host/os/clock.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+bool holds(const Layout& layout, const HostProfile& host, TableId table) {
+  const auto placed = layout.placements.find(table);
+  return placed == layout.placements.end() || placed->second.selects(layout.profile_of(host.name, host.site));
+}
+
+struct Gain {
+  std::string host;
+  TableId table;
+};
+
+std::vector<Gain> gains_of(std::span<const HostProfile> hosts, const Layout& before, const Layout& after) {
+  std::vector<Gain> gains;
+  for (const HostProfile& host : hosts) {
+    const HostProfile then = before.profile_of(host.name, host.site),
+                      now = after.profile_of(host.name, host.site);
+    for (const auto& [id, placement] : before.placements) {
+      if (!placement.selects(then) && after.placements.at(id).selects(now)) gains.push_back({host.name, id});
+    }
+  }
+  return gains;
+}
+
+}  // namespace
+
+std::optional<std::vector<std::string>> holders_of(const cluster::Config& config, cluster::MemberIndex host,
+                                                   const Domain& domain, std::string_view table) {
+  const Layout layout = may_have_placements(domain) ? StoredLayout::read(domain) : Layout{};
+  const TableId id = layout.id_of_placed(table);
+  if (id == kMainTable) return std::nullopt;
+  std::vector<std::string> names;
+  for (const auto& known : cluster::Session(config, host, {}).call({{"verb", "known-hosts"}})) {
+    if (holds(layout, {known.at("name"), known.at("site")}, id)) names.push_back(known.at("name"));
+  }
+  return names;
+}
+
+std::optional<ChangeReceipt> LayoutClient::check_moves(const Table& table, const Layout& before,
+                                                       const Layout& after) {
+  if (after.placements.empty()) return std::nullopt;
+  const std::vector<HostProfile> hosts = known_hosts(table.domain());
+  for (const auto& placed : after.placements) {
+    const auto has_holder = [&](const Layout& layout) {
+      return std::ranges::any_of(hosts,
+                                 [&](const HostProfile& host) { return holds(layout, host, placed.first); });
+    };
+    if (has_holder(after) || !has_holder(before)) continue;
+    return refusal_for(
+        table, Rejection::kNoHost,
+        fmt::format(
+            "no host would be left to hold the table {}, which is placed on {}; first give it another",
+            placed.second.name, fmt::join(placed.second.selector_texts(), " or ")));
+  }
+  const std::vector<Gain> gains = gains_of(hosts, before, after);
+  if (gains.empty()) return std::nullopt;
+  const Holdings holdings(client_.add_up(Holdings::kSubject));
+  std::map<std::string, std::uint64_t> needed;
+  for (const auto& [host, id] : gains) {
+    const Placement& placement = after.placements.at(id);
+    const std::uint64_t free = holdings.free_bytes(host).value_or(UINT64_MAX);
+    if ((needed[host] += placement.allotted.bytes) <= free) continue;
+    return refusal_for(
+        table, Rejection::kNoHost,
+        fmt::format("{} cannot hold the table {}: it would need {} more, and has {} of memory free", host,
+                    placement.name, format_size(needed[host]), format_size(free)));
+  }
+  return std::nullopt;
+}
+
+// A host may not have applied the change when it is first asked.
+std::optional<std::string> LayoutClient::await_moves(const Domain& domain, const Layout& before,
+                                                     const Layout& after) {
+  if (before.placements.empty()) return std::nullopt;
+  const auto deadline = std::chrono::steady_clock::now() + timeout_;
+  std::vector<Gain> gains = gains_of(known_hosts(domain), before, after);
+  if (!gains.empty()) (void)client_.wait_healthy(client_.submit({}).position, timeout_);
+  for (auto pause = std::chrono::milliseconds(5); !gains.empty();
+       pause = std::min(2 * pause, std::chrono::milliseconds(100))) {
+    const Holdings holdings(client_.add_up(Holdings::kSubject));
+    std::erase_if(gains, [&](const Gain& gain) { return !holdings.awaits(gain.host, gain.table); });
+    if (gains.empty()) break;
+    if (std::chrono::steady_clock::now() > deadline)
+      return fmt::format("the table {} is still on its way to {}",
+                         after.placements.at(gains.front().table).name, gains.front().host);
+    host::sleep_for(pause);
+  }
+  return std::nullopt;
+}
+
+// The table first goes to its new hosts, and only then leaves the old. So some host takes its changes
+// throughout.
+ChangeReceipt LayoutClient::place(const Table& table, std::string_view name, std::string_view selector) {
+  const std::vector<TableInfo> tables = list_tables(table.domain());
+  const auto own = std::ranges::find(tables, name, &TableInfo::name);
+  if (own == tables.end()) return refusal_for(table, Rejection::kNoTable);
+  if (auto refused = check_selector(table, selector)) return *std::move(refused);
+  LayoutChange change{.kind = LayoutChange::Kind::kPlace, .selector = Selector::parse(selector)};
+  Layout before = StoredLayout::read(table.domain());
+  if (before.placements.contains(own->id)) {
+    before.placements.at(own->id).selectors.resize(1);  // An earlier move may have ended half way.
+    Layout after = before;
+    after.placements.at(own->id).selectors.push_back(change.selector);
+    if (auto refused = check_moves(table, StoredLayout::read(table.domain()), after))
+      return *std::move(refused);
+    if (!gains_of(known_hosts(table.domain()), before, after).empty()) {
+      change.keeps_hosts = true;
+      if (ChangeReceipt receipt = submit(own->id, change, std::nullopt); !receipt) return receipt;
+      if (const auto problem = await_moves(table.domain(), before, after))
+        return {.reason = *problem + ", and stays on its earlier hosts too; repeat this to finish the move"};
+      change.keeps_hosts = false;
+    }
+  }
+  return submit(own->id, change, std::nullopt);
+}
+
+std::vector<TableInfo> LayoutClient::tables(const Domain& domain) {
+  std::vector<TableInfo> tables = list_tables(domain);
+  if (std::ranges::all_of(tables, &TableInfo::is_held)) return tables;
+  const Holdings holdings(client_.add_up(Holdings::kSubject));
+  for (TableInfo& table : tables) {
+    if (!table.is_held) holdings.fill_in(table);
+  }
+  return tables;
+}
+
+}  // namespace gracetree::classifier

@@ -1,0 +1,73 @@
+// A key is a topic and a table, and then a host's hash or a revision. So holders that agree share their
+// tallies, and a count tells how many there were.
+#include "classifier/cluster/replica/holdings.hpp"
+
+#include <sys/statvfs.h>
+
+#include "classifier/cluster/replica/stored_layout.hpp"
+#include "host/os/memory_limits.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+using cluster::Tally;
+
+enum class Topic : std::uint8_t { kMemory, kAwaited, kRules, kSize };
+
+constexpr std::uint64_t about(Topic topic, TableId table = kMainTable) {
+  return static_cast<std::uint64_t>(topic) << 32 | table;
+}
+
+std::uint64_t free_memory(const Domain& domain) {
+  struct statvfs backing {};
+  const bool is_known = ::statvfs(domain.directory().c_str(), &backing) == 0 && backing.f_blocks != 0;
+  return std::min<std::uint64_t>(host::MemoryLimits().room(),
+                                 is_known ? backing.f_bavail * backing.f_frsize : UINT64_MAX);
+}
+
+}  // namespace
+
+std::vector<Tally> Holdings::tallies(const Domain& domain, const std::string& host) {
+  const Layout layout = StoredLayout::read(domain);
+  const HostProfile profile = own_profile(domain, layout, host);
+  std::vector<Tally> tallies{{{about(Topic::kMemory), hash_of_host(host)}, {free_memory(domain)}}};
+  for (const TableInfo& table : list_tables(domain)) {
+    const auto placed = layout.placements.find(table.id);
+    if (placed == layout.placements.end()) continue;
+    if (table.is_held) {
+      tallies.push_back({{about(Topic::kRules, table.id), table.revision}, {1, table.rules}});
+      tallies.push_back({{about(Topic::kSize, table.id), table.revision}, {1, table.size_bytes}});
+    } else if (placed->second.selects(profile)) {
+      tallies.push_back({{about(Topic::kAwaited, table.id), hash_of_host(host)}, {1}});
+    }
+  }
+  std::ranges::sort(tallies, {}, &Tally::key);
+  return tallies;
+}
+
+const Tally* Holdings::find(std::uint64_t topic, std::uint64_t detail) const {
+  const std::array key{topic, detail};
+  const auto found = std::ranges::lower_bound(sums_, key, {}, &Tally::key);
+  return found != sums_.end() && found->key == key ? &*found : nullptr;
+}
+
+std::optional<std::uint64_t> Holdings::free_bytes(std::string_view host) const {
+  const Tally* const own = find(about(Topic::kMemory), hash_of_host(host));
+  return own != nullptr ? std::optional(own->amounts[0]) : std::nullopt;
+}
+
+bool Holdings::awaits(std::string_view host, TableId table) const {
+  return find(about(Topic::kAwaited, table), hash_of_host(host)) != nullptr;
+}
+
+void Holdings::fill_in(TableInfo& table) const {
+  for (const auto& [key, amounts] : sums_) {
+    if (amounts[0] == 0) continue;
+    if (key[0] == about(Topic::kSize, table.id)) table.size_bytes = amounts[1] / amounts[0];
+    if (key[0] != about(Topic::kRules, table.id)) continue;
+    table.revision = key[1];
+    table.rules = amounts[1] / amounts[0];
+  }
+}
+
+}  // namespace gracetree::classifier
