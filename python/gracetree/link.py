@@ -218,6 +218,6 @@ class Link:
         receipts += [rest] * (count - len(receipts))
         self._has_unknown = any(receipt.effect == "unknown" for receipt in receipts)
         self._heard_at = time.monotonic()
-        if any(not receipt and receipt.rejection in ("not_judged", "session_ended") for receipt in receipts):
+        if any(not receipt and receipt.rejection in ("not_judged", "session_ended", "not_held") for receipt in receipts):
             self.move()
         return receipts

@@ -113,6 +113,8 @@ class Server final : public v1::Rules::Service {
       if (receipt.rejection == Rejection::kMalformed) throw InputError("there is no such session");
       if (!receipt) throw cluster::Error(receipt.reason);
       out->set_id(static_cast<std::uint64_t>(receipt.position));
+      // A table that is on other hosts sends the client on to its next server.
+      Table::open(service->table().domain(), scope.table());
       if (scope.table().empty() || scope.has_table_id()) return;
       // The host has just applied a record, so it has caught up.
       for (const TableInfo& table : service->tables_here()) {

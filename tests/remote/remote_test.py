@@ -164,6 +164,22 @@ class Commands(Fleet):
         self.assertEqual(client.abort_rollout().rejection, "no_rollout")
         self.assertEqual([change.rollout for change in client.history()][-3:], ["staged on ring=early", "widened to all", "promoted"])
 
+    def test_a_client_finds_the_server_that_holds_a_placed_table(self):
+        way = self.as_client("boss")
+        self.assertRegex(run("tables", "create", "edge", "--on", "name=host9", *way), "^exit 2: .*no host has name=host9")
+        self.assertRegex(run("tables", "create", "edge", "--on", "name=host1", *way), "^created")
+        boss = self.connect("boss", "edge")
+        for number, holder in enumerate(("host1", "host0", "host1"), 1):
+            self.assertTrue(boss.place_table("edge", f"name={holder}"))
+            self.assertRegex(run("rules", "insert", str(number), "any", "--table", "edge", "--wait", *way), "^inserted")
+            self.assertEqual(len(boss.list_rules().rules), number)
+            self.assertTrue(boss.change(f"replace {number} action 7") or boss.change(f"replace {number} action 7"))
+            self.assertIn(f"edge            {number} rules at revision {2 * number}, placed on name={holder}\n", run("tables", "list", *way))
+        self.assertEqual([table.placed_on for table in boss.tables()], [[], [], ["name=host1"]])
+        self.assertTrue(boss.delete_table("edge"))
+        self.assertTrue(boss.create_table("edge2", on="all"))
+        self.assertTrue(boss.delete_table("edge2"))
+
     def test_a_table_keeps_to_its_quota(self):
         for way in (), self.as_client("boss"):
             tables = lambda *words: run("tables", *words, *way)

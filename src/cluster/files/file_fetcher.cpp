@@ -517,6 +517,8 @@ class FileFetcher::PartReader final : public Download {
   PartReader(FileFetcher& owner, const FileId& id, OnStall on_stall)
       : Download(owner, id), on_stall_(std::move(on_stall)) {}
 
+  ~PartReader() override { context_.log.info("fetched {} of the file's {} bytes", fetched_, id_.bytes); }
+
   void seek(std::uint64_t bytes_left) {
     if (bytes_left > id_.bytes) throw Malformed("a part lies before the start of its file");
     offset_ = id_.bytes - bytes_left;
@@ -570,6 +572,7 @@ class FileFetcher::PartReader final : public Download {
   bool take_chunk(std::uint32_t index, std::string_view bytes) override {
     if (digest_of(bytes) != manifest_.chunks()[index].digest) return false;
     chunks_.emplace(index, bytes);
+    fetched_ += bytes.size();
     note_part(Clock::now());
     return true;
   }
@@ -578,6 +581,7 @@ class FileFetcher::PartReader final : public Download {
   Manifest manifest_;
   std::map<std::uint32_t, std::string> chunks_;
   std::uint64_t offset_ = 0;
+  std::uint64_t fetched_ = 0;
   std::size_t read_in_a_row_ = 0;
   Clock::time_point moved_at_;
   std::exception_ptr failure_;
