@@ -35,7 +35,8 @@ def policy(action):
 def move(host):
     """Only once every step is in force does it say who holds the table."""
     c, holders = command(host), random.choice([HOSTS[:1], HOSTS[1:], HOSTS])
-    steps = [["host", "label", each, f"holds={'yes' if each in holders else 'no'}"] for each in sorted(HOSTS, key=lambda each: each not in holders)]
+    holders_first = sorted(HOSTS, key=lambda each: each not in holders)
+    steps = [["host", "label", each, f"holds={'yes' if each in holders else 'no'}"] for each in holders_first]
     steps += [["tables", "set", TABLE, "--on", f"name={holders[0]}" if len(holders) == 1 and random.random() < 0.4 else "holds=yes"]]
     c.note("placed", holders=None)
     for step in steps:
