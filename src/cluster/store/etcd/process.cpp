@@ -80,6 +80,7 @@ void Process::start(const Launch& launch) {
   if (!version_.is_fit_for_3_6()) permit_.withdraw();
   const fs::path sockets = write_socket(config_, self_).parent_path();
   make_private_directory(sockets);
+  remove_file(write_socket(config_, self_));  // A killed etcd leaves it, and the next would not listen there.
   child_.emplace(command_line(config_, self_, release(), launch), log_, Child::Lifetime::kBound,
                  environment(), sockets);
 }
