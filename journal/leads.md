@@ -59,5 +59,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Stores | An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |
 | Backups | A backup with no log accepts its own end as `--at-time`, though its checkpoint may hold slightly later changes |
 | Protocol | A root whose etcd alone dies does not hand over. With 100 hosts and a slow disk at the root, up to 9% of healthy waits left out a healthy host |
+| Commands | `rules diff` exits with 1 both for a difference and when there is no root. The revert of an expiry succeeds, and its rules expire again at once |
+| Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
