@@ -37,7 +37,15 @@ One counter for all three would let steady parking starve the last two.
 A process of release 0.7.0 runs frees and knows no pins. A pin cannot stop it: changing the block's state makes that process drop the free, and a later retirement simply reads the new state.
 So a domain with pins has segment version 6, which 0.7.0 refuses. Other domains keep version 5, so that both releases can share them during an upgrade. The default can change once 0.7.0 no longer matters.
 
+## Checks of the tests
+
+With the revoking of allowances removed, `PinnedBytesFillTheCap` failed. With a freer that ignores the pin of the second block in each batch, the external checker reported frees under pins within a second.
+
 ## Not done
+
+A pin costs 170 to 270 ns when 24 threads each hold a thousand or more. We guess that this is because a processor gives up each group that it fills, so groups pass from core to core. That has not been profiled.
+We wrote a version in which each processor keeps a list of its own groups, but only a crowded machine was free to time it, where it looked no better. It is not in the tree.
+
 
 A release wakes nobody, so a parked free waits for a housekeeper's next review. A pin on a block inside a structure does not count against the cap, because that block was never retired by itself. The map gives no pins, since its values move.
 [performance.md](../docs/performance.md#pins) has the figures.

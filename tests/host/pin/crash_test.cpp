@@ -142,6 +142,19 @@ class PinScene : public testing::Test {
     waitpid(child, nullptr, 0);
     session_.process_dead(child);
   }
+  void die_with_pins() {
+    const pid_t holder = in_child([&] {
+      Processor self(Domain::open(name_.get(), quiet()), "holder");
+      std::vector<Pin> pins;
+      for (const Slot& slot : shared_of(self.domain()).slots) {
+        const Guard section(self);
+        stream().pinned(pins.emplace_back(self.pin(slot.load())).as<Version>()->tag);
+      }
+      raise(SIGSTOP);
+    });
+    waitpid(holder, nullptr, WUNTRACED);
+    end(holder);
+  }
   bool work_goes_on(std::uint64_t rounds) const {
     return eventually([&, before = shared_.rounds.load()] { return shared_.rounds > before + rounds; });
   }
@@ -186,9 +199,7 @@ TEST_P(AtEachPinStep, EveryFreeRunsOnceAndNoneUnderAPin) {
   const auto [step, signal] = GetParam();
   for (const int skips : {0, 2}) {
     // The victim is the only housekeeper at first, and has a dead process's pins to clear.
-    const pid_t dead = start(false);
-    ASSERT_TRUE(work_goes_on(100));
-    end(dead);
+    die_with_pins();
     const pid_t victim = start(true, step, skips);
     ASSERT_TRUE(eventually([&] { return has_stopped(victim); })) << "the step was never reached";
     const pid_t neighbour = start(true);
