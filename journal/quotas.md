@@ -35,3 +35,11 @@ The room itself is still judged by spans and peaks, with packing and the overdra
 - Tables must share spans. Today a table is one heap structure, which owns its spans so that it can be freed whole.
 - A table's fixed parts must shrink. Its slot takes 928 KiB, mostly for the rings that listings and readers use.
 - Blocks must have one size, with long details chained, or else fragmentation must still be predicted. That needs lookups to be timed first.
+
+Ten thousand tables need more than that, since several limits assume a few hundred:
+
+- The directory is one block of 257 slots, which is searched from its start. `kMaxNamedTables` and `cluster::kMaxParts` are stored limits, so raising them needs a feature level.
+- A checkpoint's header lists every table's last load, and each table on a host has a compiler's thread while it changes.
+- Each record that changes the layout rewrites all of it, and the layout has under 1 MB for placements and labels together.
+
+[Placement](placement.md) has the beginning of the simpler rule. A placed table is judged by its own allotment, and the allotments by their sum. Giving every table an allotment would end the sums over other tables, and would let the emergency reserve be divided among them. Two tables can still take all of that reserve.

@@ -34,6 +34,11 @@ Every member holds both sides, and not only the staged hosts. Otherwise a host c
 The two sides share the table's counters, so that a rule which stays keeps its count through a promotion, as it does through a load. Separate counters for each side would have reset every count on every host.
 For `rollout status`, a host copies its counts when it comes to a side, and reports the difference.
 
+## A rollback after an abort
+
+Staging counts as a load, so it replaces the image that a rollback returns to. After an abort that image is just the stable side from before the staging. A rollback then undid no load, and dropped the edits made since.
+It is now refused until the next load. Returning to the image before that one would need coordinators to keep two images for each table in a rollout.
+
 ## Wrong guesses
 
 - A step that raises the revision without an edit moved the horizon of `--if-unchanged-since`, since a table with no page of edits takes its revision for the horizon. A step now notes an empty change.

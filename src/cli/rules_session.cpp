@@ -41,7 +41,7 @@ cluster::MemberIndex prefer_holder(const RulesOptions& options, const cluster::C
       return host.role == cluster::Role::kHost &&
              classifier::Table::open(Domain::open(host.domain, {.create = false, .housekeeping = false}),
                                      name);
-    } catch (const Error&) {
+    } catch (const std::exception&) {
       return false;
     }
   };

@@ -153,7 +153,11 @@ TEST(Crash, AKilledHostHasAllOfAPlacedTableOrNone) {
     serve(domain, progress_in(domain), end);
     ASSERT_EQ(domain.barrier(), Status::ok);
   }
-  EXPECT_LE(tended.census().live_blocks, unharmed.census().live_blocks + 6) << "nothing of the table is left";
+  // The housekeeper takes a moment to find what the last agent that was killed had been building.
+  const std::uint64_t expected = unharmed.census().live_blocks;
+  for (int tries = 0; tries < 3000 && tended.census().live_blocks != expected; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_EQ(tended.census().live_blocks, expected) << "nothing of the table is left";
 }
 
 // Each rule is new and lasts for one change, so the pages of remembered edits keep filling. Every third

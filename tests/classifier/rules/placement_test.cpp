@@ -243,6 +243,28 @@ TEST_F(Placements, ATableThatWasEverywhereLeavesAndComesBackToItsOldHandle) {
   EXPECT_EQ(local_counts(other_.domain, 1).size(), 1);
 }
 
+TEST_F(Placements, ANewAgentFreesWhatTheLastWasBuilding) {
+  decide(creation("t", "name=holder"));
+  arrange(1, {.kind = LayoutKind::kAllot, .least = {20 * kMiB}});
+  for (std::uint32_t number = 1; number <= 100; ++number)
+    edit(1, "insert " + std::to_string(number) + " any");
+  arrange(1, placing("all"));
+  int turn = 0;
+  const auto end_before_revealing = [&] {
+    if (++turn == 5) throw std::logic_error("the agent has ended");
+  };
+  EXPECT_THROW(gain(
+                   other_, [&] { return coordinator_.snapshot(); }, end_before_revealing),
+               std::logic_error);
+  const std::uint64_t blocks = other_.domain.census().live_blocks;
+  other_.replica = make_replica(other_.domain, host_named("other"));
+  arrange(1, {.kind = LayoutKind::kAllot, .least = {30 * kMiB}});
+  EXPECT_TRUE(other_.replica->partial()->begin_gaining());
+  other_.replica->release(Position{other_.position});
+  ASSERT_EQ(other_.domain.barrier(), Status::ok);
+  EXPECT_LT(other_.domain.census().live_blocks, blocks - 90);
+}
+
 TEST_F(Placements, ATableMayBeDeletedWhileItArrives) {
   decide(creation("t", "name=holder"));
   arrange(1, {.kind = LayoutKind::kAllot, .least = {20 * kMiB}});

@@ -429,7 +429,7 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
     };
     read_sections(in, is_wanted,
                   [&](TableId id, TableList& section) { restore_section(in, id, section, gate, shortage); });
-    has_settled_ = false;
+    has_swept_ = false;
   }
   make_room_for_successors(left_out, list, gate);
   if (shortage) std::rethrow_exception(shortage);

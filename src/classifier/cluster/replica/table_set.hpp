@@ -169,7 +169,7 @@ class TableSet {
   std::uint64_t set_bytes_ = 0;
   Allotment allotted_;  // to all the placed tables
   std::vector<TableId> awaited_;
-  bool has_settled_ = false;
+  bool has_swept_ = false;  // the slots of the tables that it lacks, since the start or the last restore
   std::atomic<bool> is_divided_ = false;
   std::atomic<bool> holds_all_ = true;
   std::vector<std::weak_ptr<TableReplica>> erased_;  // A build may still use one.

@@ -84,7 +84,6 @@ void TableSet::charge_allotments() {
 }
 
 void TableSet::settle(const Disposal& disposal) {
-  has_settled_ = false;
   for (const auto& [id, table] : tables_) table->place(ceiling_of(table->shown_as()));
   std::vector<TableId> unwanted;
   awaited_.clear();
@@ -99,11 +98,10 @@ void TableSet::settle(const Disposal& disposal) {
   }
   for (const TableId id : unwanted) give_up(id, disposal);
   holds_all_ = holds_all;
-  has_settled_ = true;
 }
 
 const std::vector<TableId>& TableSet::awaited() {
-  if (has_settled_) return awaited_;
+  if (has_swept_) return awaited_;
   all();
   settle(local_retirement(domain()).disposal);
   if (TableDirectory* const directory = is_divided_ ? TableDirectory::find(domain()) : nullptr) {
@@ -111,6 +109,7 @@ const std::vector<TableId>& TableSet::awaited() {
       if (lacks(slot.id)) erase_unseen(slot.id);  // An agent may have been killed while it was building.
     }
   }
+  has_swept_ = true;
   return awaited_;
 }
 
