@@ -7,6 +7,8 @@
 **Cause** An agent that has held etcd's files open restarts etcd in place. Files that were overwritten keep their inodes, so they pass. The only other guard is the last entry
 that the agent saw applied, and etcd acknowledges more while its agent is paused.
 
-**Why it is open** It was found too late to change the restart safely. The keeper already learns whether anything but etcd has written the newest file, and the agent could use the same watch.
+**Fix** Whenever etcd has ended, the agent waits for the keeper, and distrusts the folder if the keeper saw another writer or the files have changed since it looked.
+
+**What remains** An agent with no keeper has only the old guards. That is a program's own agent without `gracetree_program`, or one whose keeper was killed too. The open case is `paused-agent-with-no-keeper-trusts-old-files`.
 
 **Test** The case `paused-agent-trusts-a-folder-that-was-put-back`.

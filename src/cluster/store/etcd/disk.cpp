@@ -177,7 +177,7 @@ void Disk::follow(std::uint64_t index) {
 }
 
 bool Disk::is_whole() {
-  if (!held_.is_in_place()) return false;
+  if (is_distrusted_ || !held_.is_in_place()) return false;
   try {
     const auto end = Wal(held_.path()).summary().end;
     return end != LogEnd{} && end.index >= applied_;
@@ -212,6 +212,7 @@ void Disk::hold(const fs::path& folder) {
   held_ = HeldFolder();
   wal_.reset();
   applied_ = 0;
+  is_distrusted_ = false;
   held_ = HeldFolder(folder);
 }
 

@@ -51,6 +51,8 @@ class Disk {
   void follow(std::uint64_t index);
   /// While etcd is stopped: whether the folder is in place, and its log has all that etcd has applied.
   [[nodiscard]] bool is_whole();
+  /// The held folder is not whole, whatever it looks like.
+  void distrust() { is_distrusted_ = true; }
   /// Once etcd has ended for good, and is_whole().
   void seal(const Seal& seal) const;
 
@@ -72,6 +74,7 @@ class Disk {
   std::optional<Wal> wal_;  // Of that folder, as inspect() found it.
   Ancestry agreed_;         // As last recorded.
   std::uint64_t applied_ = 0;
+  bool is_distrusted_ = false;
 };
 
 }  // namespace gracetree::cluster::etcd

@@ -103,7 +103,7 @@ void keep_until_exit(pid_t etcd, const fs::path& folder) {
   }
   if (!held.is_in_place()) return;
   const std::string fingerprint = held.fingerprint();
-  if (writers.was_only_etcd(held.newest())) fmt::print("{}", last_line(false, fingerprint));
+  fmt::print("{}", writers.was_only_etcd(held.newest()) ? last_line(false, fingerprint) : "overwritten\n");
 }
 
 std::string Mark::place_of(const File& file) const {
@@ -164,6 +164,18 @@ void Mark::keep(pid_t etcd, const Disk& disk, const std::optional<Tokens>& token
   if (has_keeper) return;
   keeper_.emplace(std::vector<std::string>{options_.keeper, "keep", std::to_string(etcd), disk.folder()},
                   options_.file, Child::Lifetime::kDetached);
+}
+
+bool Mark::contradicts(const Disk& disk) try {
+  if (!keeper_) return false;
+  for (auto waited = 0ms; !keeper_->exit_status(); ++waited) {
+    if (waited >= kKeeperPatience) return true;
+    host::sleep_for(1ms);
+  }
+  const std::string seen = keeper_->exit_status() == 0 ? file_->read_at(kHeadBytes, kMostBytes) : "";
+  return !seen.empty() && seen != last_line(false, disk.fingerprint());
+} catch (const std::runtime_error&) {
+  return true;
 }
 
 void Mark::write(const Disk& disk, const Tokens& tokens, bool is_sealed) {

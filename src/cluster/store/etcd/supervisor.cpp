@@ -216,10 +216,15 @@ void Supervisor::start(const Launch& launch) {
   process_.start(launch);
 }
 
-DiskSummary Supervisor::inspect() {
-  found_mark_ += mark_.take();  // An earlier try may have failed after this.
+void Supervisor::stop_etcd() {
   follow_files();
   process_.stop();
+  if (mark_.contradicts(disk_)) disk_.distrust();
+}
+
+DiskSummary Supervisor::inspect() {
+  stop_etcd();
+  found_mark_ += mark_.take();  // An earlier try may have failed after this.
   wants_tidy_ = false;
   const fs::path held = state().whole && disk_.is_whole() ? disk_.folder() : fs::path();
   process_.require_startable();
@@ -592,8 +597,7 @@ void Supervisor::launch_alone(Launch::Mode mode) {
 // Returns whether the folder is whole, and throws if etcd could not start now.
 bool Supervisor::stop_in_place() {
   pass_on_leadership();
-  follow_files();
-  process_.stop();
+  stop_etcd();
   if (!disk_.is_whole()) return false;
   process_.require_startable();
   disk_.require_space(Disk::Start::kInPlace);
@@ -656,9 +660,8 @@ void Supervisor::seal() {
     };
     const auto seals = machine_.seals();
     const auto seal = std::ranges::find_if(seals, lives);
-    follow_files();
+    stop_etcd();
     mark_.clear();
-    process_.stop();
     if (!disk_.is_whole()) return;
     if (seal != seals.end()) disk_.seal(*seal);
     mark_.write(disk_, machine_.witnessed(), seal != seals.end());

@@ -91,6 +91,7 @@ class Supervisor {
   void refuse_if_damaged(const std::string& damage);
   void watch_for_damage();
   void launch_alone(Launch::Mode mode);
+  void stop_etcd();
   bool stop_in_place();
   void shrink_outbound();
   void shrink();
