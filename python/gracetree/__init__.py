@@ -6,10 +6,10 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import AddressSet, PastSetChange, SetListing
+from .values import AddressSet, BackupEnd, PastSetChange, SetListing
 from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
                      RolloutSide, Table, Unavailable, Upgrade, Waited)
 
-__all__ = ["AddressSet", "PastSetChange", "SetListing",
+__all__ = ["AddressSet", "BackupEnd", "PastSetChange", "SetListing",
            "Client", "ClusterEvent", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member",
            "PastChange", "Receipt", "Rollout", "RolloutSide", "Table", "Unavailable", "Upgrade", "Waited"]

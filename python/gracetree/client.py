@@ -12,10 +12,11 @@ from typing import Any, Literal, TypeVar
 
 import grpc
 
+from .backups import receive_backup
 from .link import Link, ends_watch, message, value_of
 from .sets import Sets
-from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
-                     RolloutSide, Table, Upgrade, Waited)
+from .values import (BackupEnd, ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt,
+                     Rollout, RolloutSide, Table, Upgrade, Waited)
 
 T = TypeVar("T")
 Side = Literal["stable", "staged"]
@@ -334,6 +335,10 @@ class Client:
         """As `gracetree upgrade finish`, after which no member can go back. It may be repeated, also after Unavailable,
         which here leaves open whether the level was raised."""
         return upgrade_of(self._ask("FinishUpgrade"))
+
+    def back_up(self, folder: str | os.PathLike[str]) -> BackupEnd:
+        """As `gracetree backup create`, into a folder that is new or empty. It gets the whole backup or nothing."""
+        return receive_backup(self._link, Path(folder))
 
     def hand_over(self, successor: str = "") -> str:
         """Moves the root to that coordinator, or to any other, and returns the new root's name. For administrators."""

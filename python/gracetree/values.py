@@ -172,6 +172,13 @@ class Member:
 
 
 @dataclass(frozen=True)
+class BackupEnd:
+    """A backup has every change through the position, and all that were accepted before the time."""
+    position: int
+    time_ms: int
+
+
+@dataclass(frozen=True)
 class Upgrade:
     """True if the upgrade is finished. Otherwise `advice` says what stands in the way."""
     level: str

@@ -52,6 +52,10 @@ void print_end(const Arguments& arguments, const BackupEnd& end) {
 
 void create(const Arguments& arguments) {
   using namespace std::chrono_literals;
+  if (!arguments.servers.addresses.empty()) {
+    const auto client = remote_api().connect(arguments.servers, arguments.timeout(), {});
+    return print_end(arguments, or_broken([&] { return client->back_up(arguments.folder); }));
+  }
   const cluster::Config config = arguments.cluster.config();
   BackupOptions options{.timeout = arguments.timeout(), .follow = arguments.follow};
   std::stop_source stop;
@@ -113,8 +117,11 @@ const CommandRegistration kRegistration([](CLI::App& app) {
     return command;
   };
   CLI::App& backup = *app.add_subcommand("backup", "Copy a whole cluster's data")->require_subcommand(1);
-  with_cluster(add(backup, "create", "Copy every table and the settings of the running cluster", create))
-      ->add_flag("--follow", arguments->follow, "Go on adding each change, until the command is stopped");
+  CLI::App& creating = *with_cluster(
+      add(backup, "create", "Copy every table and the settings of the running cluster", create));
+  add_servers(creating, arguments->servers);
+  creating.add_flag("--follow", arguments->follow, "Go on adding each change, until the command is stopped")
+      ->excludes("--server");
   add(backup, "verify", "Check that a backup is whole, and say what it has", verify);
   with_cluster(add(app, "restore", "Fill a new, running cluster from a backup", restore))
       ->add_option("--at-time", arguments->at_time,

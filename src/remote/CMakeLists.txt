@@ -13,7 +13,7 @@ target_link_libraries(gracetree_messages PUBLIC PkgConfig::GRPC)
 # Debian's Abseil includes <ciso646>, which has a #warning in new standard libraries.
 target_compile_options(gracetree_messages PUBLIC -Wno-cpp)
 
-add_library(gracetree_remote STATIC apply.cpp callers.cpp calls.cpp change_stream.cpp client.cpp connection.cpp convert.cpp
+add_library(gracetree_remote STATIC apply.cpp backups.cpp callers.cpp calls.cpp change_stream.cpp client.cpp connection.cpp convert.cpp
             link.cpp listener.cpp loads.cpp memory_budget.cpp rollouts.cpp serve.cpp served_host.cpp server.cpp sets.cpp
             sockets.cpp)
 gracetree_configure(gracetree_remote)

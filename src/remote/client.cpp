@@ -7,6 +7,7 @@
 #include "classifier/text/input.hpp"
 #include "classifier/text/print_answers.hpp"
 #include "cluster/client/settings.hpp"
+#include "remote/backups.hpp"
 #include "remote/change_stream.hpp"
 #include "remote/rollouts.hpp"
 #include "remote/sets.hpp"
@@ -358,6 +359,8 @@ class GrpcClient final : public Client {
     request.set_successor(std::string(successor));
     return ask(&Stub::HandOver, request).root();
   }
+
+  BackupEnd back_up(const std::filesystem::path& folder) override { return receive_backup(link_, folder); }
 
   Texts add_hosts(std::span<const cluster::Member> hosts) override {
     auto request = scoped<v1::AddHostsRequest>();

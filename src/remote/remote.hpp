@@ -1,6 +1,7 @@
 // The two ends of the remote API, with none of gRPC's types. gracetree.proto has what passes between them.
 #pragma once
 
+#include "gracetree/classifier/backup.hpp"
 #include "service/service.hpp"
 
 namespace gracetree::remote {
@@ -24,6 +25,8 @@ class Client : public service::Service {
   virtual cluster::UpgradeStatus upgrade_status() = 0;
   virtual cluster::UpgradeStatus finish_upgrade() = 0;
   virtual std::string hand_over(std::string_view successor) = 0;
+  // Into a folder that is new or empty.
+  virtual classifier::BackupEnd back_up(const std::filesystem::path& folder) = 0;
   // Gives the new hosts' files, by name.
   virtual Texts add_hosts(std::span<const cluster::Member> hosts) = 0;
 };

@@ -16,6 +16,7 @@
 #include "observe/sampler.hpp"
 #include "observe/text.hpp"
 #include "remote/apply.hpp"
+#include "remote/backups.hpp"
 #include "remote/convert.hpp"
 #include "remote/loads.hpp"
 #include "remote/rollouts.hpp"
@@ -425,6 +426,11 @@ class Server final : public v1::Rules::Service {
     });
   }
 
+  grpc::Status Backup(ServerContext* context, const v1::Scope* scope,
+                      grpc::ServerWriter<v1::BackupPiece>* writer) override {
+    return answer(context, [&](Call& call) { send_backup(host_, call, *scope, *writer); });
+  }
+
   grpc::Status HandOver(ServerContext* context, const v1::HandOverRequest* in, v1::HandedOver* out) override {
     return answer(context, [&](Call& call) {
       cluster::Session agent = host_.open_agent(call, in->scope(), Need::kAdminister);
@@ -499,6 +505,8 @@ class Server final : public v1::Rules::Service {
     bool begun = false;
     const auto send = [&](std::uint64_t revision, std::span<const service::PrintedChange> printed) {
       call.require_wanted();
+      // A client takes a second message as a sign that this server has the next change.
+      if (begun && printed.empty() && changes.changes->is_reading_history()) return true;
       if (begun && printed.empty()) host_.require_current();
       begun = true;
       v1::Watched out;

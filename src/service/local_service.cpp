@@ -196,7 +196,9 @@ class LocalService final : public HostService {
   OpenWatch watch_after(std::uint64_t revision) {
     if (revision != 0) try {
         std::unique_ptr<RuleWatch> changes = client_.watch(revision - 1);
-        if (const auto last = changes->next(0ms)) return {std::move(changes), revision, last->time};
+        std::optional<WatchedChange> last = changes->next(0ms);
+        while (!last && changes->is_reading_history() && !stop_.stop_requested()) last = changes->next(10ms);
+        if (last) return {std::move(changes), revision, last->time};
       } catch (const WatchEnded&) {  // NOLINT(bugprone-empty-catch): the next change may still be there
       }
     return {client_.watch(revision), revision};

@@ -98,6 +98,10 @@ class RuleHistory {
 
  private:
   class Inquiry;
+  friend class RuleWatch;
+
+  // The next changes as a watch gives them: at least one, and as many as fit some tens of megabytes.
+  std::vector<WatchedChange> watched_after(TableId table, std::uint64_t revision) const;
 
   cluster::Config config_;
   cluster::MemberIndex host_;

@@ -3,8 +3,9 @@
 //   RuleWatch watch(config, host, listing.revision);
 //   while (const auto change = watch.next(1h)) ...
 //
-// Limits: a host remembers its latest changes in a ring, of 20 MiB in the default heap.
-// Costs: a watcher only reads that ring, every 5 ms, so it can hold nothing up.
+// Limits: a host remembers its latest changes in a ring, of 20 MiB in the default heap. Earlier ones come
+// from the coordinators' history, in a thread of the watch, with the limits and costs of a RuleHistory.
+// Costs: a watcher that keeps up only reads that ring, every 5 ms. None can hold anything up.
 #pragma once
 
 #include "gracetree/classifier/rule_file.hpp"
@@ -23,7 +24,7 @@ struct WatchedChange {
   std::vector<RuleEdit> edits;  // they repeat the change on a copy; a load or a rollback has none
 };
 
-// A watch cannot go on from its revision: the host no longer has the next change, or the table is deleted.
+// A watch cannot go on from its revision: the next change is no longer kept, or the table is deleted.
 class WatchEnded : public cluster::Error {
  public:
   using cluster::Error::Error;
@@ -43,6 +44,8 @@ class RuleWatch {
   // The change with the next revision, or nothing if this host has not made it within `timeout`. Throws
   // WatchEnded, or another cluster::Error if the host has been fenced, or stays out after a leave.
   std::optional<WatchedChange> next(std::chrono::milliseconds timeout);
+  // Whether next() has given nothing only because the change is still being read from the history.
+  bool is_reading_history() const;
 
  private:
   class Impl;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "host/os/bulk_work.hpp"
 #include "host/os/os.hpp"
 
 namespace gracetree::cluster {
@@ -30,6 +31,23 @@ void work_in_background(const Context& context) {
 void give_way() {
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 10);  // On Linux, for this thread only.
   host::request_long_slice(kSlice);
+}
+
+void serve_in_background(Context& context, StreamKind kind, Workers& workers, const char* thread_name,
+                         std::function<void(MemberIndex, Stream&)> serve) {
+  const auto start = [&context, &workers, thread_name, serve = std::move(serve)](
+                         MemberIndex from, std::unique_ptr<Stream> stream) {
+    workers.start(thread_name, [&context, serve, from, stream = std::move(stream)] {
+      work_in_background(context);
+      const host::BulkWork bulk;
+      try {
+        serve(from, *stream);
+      } catch (const std::exception& error) {
+        context.log.debug("stopped sending to {}: {}", context.directory().name_of(from), error.what());
+      }
+    });
+  };
+  context.transport.serve_streams(kind, start);
 }
 
 }  // namespace gracetree::cluster

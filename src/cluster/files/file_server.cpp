@@ -3,7 +3,6 @@
 #include "cluster/files/background.hpp"
 #include "cluster/files/detour.hpp"
 #include "cluster/files/wire.hpp"
-#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -22,19 +21,8 @@ constexpr auto kTreeKept = 10s;
 FileServer::FileServer(Context& context, FileStore& store, FileFetcher& fetcher)
     : context_(context), store_(store), fetcher_(fetcher) {
   serve_detours(context, fetcher);
-  context.transport.serve_streams(
-      StreamKind::kFile, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
-        // A member whose connection is closed asks another.
-        workers_.start("gt-send", [this, from, stream = std::move(stream)] {
-          work_in_background(context_);
-          const host::BulkWork bulk;
-          try {
-            serve(from, *stream);
-          } catch (const std::exception& error) {
-            context_.log.debug("stopped sending to {}: {}", context_.directory().name_of(from), error.what());
-          }
-        });
-      });
+  serve_in_background(context, StreamKind::kFile, workers_, "gt-send",
+                      std::bind_front(&FileServer::serve, this));
 }
 
 FileServer::~FileServer() {

@@ -1,5 +1,7 @@
 #include "cluster/history/keeper.hpp"
 
+#include <fmt/format.h>
+
 #include "cluster/files/background.hpp"
 #include "cluster/protocol/log/log_store.hpp"
 #include "cluster/protocol/wire/messages.hpp"
@@ -120,6 +122,13 @@ void Keeper::work(const std::deque<Queued>& batches) {
   recording_->trim_to(limit);
   const bool has_given_way = limit < budget_of(context_.config) && recording_->span().end.offset > limit;
   problem_ = has_given_way ? "it is kept shorter than history_bytes, since the disk is filling" : "";
+  if (const auto held = files_.shelf.held(); !has_given_way && !held.empty() &&
+                                             held.front().checkpoint.file.bytes > limit / 2 &&
+                                             recording_->span().bases.empty()) {
+    problem_ = fmt::format(
+        "it has no checkpoint to start from, since one takes over half of its {} MiB; {}", limit >> 20,
+        limit < budget_of(context_.config) ? "free some of the disk" : "raise history_bytes");
+  }
   if (recording_->is_saved() || (Clock::now() - saved_at_ < kSavePeriod && !stop_.raised())) return;
   recording_->save();
   saved_at_ = Clock::now();

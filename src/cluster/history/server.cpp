@@ -3,7 +3,6 @@
 #include "cluster/files/background.hpp"
 #include "cluster/files/wire.hpp"
 #include "cluster/history/wire.hpp"
-#include "host/os/bulk_work.hpp"
 
 namespace gracetree::cluster::history {
 namespace {
@@ -51,18 +50,8 @@ class Server::Answer {
 
 Server::Server(Context& context, FileStore& store, const Keeper& keeper)
     : context_(context), store_(store), keeper_(keeper) {
-  context.transport.serve_streams(
-      StreamKind::kHistory, [this](MemberIndex from, std::unique_ptr<Stream> stream) {
-        workers_.start("gt-backup", [this, from, stream = std::move(stream)] {
-          work_in_background(context_);
-          const host::BulkWork bulk;
-          try {
-            serve(from, *stream);
-          } catch (const std::exception& error) {
-            context_.log.debug("stopped sending to {}: {}", context_.directory().name_of(from), error.what());
-          }
-        });
-      });
+  serve_in_background(context, StreamKind::kHistory, workers_, "gt-backup",
+                      std::bind_front(&Server::serve, this));
 }
 
 Server::~Server() {

@@ -23,7 +23,8 @@ Kept find_longest_history(const Config& config, MemberIndex self, protocol::Posi
     const auto is_late = [&] { return stop.stop_requested() || Clock::now() > deadline.load(); };
     Index index = CoordinatorSource(config, self, coordinator, kPatience, is_late).index(at_least);
     if (index.spans.front().bases.empty())
-      throw Unavailable(config.members[coordinator].name + ": its history has no checkpoint to start from");
+      throw Unavailable(config.members[coordinator].name +
+                        ": its history has no checkpoint to start from; history_bytes must hold two");
     deadline = std::min(deadline.load(), Clock::now() + kWaitForOthers);
     return index;
   };

@@ -167,7 +167,10 @@ TEST_F(Mitigation, TheWatchCommandResumesOrSaysWhyItCannot) {
   std::string edits = "insert 1 any\n";
   for (int edit = 0; edit < 1500; ++edit) edits += "replace 1 comment " + std::string(200, 'x') + "\n";
   run("rules apply " + folder_.write("edits", edits));
-  EXPECT_THAT(run("rules watch --from-revision 1"), StartsWith("exit 1: gracetree: revision 1 is too old"));
+  // The host has forgotten the first of them, and the history has not.
+  RuleWatch watch(config_, config_.index_of("host0"), 1);
+  for (std::uint64_t revision = 2; revision <= 1501; ++revision)
+    ASSERT_EQ(watch.next(60s).value_or(WatchedChange{}).revision, revision);
 }
 
 }  // namespace

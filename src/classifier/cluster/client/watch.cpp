@@ -4,6 +4,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <future>
+#include <semaphore>
+
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/member_domains.hpp"
 #include "classifier/cluster/records/record.hpp"
@@ -11,6 +14,7 @@
 #include "classifier/cluster/replica/shared_state.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/client/session.hpp"
+#include "gracetree/classifier/history.hpp"
 #include "host/os/cancellation.hpp"
 #include "host/os/clock.hpp"
 
@@ -25,6 +29,17 @@ constexpr auto kLookForNewDomain = 500ms;
 constexpr auto kAgentTimeout = 500ms;
 // A host that is being stopped leaves first, and its agent runs on for less than this.
 constexpr auto kLongestStop = 10s;
+constexpr auto kHistoryTimeout = 3s;
+
+// A replay holds a copy of the cluster's rules, and a server may have many watchers that are behind.
+std::counting_semaphore<> replay_turns(2);
+
+void finish_edits(WatchedChange& change) {
+  for (RuleEdit& edit : change.edits) {
+    fix_deadline(edit.match.value_or(Match{}), edit.details, change.time);
+    edit.if_unchanged_since.reset();  // It would mean nothing to a table that copies this one.
+  }
+}
 
 }  // namespace
 
@@ -37,6 +52,12 @@ class RuleWatch::Impl {
         name_(table),
         revision_(revision),
         source_(std::make_unique<Source>(open_hosts_table(member_, name_))) {}
+
+  ~Impl() { stop_.request_stop(); }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+
+  bool is_reading_history() const { return replay_.valid(); }
 
   std::optional<WatchedChange> next(std::chrono::milliseconds timeout) {
     if (auto change = read()) return change;
@@ -73,12 +94,13 @@ class RuleWatch::Impl {
     const Table& table = source_->table;
     const Membership::State state = table.domain().membership().state;
     if (state == Membership::State::joining) return std::nullopt;
+    if (replay_.valid() || !recalled_.empty()) return read_history();
     const std::uint64_t recorded = source_->shared.recorded_revision;
     const bool exists = table.exists();
     History::Head head;
     for (auto after = source_->cursor; source_->history.read(after, head, record_); source_->cursor = after) {
       if (head.table != table.id() || head.revision <= revision_) continue;
-      if (head.revision != revision_ + 1) refuse_gap(head.revision - 1);
+      if (head.revision != revision_ + 1) return ask_history(head.revision - 1);
       if (!names_.contains(head.origin) && must_wait_for_names(state)) return std::nullopt;
       source_->cursor = after;
       ++revision_;
@@ -86,15 +108,45 @@ class RuleWatch::Impl {
     }
     if (!exists) refuse_placed_table(table.domain(), name_);
     if (!exists) throw WatchEnded(fmt::format("the table {} has been deleted", name_));
-    if (recorded > revision_) refuse_gap(recorded);
+    if (recorded > revision_) return ask_history(recorded);
     if (state == Membership::State::fenced) throw cluster::Error(member_.name + " has been fenced");
     return std::nullopt;
   }
 
-  [[noreturn]] void refuse_gap(std::uint64_t oldest) const {
-    throw ChangeForgotten(
-        fmt::format("revision {} is too old: {} remembers only the changes after revision {}", revision_,
-                    member_.name, oldest));
+  // For the changes that the host has forgotten, which are those up to `forgotten`.
+  std::nullopt_t ask_history(std::uint64_t forgotten) {
+    const auto replay = [this, forgotten, table = source_->table.id(), revision = revision_] {
+      while (!replay_turns.try_acquire()) {
+        if (stop_.stop_requested()) return std::vector<WatchedChange>{};
+        host::sleep_for(kPoll);
+      }
+      const auto release = [](std::counting_semaphore<>* turns) { turns->release(); };
+      const std::unique_ptr<std::counting_semaphore<>, decltype(release)> turn(&replay_turns, release);
+      try {
+        return RuleHistory(config_, config_.index_of(member_.name), name_, kHistoryTimeout, stop_.get_token())
+            .watched_after(table, revision);
+      } catch (const std::exception& error) {
+        throw ChangeForgotten(
+            fmt::format("revision {} is too old: {} remembers only the changes after revision {}, and {}",
+                        revision, member_.name, forgotten, error.what()));
+      }
+    };
+    replay_ = std::async(std::launch::async, replay);
+    return std::nullopt;
+  }
+
+  std::optional<WatchedChange> read_history() {
+    if (replay_.valid()) {
+      if (replay_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+      recalled_ = replay_.get();
+      std::ranges::reverse(recalled_);
+    }
+    WatchedChange change = std::move(recalled_.back());
+    recalled_.pop_back();
+    if (recalled_.empty()) recalled_.shrink_to_fit();
+    revision_ = change.revision;
+    finish_edits(change);
+    return change;
   }
 
   WatchedChange change_of(const History::Head& head) {
@@ -103,10 +155,7 @@ class RuleWatch::Impl {
     if (head.kind == ChangeKind::kExpiry) change.author = "expiry@";
     if (!author.empty() && is_printable(author)) (change.author = author) += '@';
     change.author += name_of(head.origin);
-    for (RuleEdit& edit : change.edits) {
-      fix_deadline(edit.match.value_or(Match{}), edit.details, change.time);
-      edit.if_unchanged_since.reset();  // It would mean nothing to a table that copies this one.
-    }
+    finish_edits(change);
     return change;
   }
 
@@ -190,13 +239,21 @@ class RuleWatch::Impl {
   Clock::time_point looked_at_ = Clock::now();
   std::optional<Clock::time_point> out_since_;
   std::string record_;
+  std::vector<WatchedChange> recalled_;  // from the history, with the next change last
+  std::stop_source stop_;
+  std::future<std::vector<WatchedChange>> replay_;  // last, since it uses the others until it is destroyed
 };
 
 RuleWatch::RuleWatch(const cluster::Config& config, cluster::MemberIndex host, std::uint64_t revision,
                      std::string_view table)
     : impl_(std::make_unique<Impl>(config, host, revision, table)) {}
 
-RuleWatch::~RuleWatch() = default;
+RuleWatch::~RuleWatch() {
+  const host::CancellationHeld held;
+  impl_.reset();
+}
+
+bool RuleWatch::is_reading_history() const { return impl_->is_reading_history(); }
 
 std::optional<WatchedChange> RuleWatch::next(std::chrono::milliseconds timeout) {
   const host::CancellationHeld held;

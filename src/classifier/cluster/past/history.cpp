@@ -233,6 +233,39 @@ void RuleHistory::changes(const HistoryQuery& query,
   });
 }
 
+std::vector<WatchedChange> RuleHistory::watched_after(TableId table, std::uint64_t revision) const {
+  constexpr std::size_t kMostBytes = 32 << 20;
+  return Inquiry::run(*this, [&](const Inquiry& inquiry) {
+    if (inquiry.table().id != table) refuse_table(table_);
+    const auto replay = inquiry.replay_to(revision, 0);
+    std::vector<WatchedChange> changes;
+    std::size_t bytes = 0;
+    std::vector<NewRule> old;
+    const auto before = [&](const Candidate& change) {
+      if (change.is_expiry()) old = replay->rules_numbered(numbers_of(change.edits));
+    };
+    const auto changed = [&](const Candidate& change) {
+      if (replay->revision() <= revision) return true;
+      // A restore skips revisions.
+      if (replay->revision() != revision + changes.size() + 1) return false;
+      PastChange past = describe(change, replay->revision(), inquiry.names());
+      WatchedChange& next = changes.emplace_back(
+          WatchedChange{past.revision, past.kind, past.time, std::move(past.author), {}});
+      if (next.kind == ChangeKind::kEdits) next.edits.assign(change.edits.begin(), change.edits.end());
+      // The two sides of a rollout may lose different rules, and the history does not tell the host's side.
+      if (next.kind == ChangeKind::kExpiry && !replay->stored().staged_on.empty())
+        next.kind = ChangeKind::kLoad;
+      if (next.kind == ChangeKind::kExpiry)
+        next.edits = edits_back({}, unmatched(old, replay->rules_numbered(numbers_of(change.edits))), 0);
+      bytes += sizeof next + next.edits.size() * sizeof(RuleEdit) + change.record.update.size();
+      return bytes < kMostBytes && next.revision < inquiry.table().revision;
+    };
+    replay->run(inquiry.end(), {.before = before, .changed = changed});
+    if (changes.empty()) inquiry.refuse(revision, replay->revision());
+    return changes;
+  });
+}
+
 RuleClient::Listing RuleHistory::list(const Moment& moment) const {
   if (moment.revision.has_value() == moment.time.has_value())
     throw InputError("give either a revision or a time");

@@ -8,7 +8,7 @@ import subprocess
 import uuid
 
 from auditor.faults import disguised
-from rig.core import FILE, gt, until
+from rig.core import FILE, folder, gt, until
 
 RULE = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 0 : 65535 0x00/0x00"
 COORDINATORS = ("coordinator0", "coordinator1", "coordinator2")
@@ -106,3 +106,10 @@ def machine(boot, uptime):
             print(text, file=out)
     paths = ("/sys/class", "/etc/machine-id", "/proc/sys/kernel/random/boot_id", "/proc/uptime")
     return disguised({path: f"{boot}/{os.path.basename(path)}" for path in paths})
+
+
+def prevent_history(coordinators=COORDINATORS):
+    """Before they start: a file is in the way of each one's history, so a watch has only what its host remembers."""
+    for name in coordinators:
+        os.makedirs(folder(name), mode=0o700, exist_ok=True)
+        open(os.path.join(folder(name), "history"), "w").close()

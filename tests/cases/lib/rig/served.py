@@ -10,7 +10,7 @@ import threading
 import time
 
 from rig.core import gt, need, rule_lines, until
-from rig.members import COORDINATORS, agent, joined, line, spawn, write_cluster
+from rig.members import COORDINATORS, agent, joined, line, prevent_history, spawn, write_cluster
 
 sys.path.append(os.path.join(os.environ["PREFIX"], "share/gracetree/python"))
 os.environ["PYTHONPATH"] += os.pathsep + sys.path[-1]
@@ -72,9 +72,11 @@ def failure_of(call, *arguments):
 class Served:
     """The client `detector` may write the table `ddos`, and `boss` administers."""
 
-    def __init__(self, hosts=1, **settings):
+    def __init__(self, hosts=1, keeps_history=True, **settings):
         coordinators = COORDINATORS[:1 if hosts == 1 else 3]
         write_cluster(hosts, len(coordinators), **settings)
+        if not keeps_history:
+            prevent_history(coordinators)
         names = [f"host{each}" for each in range(hosts)]
         self.agents = {name: agent(name) for name in (*coordinators, *names)}
         joined(*names, seconds=60)
