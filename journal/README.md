@@ -136,6 +136,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [One store of files for loads, checkpoints and rollback images](store-of-files.md)
 - [The lone log](lone-log.md)
 - [History and backups are a checkpoint and the log after it](history-and-backups.md)
+- [An address set is a trie of its own, and a rule asks it](address-sets.md)
 - [One log for each authority](founding-a-log.md)
 
 ## Measuring
