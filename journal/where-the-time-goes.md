@@ -61,7 +61,53 @@ With 6 hosts, these are the shares of one core, in per cent. The rest is waiting
 **What stands in the way is the commit.** It is six times the limit, because etcd's leader spends 2.1 ms of CPU time on each of 470 commits a second, and 0.66 ms on the flush. Of the 5.2 ms before any host has a typical change, 2.1 overlap a flush.
 In the slowest 1%, 5.0 of 9.5 ms do, so slow flushes explain two thirds of the tail. The wave takes 0.5 ms, and no host is the last more often than 29% of the time.
 
-**The highest rate has fallen** since 0.7.0: by 7 to 12% with one client, and by over half with two. [performance.md](../docs/performance.md#beside-release-070) has the figures. The clients' new window is the likely cause, but that was not bisected.
+The highest rate with two clients had also fallen by half. [The clients' window was the cause](fair-queues.md#two-floods-halved-each-others-rate).
+
+## One host, hop by hop
+
+This is d7c4ac26 at 50,000 changes a second, with a million rules on three busy cores. The steps are read from a few cycles of a trace of system calls, which itself adds a little to each.
+
+| Step | Thread | µs |
+|---|---|---|
+| Half a cycle, which the client's gap sets | | 240 |
+| Sending, and waking the host | The client's | 30 to 50 |
+| Numbering the records, encrypting, and waking the coordinator | The host's applier | 80 to 130 |
+| Decrypting, making the batch, and two writes | The coordinator's committer | 60 |
+| The flush: 165 for the data, and 120 for the disk's cache | The same | 285 |
+| Checking the file's name, sending, and waking the host | The same | 55 to 80 |
+| Decrypting, applying 25 changes, and the grace period | The host's applier | 80 to 160 |
+| Waking the client | The client's | 15 to 35 |
+
+That adds up to about 0.95 ms. The median was 0.99, and the floor's 0.46. The floor is one and a half flushes, so the aim leaves 0.46 ms for four wake-ups, four passes through TLS and the work between them. The profile of that work is flat.
+
+These variants took turns in 25 phases of 0.1 s each, with the patch in `experiments/flow_variants`. Identical variants differed by up to 0.1 ms in a shorter trial, so **none shows a gain**, and none was kept.
+
+| Variant | p50, ms |
+|---|---|
+| As it is | 1.05 |
+| The client sends at each receipt | 1.28 |
+| A client's gap of 100, 200 or 300 µs, with none at the host | 1.11, 1.11, 1.07 |
+| Both copies written at once, with direct I/O | 1.05 |
+| No check of the file's name | 1.00 |
+| No writes to the history or the host's cache | 1.05 |
+
+Spinning in place of the two agents' wake-ups might save 0.15 ms, for most of another core. It was not built, since no thread may spin while it has no work.
+
+## What the history costs
+
+The history's writes were switched on and off between the phases of the 12 GB job, with 4,096 readers on 32 cores. Pairs are the medians of the phases' p50 and p99, in ms until in force.
+
+| The hypervisor's delay, s | Phases of each | With the history | Without its writes | The floor |
+|---|---|---|---|---|
+| 2 | 12 of 0.4 s | 1.30 / 4.4 | 1.18 / 2.5 | 0.51 / 1.1 |
+| 18 | 9 of 0.8 s | 1.83 / 7.0 | 1.56 / 5.1 | |
+| 103, 124 and 71 | 10 of 0.8 s | 3.9 / 19, 12 / 54, 27 / 58 | 5.7 / 27, 17 / 48, 22 / 58 | 2.8 / 35, 18 / 54, 0.49 / 1.4 |
+
+In the calm run the history cost 10% at p50, where 5% is allowed, and far more at p99. A third variant of that run, with the history and without the check of the name, had 1.23 / 4.4.
+The cause was not found. Writing it in steps of 32 KiB or 8 MiB, in place of 256 KiB, gave 1.62 / 6.6 and 1.59 / 7.1 in the second run. On another disk, flushes that overlapped the history's took 0.50 ms against 0.33, but were only 0.4% of all.
+
+In the calm run, reads during the changes were 98.3% of those in the idle phases between them, and in the second run 99.1%. In the last three they were 94 to 99%.
+Those three show that the median can reach tens of milliseconds with no history at all, when the hypervisor takes the cores. That probably explains the earlier run of 24 / 193 too.
 
 ## The question for separate machines
 

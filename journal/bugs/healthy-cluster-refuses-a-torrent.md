@@ -39,3 +39,5 @@ make commits of 0.3 s, in which 3.6 MB arrive, and a batch holds 2 MiB.
 
 Batches of 4 MiB, with credit sized for commits of up to 0.4 s, still refused over 9,000 of the case's 24,000 records in each of three runs on a busy machine.
 One run without them refused 13,900. They were not kept.
+
+Overlapping commits and the simpler wait in the agent did not help either. One run with both refused 13,392 records.

@@ -36,3 +36,6 @@ setting the pace. With five copies on four cores, both cases then passed 5 of 5,
 
 [A window for each client](../fair-queues.md) eases the open case, but does not close it, since a quick host's window does not see another host's slow replica.
 With four copies on four cores, it failed 3 of 8 runs with verdicts of up to 1.2 s, where 0.7.0 failed 5 of 8 with up to 1.8 s. Run alone, it passed 4 of 4.
+
+The wait in the agent now [follows the host's own answers](../fair-queues.md#one-rule-for-refusing), which a slow replica elsewhere also delays. Run alone, the open case's longest verdict took 0.54 s.
+With five copies on four cores, a variant of that rule still failed 4 of 20 runs, with verdicts of up to 1.2 s, where 0.7.0 failed 2 of 5. The root's lead over the slow replica alone can take 0.6 s, so the case stays open.
