@@ -53,7 +53,7 @@ def applied(rules_of: Callable[[int], Iterable[Rule]], edits: Iterable[Edit]) ->
             old = same_number.pop(match if match in same_number else next(iter(same_number)))
         else:
             return Rejection.AMBIGUOUS if same_number else Rejection.ABSENT, place
-        new = None if edit.verb == "delete" else old._replace(**{"version": old.version + 1, **edit.stated})
+        new = None if edit.verb == "delete" else old._replace(version=old.version + 1)._replace(**edit.stated)
         if new:
             same_number[new.match] = new
         change.steps.append(new)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <exception>
+#include <cstdint>
 #include <functional>
 #include <istream>
 #include <ostream>
