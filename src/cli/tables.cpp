@@ -96,7 +96,13 @@ void list(const Arguments& arguments) {
                    {"placed_on", table.placed_on},
                    {"held", table.is_held}});
     if (table.quota_bytes) all.back()["quota_bytes"] = *table.quota_bytes;
-    if (!arguments.json)
+    // A table that has an allotment has had a change, unless that was refused.
+    const bool is_unknown = !table.is_held && table.revision == 0 && table.used_bytes != 0;
+    if (is_unknown) all.back()["rules"] = all.back()["revision"] = all.back()["size_bytes"] = nullptr;
+    if (is_unknown && !arguments.json)
+      fmt::print("{:<15} rules unknown, since no host that holds it has told them{}\n", table.name,
+                 selection("placed", table.placed_on));
+    if (!is_unknown && !arguments.json)
       fmt::print("{:<15} {} rules at revision {}{}{}{}\n", table.name, table.rules, table.revision,
                  use_of_quota(table), selection("placed", table.placed_on),
                  selection("staged", table.staged_on));

@@ -1,6 +1,7 @@
 // Placed tables, on replicas that are driven by hand.
 #include "classifier/cluster/records/placed_sections.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
+#include "cluster/agent/submit/unknown_verdict.hpp"
 #include "cluster/files/block_stream.hpp"
 #include "layout_support.hpp"
 
@@ -63,7 +64,7 @@ class PlacementModel : public testing::TestWithParam<std::uint64_t> {
     for (auto& [name, host] : hosts_) {
       if (name == "c" && is_c_away_) continue;
       const bool knows = is_for_all || held_by(*host, "t");
-      ASSERT_EQ(logged.apply_to(*host), knows ? of_coordinator : rejected(Rejection::kNotHeld, 0)) << name;
+      ASSERT_EQ(logged.apply_to(*host), knows ? of_coordinator : Verdict{cluster::kUnknownCause}) << name;
       host->replica->release(Position{host->position});
     }
   }

@@ -53,21 +53,23 @@ std::optional<ChangeReceipt> LayoutClient::check_moves(const Table& table, const
                                                        const Layout& after) {
   if (after.placements.empty()) return std::nullopt;
   const std::vector<HostProfile> hosts = known_hosts(table.domain());
+  const Holdings holdings(client_.add_up(Holdings::kSubject));
   for (const auto& placed : after.placements) {
-    const auto has_holder = [&](const Layout& layout) {
-      return std::ranges::any_of(hosts,
-                                 [&](const HostProfile& host) { return holds(layout, host, placed.first); });
+    const TableId id = placed.first;
+    const auto loses = [&](const HostProfile& host) {
+      return holds(before, host, id) && !holds(after, host, id);
     };
-    if (has_holder(after) || !has_holder(before)) continue;
-    return refusal_for(
-        table, Rejection::kNoHost,
-        fmt::format(
-            "no host would be left to hold the table {}, which is placed on {}; first give it another",
-            placed.second.name, fmt::join(placed.second.selector_texts(), " or ")));
+    const auto keeps = [&](const HostProfile& host) {
+      return holds(before, host, id) && holds(after, host, id) && holdings.is_current(before, host) &&
+             !holdings.awaits(host.name, id);
+    };
+    if (std::ranges::none_of(hosts, loses) || std::ranges::any_of(hosts, keeps)) continue;
+    return refusal_for(table, Rejection::kNoHost,
+                       fmt::format("no host would be left to hold the table {}, since no other on {} is "
+                                   "running and has it; see `gracetree host list`",
+                                   placed.second.name, fmt::join(placed.second.selector_texts(), " or ")));
   }
   const std::vector<Gain> gains = gains_of(hosts, before, after);
-  if (gains.empty()) return std::nullopt;
-  const Holdings holdings(client_.add_up(Holdings::kSubject));
   std::map<std::string, std::uint64_t> needed;
   for (const auto& [host, id] : gains) {
     const Placement& placement = after.placements.at(id);
@@ -124,7 +126,18 @@ ChangeReceipt LayoutClient::place(const Table& table, std::string_view name, std
       change.keeps_hosts = false;
     }
   }
-  return submit(own->id, change, std::nullopt);
+  before = StoredLayout::read(table.domain());
+  Layout after = before;
+  after.placements[own->id] = {own->name, {change.selector}};
+  std::optional<ChangeReceipt> refused = check_moves(table, before, after);
+  if (!refused) return submit(own->id, change, std::nullopt);
+  // The table goes back to where it was.
+  if (const auto half = before.placements.find(own->id);
+      half != before.placements.end() && half->second.selectors.size() == 2 && own->placed_on.size() == 1) {
+    change.selector = half->second.selectors.front();
+    submit(own->id, change, std::nullopt);
+  }
+  return *std::move(refused);
 }
 
 std::vector<TableInfo> LayoutClient::tables(const Domain& domain) {

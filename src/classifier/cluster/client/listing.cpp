@@ -12,6 +12,7 @@
 #include <unordered_map>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/member_domains.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/table/timed_section.hpp"
@@ -228,7 +229,11 @@ RuleClient::Listing list_local_rules(const cluster::Config& config, const cluste
   const auto table = Table::open(domain, name);
   if (!table && name != kMainTableName) refuse_table(name);
   if (!table) throw Error(member.name + " keeps no rule table");
-  return list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
+  RuleClient::Listing listing =
+      list_rules(*table, std::min(timeout, cluster::Client::kForever), Admission::exempt);
+  if (table->exists()) return listing;
+  refuse_placed_table(domain, name);
+  refuse_table(name);
 }
 
 }  // namespace gracetree::classifier

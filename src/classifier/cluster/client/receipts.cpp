@@ -114,8 +114,7 @@ ChangeReceipt RuleClient::interpret(const cluster::Receipt& receipt) {
             .revision = receipt.verdict.value,
             .position = receipt.position};
   }
-  if (receipt.outcome == cluster::Outcome::kRejected &&
-      rejection_of(receipt.verdict) == Rejection::kNotHeld) {
+  if (receipt.outcome == cluster::Outcome::kUnknown && rejection_of(receipt.verdict) == Rejection::kNotHeld) {
     return {.position = receipt.position,
             .reason = "the table has left this host, and only those that hold it know the verdict"};
   }

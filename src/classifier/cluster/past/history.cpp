@@ -169,6 +169,11 @@ class RuleHistory::Inquiry {
     for (const TableInfo& table : list_tables(main.table().domain())) {
       if (table.name == name_) table_ = table;
     }
+    if (table_ && !table_->is_held) {
+      for (const TableInfo& table : main.tables()) {
+        if (table.id == table_->id) table_ = table;
+      }
+    }
     const protocol::Position position = catch_up(main);
     names_.merge(cluster::Session(history.config_, history.host_, options)
                      .call({{"verb", "names"}})

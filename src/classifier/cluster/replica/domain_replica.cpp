@@ -10,6 +10,7 @@
 #include "classifier/counters/tallies.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "cluster/agent/apply/replica_failure.hpp"
+#include "cluster/agent/submit/unknown_verdict.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -18,6 +19,9 @@ using cluster::Position;
 using cluster::Verdict;
 
 static_assert(kMaxNamedTables < cluster::kMaxParts);
+
+constexpr Verdict kNotKnown{cluster::kUnknownCause};
+static_assert(static_cast<Rejection>(kNotKnown.cause & 0xFF) == Rejection::kNotHeld);
 
 class DomainReplica final : public InspectableReplica {
  public:
@@ -67,11 +71,11 @@ class DomainReplica final : public InspectableReplica {
   Verdict decide(const cluster::Record& record) override try {
     if (next_skipped_ < skipped_.size() && skipped_[next_skipped_] == record.position) {
       ++next_skipped_;
-      return rejected(Rejection::kNotHeld, 0);
+      return kNotKnown;
     }
     const bool alone = next_record_ >= decoded_.size() || decoded_[next_record_].position != record.position;
     if (alone) begin_batch({&record, 1});
-    if (decoded_.empty()) return rejected(Rejection::kNotHeld, 0);
+    if (decoded_.empty()) return kNotKnown;
     try {
       const Verdict verdict = route(record, decoded_[next_record_++]);
       if (alone) end_batch();
@@ -283,7 +287,7 @@ class DomainReplica final : public InspectableReplica {
       arrivals_.foresee(record, conditions);
       const Verdict verdict = tables_.decide(record, conditions);
       arrivals_.drop_unwanted();
-      return verdict;
+      return rejection_of(verdict) == Rejection::kNotHeld ? kNotKnown : verdict;
     }
     if (next_record_ > run_.records_end) begin_run(decoded);
     if (run_.table == nullptr) return pass_over(record, decoded);
@@ -319,7 +323,7 @@ class DomainReplica final : public InspectableReplica {
     if (!tables_.lacks(id)) return rejected(Rejection::kNoTable, 0);
     if (arrivals_.expects(id))
       decoded.is_change ? arrivals_.keep(id, record) : arrivals_.spoil(id, record.position);
-    return rejected(Rejection::kNotHeld, 0);
+    return kNotKnown;
   }
 
   void begin_run(const Decoded& first) {

@@ -12,10 +12,17 @@ namespace {
 
 using cluster::Tally;
 
-enum class Topic : std::uint8_t { kMemory, kAwaited, kRules, kSize };
+enum class Topic : std::uint8_t { kMemory, kAwaited, kRules, kSize, kQuota };
 
 constexpr std::uint64_t about(Topic topic, TableId table = kMainTable) {
   return static_cast<std::uint64_t>(topic) << 32 | table;
+}
+
+std::uint64_t digest_of_selection(const Layout& layout, const HostProfile& host) {
+  std::uint64_t digest = 1;
+  for (const auto& [id, placement] : layout.placements)
+    digest += placement.selects(host) ? hash_of_host(std::to_string(id)) : 0;
+  return digest;
 }
 
 std::uint64_t free_memory(const Domain& domain) {
@@ -28,15 +35,18 @@ std::uint64_t free_memory(const Domain& domain) {
 }  // namespace
 
 std::vector<Tally> Holdings::tallies(const Domain& domain, const std::string& host) {
+  if (!domain.membership().admits_readers()) return {};  // Its tables may be stale.
   const Layout layout = StoredLayout::read(domain);
   const HostProfile profile = own_profile(domain, layout, host);
-  std::vector<Tally> tallies{{{about(Topic::kMemory), hash_of_host(host)}, {free_memory(domain)}}};
+  std::vector<Tally> tallies{{{about(Topic::kMemory), hash_of_host(host)},
+                              {free_memory(domain), digest_of_selection(layout, profile)}}};
   for (const TableInfo& table : list_tables(domain)) {
     const auto placed = layout.placements.find(table.id);
     if (placed == layout.placements.end()) continue;
     if (table.is_held) {
       tallies.push_back({{about(Topic::kRules, table.id), table.revision}, {1, table.rules}});
       tallies.push_back({{about(Topic::kSize, table.id), table.revision}, {1, table.size_bytes}});
+      if (table.quota_bytes) tallies.push_back({{about(Topic::kQuota, table.id), *table.quota_bytes}, {1}});
     } else if (placed->second.selects(profile)) {
       tallies.push_back({{about(Topic::kAwaited, table.id), hash_of_host(host)}, {1}});
     }
@@ -56,6 +66,12 @@ std::optional<std::uint64_t> Holdings::free_bytes(std::string_view host) const {
   return own != nullptr ? std::optional(own->amounts[0]) : std::nullopt;
 }
 
+bool Holdings::is_current(const Layout& layout, const HostProfile& host) const {
+  const Tally* const own = find(about(Topic::kMemory), hash_of_host(host.name));
+  return own != nullptr &&
+         own->amounts[1] == digest_of_selection(layout, layout.profile_of(host.name, host.site));
+}
+
 bool Holdings::awaits(std::string_view host, TableId table) const {
   return find(about(Topic::kAwaited, table), hash_of_host(host)) != nullptr;
 }
@@ -64,6 +80,7 @@ void Holdings::fill_in(TableInfo& table) const {
   for (const auto& [key, amounts] : sums_) {
     if (amounts[0] == 0) continue;
     if (key[0] == about(Topic::kSize, table.id)) table.size_bytes = amounts[1] / amounts[0];
+    if (key[0] == about(Topic::kQuota, table.id)) table.quota_bytes = key[1];
     if (key[0] != about(Topic::kRules, table.id)) continue;
     table.revision = key[1];
     table.rules = amounts[1] / amounts[0];

@@ -1,6 +1,7 @@
 // What the hosts say of their placed tables, through cluster::Client::add_up().
 #pragma once
 
+#include "classifier/cluster/records/layout.hpp"
 #include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::classifier {
@@ -16,6 +17,8 @@ class Holdings {
 
   // The memory that the host can still take. Nothing if it has not answered.
   std::optional<std::uint64_t> free_bytes(std::string_view host) const;
+  // Whether it has answered, and had this layout's tables for it by then.
+  bool is_current(const Layout& layout, const HostProfile& host) const;
   // Whether it has said that it lacks the table, although that is placed on it.
   bool awaits(std::string_view host, TableId table) const;
   // Gives a table that this host lacks the figures of the holder that is furthest on, if any has answered.

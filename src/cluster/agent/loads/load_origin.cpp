@@ -1,5 +1,6 @@
 #include "cluster/agent/loads/load_origin.hpp"
 
+#include "cluster/agent/submit/unknown_verdict.hpp"
 #include "cluster/files/detour.hpp"
 #include "cluster/files/wire.hpp"
 #include "cluster/protocol/flow/load_turns.hpp"
@@ -187,6 +188,9 @@ void LoadOrigin::await_verdict(Load& load, const protocol::Host& host) {
     load.obstacle = "the switch is in the log, but this host " + stopped;
     if (stopped.empty()) load.advanced_at = now();
   } else if (const auto verdict = context_.verdicts.find(load.switched_at)) {
+    if (verdict->cause == kUnknownCause)
+      return load.request->finish(
+          {.position = position, .reason = "only the hosts that hold its table know the verdict"});
     load.request->finish(
         {verdict->took_effect() ? LoadOutcome::kSwitched : LoadOutcome::kRejected, position, *verdict});
   } else {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/agent/submit/unknown_verdict.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -428,6 +430,7 @@ void Submissions::answer(RequestRange range, protocol::Position first) {
       receipts.first.verdict = stretch.first.value_or(Verdict{});
       if (!stretch.first) receipts.first.outcome = Outcome::kUnknown;
       if (!receipts.first.verdict.took_effect()) receipts.first.outcome = Outcome::kRejected;
+      if (receipts.first.verdict.cause == kUnknownCause) receipts.first.outcome = Outcome::kUnknown;
     }
     source->connection_->send(code(Local::kReceipts), receipts.encode());
     range.request += receipts.count;
