@@ -135,6 +135,10 @@ class Client {
   /// Moves the root to that coordinator, or to any other if none is named. Returns the new root's name once
   /// it leads. Throws Error if no such coordinator is ready.
   std::string hand_over(std::string_view successor = {});
+  /// As this member knows them, each with what it says of itself. It needs no root.
+  std::vector<CoordinatorInfo> list_coordinators();
+  /// Throws Error unless every voter that remains is ready. It changes no cluster file, and may be repeated.
+  void remove_coordinators(const std::vector<std::string>& names);
   /// Sends a request to each of the hosts, and wakes none of their processors.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of every host in this member's log, along a tree. It needs no root.
@@ -186,5 +190,12 @@ FeatureLevel applied_feature_level(const Domain& domain);
 /// The members whose agents answer on this machine, hosts first. Throws Error if the only agents in their
 /// folders are another cluster's.
 std::vector<MemberIndex> running_members(const Config& config);
+
+/// Admits a coordinator, of which the name and the address are needed, where ca.key is. `out` gets its
+/// cluster file and certificates, and `cluster_file` lists it too. It votes once its agent has started and
+/// caught up. Returns it with its ports and id. The call may be repeated.
+Member add_coordinator(const std::filesystem::path& cluster_file, const Member& newcomer,
+                       const std::filesystem::path& out,
+                       std::chrono::milliseconds timeout = std::chrono::seconds(30));
 
 }  // namespace gracetree::cluster

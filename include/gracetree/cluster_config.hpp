@@ -43,8 +43,8 @@ struct Member {
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
   bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
   std::vector<unsigned> housekeeping_cores;  ///< In place of Config::housekeeping_cores, unless empty.
-  MemberId id = 0;   ///< Hosts only. Zero is one more than the last id that `host add` did not give.
-  std::string site;  ///< Hosts only. Changes enter a site at two hosts, and fan out there.
+  MemberId id = 0;   ///< Zero is one more than the last id that no `add` command gave.
+  std::string site;  ///< Changes enter a site at two hosts, and fan out there.
 };
 
 /// The PEM files with which one member proves its name and checks the others'.
@@ -61,7 +61,7 @@ inline constexpr std::uint32_t kProcessorsForCommands = 128;
 struct Config {
   /// Drawn when the file is made. Members of different clusters refuse each other and each other's disks.
   std::uint64_t id = 0;
-  /// Three coordinators, then the hosts. A cluster of one host may have one coordinator, which needs no etcd.
+  /// The coordinators, then the hosts. A single coordinator needs no etcd.
   std::vector<Member> members;
 
   /// Each member keeps its files in a folder of its own name in here.
@@ -116,6 +116,8 @@ struct Config {
   /// The operator's word that no two machines ever have one firmware UUID and one host's folder. A host's
   /// reboot then needs no fence. Like a fence, it is taken on trust.
   bool machines_are_never_cloned = false;
+  /// How many coordinators the cluster began with. Zero means that `members` still has them all.
+  std::uint32_t first_coordinators = 0;
 
   /// A new cluster on free loopback ports: coordinator0.., then host0.., with their state under `directory`.
   static Config loopback(std::size_t hosts, const std::filesystem::path& directory,
@@ -135,8 +137,10 @@ struct Config {
   /// changed, or whose certificate expires within 30 days.
   void issue_certificates() const;
 
-  /// One or three. They come first in `members`.
+  /// They come first in `members`.
   [[nodiscard]] std::size_t coordinator_count() const;
+  /// How many the cluster began with: one, three or five.
+  [[nodiscard]] std::uint32_t founder_count() const;
   /// `fanout`, or if that is zero the default for so many hosts with no sites, from 4 to 6.
   [[nodiscard]] std::uint32_t tree_fanout() const;
   /// Throws Error if no member has that name.

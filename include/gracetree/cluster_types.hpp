@@ -197,8 +197,8 @@ struct RootTimes {
 /// What one member knows without asking another.
 struct NodeStatus {
   std::string name;
-  /// "catching-up", "joined", "leaving", "left" or "fenced"; for a coordinator "starting", "standby",
-  /// "root". Any agent is "stopping" once it has been told to end, as while a root hands over.
+  /// "catching-up", "joined", "leaving", "left" or "fenced"; for a coordinator "learner", "starting",
+  /// "standby", "root". Any agent is "stopping" once it has been told to end, as while a root hands over.
   std::string state;
   std::string detail;  ///< What it is waiting for, if anything.
   Incarnation incarnation{};
@@ -229,6 +229,9 @@ struct NodeStatus {
   bool lacks_quorum = false;
   /// Coordinators: it votes again only once an absent one returns, or after `gracetree coordinators vouch`.
   bool needs_vouch = false;
+  /// Coordinators: the version of their list under which this one has all of the data and is ready to vote.
+  /// Negative while it is not.
+  std::int64_t proven_for = -1;
 
   /// Whether a coordinator leads, and whether a host's processors may read.
   [[nodiscard]] bool is_root() const { return state == "root"; }
@@ -303,6 +306,17 @@ struct ListedHost {
   std::optional<std::chrono::microseconds> staleness;
   /// The application keeps these, so Client::list_hosts() leaves them empty; see classifier::host_labels().
   std::map<std::string, std::string> labels{};
+};
+
+/// One line of `gracetree coordinators list`.
+struct CoordinatorInfo {
+  std::string name;
+  std::string address;
+  std::uint16_t port = 0;
+  std::string site;
+  std::string state;   ///< As in NodeStatus, or "silent".
+  bool votes = false;  ///< It counts towards the majority, and has joined etcd unless it is silent.
+  std::string detail;  ///< What it waits for, if anything.
 };
 
 }  // namespace gracetree::cluster

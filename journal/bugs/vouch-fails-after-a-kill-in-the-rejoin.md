@@ -1,4 +1,4 @@
-# A true `coordinators vouch` gives no quorum, if that coordinator was last killed while it rejoined (open)
+# A true `coordinators vouch` gives no quorum, if that coordinator was last killed while it rejoined
 
 **Found by** a reader of the code, and shown by a tester of the operator's tools.
 
@@ -7,8 +7,6 @@ vouches for it, and writers stay refused while the second is away. No loss was s
 
 **Cause.** etcd's only voters are then the other two, and the vouched folder is that of a removed member.
 
-**Fix.** None was built; the command now names this cause. The survivor has every write, but to restart alone it would need a generation that the
-absent disk has not recorded, and the comparison of disks rests on all three recording each. Adding the learner before removing the old member would
-keep three voters, but etcd allows no two members at one address.
+**Fix.** On the operator's word, [a majority of whole disks restarts](../five-coordinators.md) in a new generation.
 
-**Test.** `tests/cases/store/vouch-fails-after-a-kill-in-the-rejoin`, which is expected to fail.
+**Test.** `tests/cases/store/vouch-fails-after-a-kill-in-the-rejoin`.

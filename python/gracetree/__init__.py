@@ -6,10 +6,10 @@
             rules.wait(receipt.position)
 """
 from .client import Client
-from .values import AddressSet, BackupEnd, PastSetChange, SetListing
+from .values import AddressSet, BackupEnd, Coordinator, PastSetChange, SetListing
 from .values import (ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt, Rollout,
                      RolloutSide, Table, Unavailable, Upgrade, Waited)
 
-__all__ = ["AddressSet", "BackupEnd", "PastSetChange", "SetListing",
+__all__ = ["AddressSet", "BackupEnd", "Coordinator", "PastSetChange", "SetListing",
            "Client", "ClusterEvent", "Count", "Counters", "Difference", "Error", "Event", "Host", "Listing", "Member",
            "PastChange", "Receipt", "Rollout", "RolloutSide", "Table", "Unavailable", "Upgrade", "Waited"]

@@ -15,6 +15,7 @@ import grpc
 from .backups import receive_backup
 from .link import Link, ends_watch, message, value_of
 from .sets import Sets
+from .values import Coordinator
 from .values import (BackupEnd, ClusterEvent, Count, Counters, Difference, Error, Event, Host, Listing, Member, PastChange, Receipt,
                      Rollout, RolloutSide, Table, Upgrade, Waited)
 
@@ -339,6 +340,18 @@ class Client:
     def back_up(self, folder: str | os.PathLike[str]) -> BackupEnd:
         """As `gracetree backup create`, into a folder that is new or empty. It gets the whole backup or nothing."""
         return receive_backup(self._link, Path(folder))
+
+    def coordinators(self) -> list[Coordinator]:
+        return [value_of(Coordinator, each) for each in self._ask("ListCoordinators").coordinators]
+
+    def add_coordinator(self, name: str, address: str, port: int = 0, site: str = "") -> dict[str, str]:
+        """As `gracetree coordinators add`, through a server that has ca.key. Gives the newcomer's files by their paths."""
+        files = self._ask("AddCoordinator", "AddCoordinatorRequest", name=name, address=address, port=port, site=site)
+        return {path: text if isinstance(text, str) else text.decode() for path, text in files.contents.items()}
+
+    def remove_coordinators(self, *names: str) -> None:
+        """As `gracetree coordinators remove`. The call may be repeated."""
+        self._ask("RemoveCoordinators", "CoordinatorNames", names=names)
 
     def hand_over(self, successor: str = "") -> str:
         """Moves the root to that coordinator, or to any other, and returns the new root's name. For administrators."""

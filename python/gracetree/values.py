@@ -165,6 +165,17 @@ class Host:
 
 
 @dataclass(frozen=True)
+class Coordinator:
+    name: str
+    address: str
+    port: int
+    site: str
+    state: Literal["root", "standby", "starting", "learner", "stopping", "silent"]
+    votes: bool
+    detail: str
+
+
+@dataclass(frozen=True)
 class Member:
     name: str
     release: str

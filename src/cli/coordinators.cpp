@@ -6,6 +6,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/coordinator_list.hpp"
 #include "cli/rules_session.hpp"
 #include "cluster/client/hand_over.hpp"
 #include "cluster/client/session.hpp"
@@ -35,11 +36,13 @@ void refuse_if_useless(Vouching vouching, const std::string& name) {
 void vouch(const Arguments& arguments) {
   const auto config = arguments.cluster.config();
   const auto& name = arguments.name;
-  const auto coordinator = config.index_of(name);
-  if (coordinator >= config.coordinator_count()) throw cluster::Error(name + " is not a coordinator");
-  if (config.coordinator_count() == 1) throw cluster::Error("a single coordinator needs nobody's word");
+  const auto member = arguments.cluster.member(config);
+  const auto list = cluster::known_coordinators(config, member);
+  if (list.find(name) == nullptr) throw cluster::Error(name + " is not a coordinator");
+  if (list.listed.size() == 1) throw cluster::Error("a single coordinator needs nobody's word");
+  const cluster::MemberId coordinator = list.find(name)->id;
   const std::chrono::seconds timeout(arguments.timeout_s);
-  cluster::Session session(config, arguments.cluster.member(config), {.timeout = timeout});
+  cluster::Session session(config, member, {.timeout = timeout});
   bool taken = false;
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;
        std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
@@ -65,15 +68,18 @@ std::string hand_over(const Arguments& arguments) {
     return or_broken([&] { return client->hand_over(arguments.name); });
   }
   const auto config = arguments.cluster.config();
-  cluster::find_successor(config, arguments.name);
   const auto member = arguments.cluster.member(config);
+  cluster::find_successor(cluster::known_coordinators(config, member), arguments.name);
   return or_broken(
       [&] { return cluster::Client(config, member, {.timeout = timeout}).hand_over(arguments.name); });
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
-  auto* parent = app.add_subcommand("coordinators", "Move the root, or help the coordinators to a quorum")
-                     ->require_subcommand(1);
+  auto* parent =
+      app.add_subcommand("coordinators",
+                         "List, add or remove coordinators, move the root, or help them to a quorum")
+          ->require_subcommand(1);
+  add_list_commands(*parent);
   auto* command = parent->add_subcommand("vouch",
                                          "Let a coordinator vote from its disk while another is away. Only "
                                          "do this if its disk was not rolled back");

@@ -361,6 +361,23 @@ class GrpcClient final : public Client {
   }
 
   BackupEnd back_up(const std::filesystem::path& folder) override { return receive_backup(link_, folder); }
+  std::vector<cluster::CoordinatorInfo> list_coordinators() override {
+    return value_of(ask(&Stub::ListCoordinators, link_.scope()));
+  }
+  Texts add_coordinator(const cluster::Member& newcomer) override {
+    auto request = scoped<v1::AddCoordinatorRequest>();
+    request.set_name(newcomer.name);
+    request.set_address(newcomer.address);
+    request.set_port(newcomer.port);
+    request.set_site(newcomer.site);
+    const v1::Files out = ask(&Stub::AddCoordinator, request);
+    return {out.contents().begin(), out.contents().end()};
+  }
+  void remove_coordinators(const std::vector<std::string>& names) override {
+    auto request = scoped<v1::CoordinatorNames>();
+    request.mutable_names()->Add(names.begin(), names.end());
+    ask(&Stub::RemoveCoordinators, request);
+  }
 
   Texts add_hosts(std::span<const cluster::Member> hosts) override {
     auto request = scoped<v1::AddHostsRequest>();

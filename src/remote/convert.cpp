@@ -209,4 +209,26 @@ cluster::UpgradeStatus value_of(const v1::Upgrade& upgrade) {
   return status;
 }
 
+void fill(v1::Coordinators& out, const std::vector<cluster::CoordinatorInfo>& all) {
+  for (const cluster::CoordinatorInfo& each : all) {
+    v1::Coordinators::Coordinator& added = *out.add_coordinators();
+    added.set_name(each.name);
+    added.set_address(each.address);
+    added.set_port(each.port);
+    added.set_site(each.site);
+    added.set_state(each.state);
+    added.set_votes(each.votes);
+    added.set_detail(each.detail);
+  }
+}
+
+std::vector<cluster::CoordinatorInfo> value_of(const v1::Coordinators& in) {
+  std::vector<cluster::CoordinatorInfo> all;
+  for (const auto& each : in.coordinators()) {
+    all.push_back({each.name(), each.address(), static_cast<std::uint16_t>(each.port()), each.site(),
+                   each.state(), each.votes(), each.detail()});
+  }
+  return all;
+}
+
 }  // namespace gracetree::remote

@@ -47,4 +47,7 @@ std::optional<std::uint64_t> if_revision_of(const Message& message) {
   return message.has_if_revision() ? std::optional(message.if_revision()) : std::nullopt;
 }
 
+void fill(v1::Coordinators& out, const std::vector<cluster::CoordinatorInfo>& all);
+std::vector<cluster::CoordinatorInfo> value_of(const v1::Coordinators& in);
+
 }  // namespace gracetree::remote

@@ -27,6 +27,10 @@ class Client : public service::Service {
   virtual std::string hand_over(std::string_view successor) = 0;
   // Into a folder that is new or empty.
   virtual classifier::BackupEnd back_up(const std::filesystem::path& folder) = 0;
+  virtual std::vector<cluster::CoordinatorInfo> list_coordinators() = 0;
+  // Gives the newcomer's files, by name.
+  virtual Texts add_coordinator(const cluster::Member& newcomer) = 0;
+  virtual void remove_coordinators(const std::vector<std::string>& names) = 0;
   // Gives the new hosts' files, by name.
   virtual Texts add_hosts(std::span<const cluster::Member> hosts) = 0;
 };

@@ -6,6 +6,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/layout_client.hpp"
+#include "cluster/client/coordinators.hpp"
 #include "cluster/client/hand_over.hpp"
 #include "cluster/client/members.hpp"
 #include "cluster/client/roster_client.hpp"
@@ -435,12 +436,53 @@ class Server final : public v1::Rules::Service {
     return answer(context, [&](Call& call) {
       cluster::Session agent = host_.open_agent(call, in->scope(), Need::kAdminister);
       try {
-        cluster::find_successor(host_.config(), in->successor());
+        cluster::find_successor(agent.coordinators(), in->successor());
       } catch (const cluster::Error& error) {
         throw InputError(error.what());
       }
       call.begin_change();
       out->set_root(cluster::hand_over(agent, in->successor(), deadline_of(in->scope())));
+    });
+  }
+
+  grpc::Status ListCoordinators(ServerContext* context, const v1::Scope* scope,
+                                v1::Coordinators* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, *scope, Need::kRead);
+      fill(*out, cluster::list_coordinators(agent));
+    });
+  }
+
+  grpc::Status AddCoordinator(ServerContext* context, const v1::AddCoordinatorRequest* in,
+                              v1::Files* out) override {
+    return answer(context, [&](Call& call) {
+      admit(call, in->scope(), Need::kAdminister);
+      if (in->port() > UINT16_MAX) throw InputError("a port is at most 65535");
+      cluster::Member newcomer{.name = in->name(),
+                               .role = cluster::Role::kCoordinator,
+                               .address = in->address(),
+                               .port = static_cast<std::uint16_t>(in->port()),
+                               .site = in->site()};
+      const std::lock_guard lock(adding_hosts_);
+      const auto files = service::add_hosts_for_another(
+          file_, std::span(&newcomer, 1), timeout_of(in->scope()), [&] { call.begin_change(); });
+      out->mutable_contents()->insert(files.begin(), files.end());
+    });
+  }
+
+  grpc::Status RemoveCoordinators(ServerContext* context, const v1::CoordinatorNames* in,
+                                  v1::CoordinatorNames* out) override {
+    return answer(context, [&](Call& call) {
+      cluster::Session agent = host_.open_agent(call, in->scope(), Need::kAdminister);
+      call.begin_change();
+      try {
+        cluster::RosterClient(agent).remove_coordinators(std::vector(in->names().begin(), in->names().end()));
+      } catch (const cluster::Unconfirmed&) {
+        throw;
+      } catch (const cluster::Error& error) {
+        throw InputError(error.what());
+      }
+      *out->mutable_names() = in->names();
     });
   }
 

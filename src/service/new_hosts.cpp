@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "cluster/client/coordinators.hpp"
 #include "cluster/client/roster_client.hpp"
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/newcomers.hpp"
@@ -44,20 +45,22 @@ HostFiles add_hosts_for_another(const fs::path& cluster_file, std::span<cluster:
                                 const std::function<void()>& before_asking) {
   const fs::path folder = cluster::Config::load(cluster_file).certificate_directory();
   if (!fs::exists(folder / "ca.key"))
-    throw cluster::Error("hosts are added through a server whose machine has ca.key");
+    throw cluster::Error("members are added through a server whose machine has ca.key");
   const fs::path out = folder / ("new-hosts." + std::to_string(gettid()));
   const std::shared_ptr<void> cleaner(nullptr, [&](void*) {
     std::error_code ignored;
     fs::remove_all(out, ignored);
   });
+  const bool adds_hosts = hosts.empty() || hosts.front().role == cluster::Role::kHost;
   try {
-    add_hosts(cluster_file, hosts, out, timeout, before_asking);
+    if (adds_hosts) add_hosts(cluster_file, hosts, out, timeout, before_asking);
+    if (!adds_hosts) cluster::add_coordinator(cluster_file, hosts.front(), out, timeout, before_asking);
   } catch (const cluster::Unconfirmed&) {
     throw;
   } catch (const cluster::Error& error) {
     throw classifier::InputError(error.what());
   }
-  cluster::edit_hosts(cluster_file, {}, hosts);
+  if (adds_hosts) cluster::edit_hosts(cluster_file, {}, hosts);
   HostFiles files;
   for (const std::string& name : files_of(hosts)) files[name] = cluster::read_file(out / name);
   return files;

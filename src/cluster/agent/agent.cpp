@@ -130,7 +130,8 @@ class Agent::Impl {
     serve_revocations(context_);
     if (coordinator_) serve_log_checks(context_, coordinator_->machine());
     if (coordinator_) proposer_.emplace(context_, replica_, host_.applier(), coordinator_->machine());
-    if (coordinator_) serve_roster(context_, coordinator_->machine());
+    if (coordinator_) voters_.emplace(context_, coordinator_->machine(), coordinator_->log_store());
+    if (voters_) serve_roster(context_, coordinator_->machine(), *voters_);
     if (coordinator_) history_.emplace(context_, host_.files(), coordinator_->log_store());
     if (history_) history_server_.emplace(context_, host_.files().store, *history_);
     tick();
@@ -221,6 +222,11 @@ class Agent::Impl {
     log_.flush();
     host_.tick();
     if (coordinator_) coordinator_->tick();
+    if (voters_) voters_->tick();
+    if (voters_ && !stopping_ && voters_->is_removed()) {
+      log_.warn("this coordinator has been removed from the cluster, so its agent stops");
+      stop();
+    }
     poll_soon();
     auto status = describe();
     ticked_at_ = now();
@@ -253,9 +259,10 @@ class Agent::Impl {
   NodeStatus describe_with_disk() const {
     auto status = describe();
     if (!status.holds_data) return status;
-    status.disk_lacks = find_vanished_file(config_, context_.self, host_.files());
+    status.disk_lacks = find_vanished_file(config_, context_.self, host_.files(), status.state == "learner");
     if (status.disk_lacks.empty() && coordinator_) status.disk_lacks = coordinator_->find_vanished_file();
     status.holds_data = status.disk_lacks.empty();
+    if (!status.holds_data) status.proven_for = -1;
     if (status.detail.empty()) status.detail = status.disk_lacks;
     return status;
   }
@@ -276,7 +283,8 @@ class Agent::Impl {
     };
     verbs["hand-over"] = [this](const json& request, const GiveResult& answer) {
       std::string call = pack(request.at("epoch").get<std::uint64_t>());
-      if (const auto successor = find_successor(config_, request.at("successor").get<std::string>()))
+      if (const auto successor = find_successor(context_.directory().coordinator_list(),
+                                                request.at("successor").get<std::string>()))
         call += pack(protocol::Address{*successor});
       ask_root(Service::kHandOver, call, answer);
     };
@@ -338,6 +346,7 @@ class Agent::Impl {
                                              : context_.protocol_config().child_slack();
   protocol::Time ticked_at_;
   protocol::Time stirred_at_ = now();
+  std::optional<VoterChanges> voters_;
   std::optional<Proposer> proposer_;
   std::optional<Upgrader> upgrader_;
   std::optional<history::Keeper> history_;

@@ -107,6 +107,9 @@ class Networked : public Driver {
   [[nodiscard]] bool is_sending(const protocol::Address& peer) const override {
     return context_.transport.is_sending(peer);
   }
+  [[nodiscard]] const protocol::Coordinators* coordinators() const override {
+    return &context_.transport.coordinators();
+  }
 
  protected:
   Context& context_;

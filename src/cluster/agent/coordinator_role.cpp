@@ -74,12 +74,13 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
 CoordinatorRole::~CoordinatorRole() = default;
 
 void CoordinatorRole::tick() {
+  store_->tend();
   status_ = coordinator_->status(now());
   context_.is_root = status_.is_root;
   // Scrapers now see another root's counts, and would take these for new reports if they came back.
   if (!status_.is_root && status_.root) report_counts_.clear();
   // With several hosts, what is in force follows from their reports, which must not wait for a flush.
-  context_.loop.share(context_.coordinators().is_lone() && status_.members.size() == 1);
+  context_.loop.share(context_.transport.coordinators().all().size() == 1 && status_.members.size() == 1);
   summary_.reset();
   if (!context_.stored_head && !reading_head_) read_stored_head();
   fencer_.tick(status_);
@@ -125,9 +126,13 @@ void CoordinatorRole::describe(NodeStatus& status, bool awaits_checkpoint) const
         status.disk_lacks.empty() ? "it has yet to copy or write a checkpoint" : status.disk_lacks;
   if (health.lacks_log) status.disk_lacks = "it has yet to copy the log";
   status.holds_data = status.disk_lacks.empty();
+  const bool votes = context_.transport.coordinators().votes(context_.id());
+  if (!votes) status.state = context_.transport.coordinators().lists(context_.id()) ? "learner" : "starting";
+  if ((votes ? ready : !awaits_checkpoint) && status.holds_data && health.settled_list)
+    status.proven_for = static_cast<std::int64_t>(*health.settled_list);
   status.store_bytes = health.database_bytes;
   status.etcd_pid = health.pid;
-  status.lacks_quorum = !health.has_quorum && !status_.is_root;
+  status.lacks_quorum = votes && !health.has_quorum && !status_.is_root;
   status.needs_vouch = health.needs_word;
   if (!status_.problem.empty()) status.detail = status_.problem;
   if (!health.detail.empty()) status.detail = health.detail;

@@ -25,7 +25,10 @@ class CoordinatorRole : private Networked<protocol::CoordinatorDriver> {
   void tick();
   /// As of the last tick. `awaits_checkpoint` is the checkpointer's.
   void describe(NodeStatus& status, bool awaits_checkpoint) const;
-  [[nodiscard]] bool is_serving() const { return status_.is_root || store_->health().serving; }
+  [[nodiscard]] bool is_serving() const {
+    return status_.is_root || store_->health().serving ||
+           (context_.stored_head && !context_.transport.coordinators().votes(context_.id()));
+  }
   [[nodiscard]] std::string find_vanished_file() const { return store_->find_vanished_file(); }
 
  private:

@@ -16,12 +16,10 @@ constexpr std::chrono::seconds kPatience{2};
 
 }  // namespace
 
-std::optional<MemberIndex> find_successor(const Config& config, std::string_view name) {
-  if (config.coordinator_count() == 1) throw Error("a single coordinator has nobody to hand over to");
+std::optional<MemberId> find_successor(const CoordinatorList& list, std::string_view name) {
+  if (list.listed.size() == 1) throw Error("a single coordinator has nobody to hand over to");
   if (name.empty()) return std::nullopt;
-  for (MemberIndex each = 0; each < config.coordinator_count(); ++each) {
-    if (config.members[each].name == name) return each;
-  }
+  if (const ListedCoordinator* found = list.find(name)) return found->id;
   throw Error(fmt::format("{:?} is not a coordinator", name));
 }
 

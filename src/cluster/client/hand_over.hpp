@@ -6,7 +6,7 @@
 namespace gracetree::cluster {
 
 /// Empty for an empty name, which stands for any standby. Throws Error if no root could hand over to it.
-std::optional<MemberIndex> find_successor(const Config& config, std::string_view name);
+std::optional<MemberId> find_successor(const CoordinatorList& list, std::string_view name);
 
 /// As Client::hand_over().
 std::string hand_over(Session& session, std::string_view successor,

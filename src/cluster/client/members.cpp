@@ -29,7 +29,7 @@ Clock::time_point deadline_of(const Session& session) { return Clock::now() + se
 Roll call_roll(Session& session, Clock::time_point deadline) {
   Status root = confirmed_status(session, deadline);
   std::vector<MemberId> members;
-  for (MemberId id = 0; id < session.coordinators().size(); ++id) members.push_back(id);
+  for (const ListedCoordinator& each : session.coordinators().listed) members.push_back(each.id);
   for (const HostStatus& host : root.hosts) members.push_back(host.id);
   return {std::move(root), answers_in(survey(session, Survey::kMembers, members))};
 }
@@ -86,7 +86,7 @@ std::pair<UpgradeStatus, Obstacles> judge(const Session& session, const Roll& ro
     if (answer->newest_level < kNewestFeatureLevel) obstacles.earlier.push_back(name);
     if (answer->level < level) obstacles.behind.push_back(name);
   };
-  for (MemberId id = 0; id < session.coordinators().size(); ++id) add(session.coordinators()[id], id, {});
+  for (const ListedCoordinator& each : session.coordinators().listed) add(each.name, each.id, {});
   std::vector<HostStatus> hosts = roll.root.hosts;
   std::ranges::stable_sort(hosts, {}, &HostStatus::id);
   for (const HostStatus& host : hosts) add(host.name, host.id, host.incarnation);
@@ -127,8 +127,10 @@ UpgradeStatus finish_upgrade(Session& session) {
       }
       return std::move(status);
     }
-    for (MemberId to = 0; is_due && to < session.coordinators().size(); ++to)
-      session.call({{"verb", "ask"}, {"to", to}, {"service", Service::kFinishUpgrade}, {"request", nullptr}});
+    if (!is_due) continue;
+    for (const ListedCoordinator& to : session.coordinators().listed)
+      session.call(
+          {{"verb", "ask"}, {"to", to.id}, {"service", Service::kFinishUpgrade}, {"request", nullptr}});
   }
 }
 
@@ -160,22 +162,6 @@ std::vector<ListedHost> list_hosts(Session& session) {
   list.reserve(hosts.size());
   for (auto& [id, host] : hosts) list.push_back(std::move(host));
   return list;
-}
-
-std::vector<NodeStatus> Client::coordinators() {
-  const auto ask = [this](MemberId to) {
-    const auto answer = session_->call({{"verb", "ask"},
-                                        {"to", to},
-                                        {"service", Service::kNodeStatus},
-                                        {"request", nullptr},
-                                        {"timeout_ms", session_->options().timeout.count() / 2}});
-    return answer.is_null() ? NodeStatus{.name = session_->coordinators()[to]} : answer.get<NodeStatus>();
-  };
-  std::vector<std::future<NodeStatus>> asked(session_->coordinators().size());
-  for (MemberId to = 0; to < asked.size(); ++to) asked[to] = std::async(ask, to);
-  std::vector<NodeStatus> all(asked.size());
-  std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
-  return all;
 }
 
 UpgradeStatus Client::upgrade_status() { return cluster::upgrade_status(*session_); }

@@ -7,6 +7,7 @@
 #include "cluster/client/session.hpp"
 #include "cluster/config/certificates.hpp"
 #include "cluster/io/requests.hpp"
+#include "cluster/protocol/wire/codec.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -26,19 +27,29 @@ TlsContext operators_context(const Config& config) {
   return TlsContext({config.credentials_of(0).authority, path, path});
 }
 
-json ask_directly(const Config& config, const TlsContext& tls, MemberId coordinator, const json& request) {
+json ask_directly(const Config& config, const TlsContext& tls, const ListedCoordinator& coordinator,
+                  const json& request) {
   const auto deadline = Clock::now() + kCoordinatorTimeout;
-  Member target = config.members.at(coordinator);
-  target.id = coordinator;
+  // The cluster file may give the only address that this machine can reach.
+  const auto listed = std::ranges::find(config.members, coordinator.name, &Member::name);
+  Member target = listed != config.members.end() ? *listed : member_of(coordinator);
+  target.id = coordinator.id;
   const auto stream = open_stream(config.id, {.name = std::string(kOperatorName), .id = kOperatorId}, target,
                                   StreamKind::kOperator, tls, deadline);
   return json::parse(
       Requests::call_on(*stream, Service::kRoster, to_text(request), deadline).value_or("null"));
 }
 
-json ask_through(Session& session, MemberId coordinator, const json& request) {
+json ask_through(Session& session, const ListedCoordinator& coordinator, const json& request) {
   return session.call(
-      {{"verb", "ask"}, {"to", coordinator}, {"service", Service::kRoster}, {"request", request}});
+      {{"verb", "ask"}, {"to", coordinator.id}, {"service", Service::kRoster}, {"request", request}});
+}
+
+MemberId highest_host_id(const Config& config) {
+  MemberId highest = 0;
+  for (const MemberId id : config.ids())
+    highest = std::max(highest, protocol::is_added_coordinator(id) ? 0 : id);
+  return highest;
 }
 
 }  // namespace
@@ -49,20 +60,22 @@ std::string describe_rival(std::string_view name, std::string_view address, std:
 
 RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeout)
     : ask_(std::bind_front(ask_directly, config, operators_context(config))),
-      coordinators_(static_cast<MemberId>(config.coordinator_count())),
-      highest_id_(std::ranges::max(config.ids())),
+      coordinators_(coordinators_in(config)),
+      highest_id_(highest_host_id(config)),
       timeout_(timeout) {}
 
 RosterClient::RosterClient(const Config& config, MemberIndex through, std::chrono::milliseconds timeout)
     : ask_([session = std::make_shared<Session>(config, through, ClientOptions{.timeout = timeout})](
-               MemberId to, const json& request) { return ask_through(*session, to, request); }),
-      coordinators_(static_cast<MemberId>(config.coordinator_count())),
-      highest_id_(std::ranges::max(config.ids())),
+               const ListedCoordinator& to, const json& request) {
+        return ask_through(*session, to, request);
+      }),
+      coordinators_(coordinators_in(config)),
+      highest_id_(highest_host_id(config)),
       timeout_(timeout) {}
 
 RosterClient::RosterClient(Session& session)
     : ask_(std::bind_front(ask_through, std::ref(session))),
-      coordinators_(static_cast<MemberId>(session.coordinators().size())),
+      coordinators_(session.coordinators()),
       timeout_(session.options().timeout) {}
 
 void RosterClient::add(std::span<Member> hosts, const std::function<void()>& before_asking) {
@@ -108,21 +121,66 @@ void Client::set_host_address(std::string_view host, std::string_view address) {
   RosterClient(*session_).set_address(host, address);
 }
 
+// The root may be a coordinator that was added after the cluster file was written.
+void RosterClient::learn_coordinators(const ListedCoordinator& asked) {
+  const json answer = ask_(asked, {{"coordinators", json::object()}, {"last_removed", json::array()}});
+  if (!answer.contains("result") || !answer.at("result").contains("list")) return;
+  const auto bytes = answer.at("result").at("list").get<std::vector<std::uint8_t>>();
+  const auto list = protocol::decode<CoordinatorList>(std::string(bytes.begin(), bytes.end()));
+  if (list.version > coordinators_.version && list.is_sound()) coordinators_ = list;
+}
+
+// A root of 0.7.0 sees only the empty question about removals, and answers it with an empty list.
+json RosterClient::change_coordinators(const json& request, const std::function<void()>& before_asking) {
+  json result = ask_root({{"coordinators", request}, {"last_removed", json::array()}}, before_asking);
+  if (result.is_array()) throw Error(std::string(describe(Outcome::kNeedsUpgrade)));
+  return result;
+}
+
+void RosterClient::add_coordinator(Member& newcomer, const std::function<void()>& before_asking) {
+  const json listed = change_coordinators({{"add",
+                                            {{"name", newcomer.name},
+                                             {"address", newcomer.address},
+                                             {"port", newcomer.port},
+                                             {"etcd_client_port", newcomer.etcd_client_port},
+                                             {"etcd_peer_port", newcomer.etcd_peer_port},
+                                             {"site", newcomer.site}}}},
+                                          before_asking);
+  listed.at("id").get_to(newcomer.id);
+  listed.at("port").get_to(newcomer.port);
+  listed.at("site").get_to(newcomer.site);
+  newcomer.etcd_client_port = static_cast<std::uint16_t>(newcomer.port + 1);
+  newcomer.etcd_peer_port = static_cast<std::uint16_t>(newcomer.port + 2);
+}
+
+void RosterClient::remove_coordinators(std::span<const std::string> names) {
+  if (names.empty()) throw Error("name a coordinator");
+  change_coordinators({{"remove", std::vector(names.begin(), names.end())}});
+}
+
 bool RosterClient::has_host(const std::string& name) { return ask_root({{"has_host", name}}).get<bool>(); }
 
 json RosterClient::ask_root(const json& request, const std::function<void()>& before_asking) {
   std::string failure;
+  bool waits = false;
   for (const auto deadline = Clock::now() + timeout_; Clock::now() < deadline;
        std::this_thread::sleep_for(kRetryPause)) {
     if (before_asking) before_asking();
     json answer;
     try {
-      answer = ask_(root_, request);
+      const ListedCoordinator asked = coordinators_.listed[root_ % coordinators_.listed.size()];
+      answer = ask_(asked, request);
+      if (answer.is_null()) learn_coordinators(asked);
     } catch (const std::runtime_error& error) {
-      failure = fmt::format(" ({})", error.what());
+      if (!waits) failure = fmt::format(" ({})", error.what());
     }
     if (answer.is_null()) {
-      root_ = (root_ + 1) % coordinators_;
+      ++root_;
+    } else if (answer.contains("refused")) {
+      throw Unconfirmed(answer.at("refused").get<std::string>());
+    } else if (answer.contains("waits")) {
+      waits = true;
+      failure = fmt::format(" ({})", answer.at("waits").get<std::string>());
     } else if (answer.contains("error")) {
       throw Error(answer.at("error").get<std::string>());
     } else if (!answer.at("result").is_null()) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 
+#include "cluster/io/known_coordinators.hpp"
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::cluster {
@@ -44,16 +45,22 @@ class RosterClient {
   Removed remove(const std::string& name);
   void set_address(std::string_view name, std::string_view address);
   [[nodiscard]] bool has_host(const std::string& name);
+  /// Lists it as a learner, and gives it its id. One that is listed already gets its earlier ports and site.
+  void add_coordinator(Member& newcomer, const std::function<void()>& before_asking = {});
+  void remove_coordinators(std::span<const std::string> names);
 
  private:
+  void learn_coordinators(const ListedCoordinator& asked);
+  nlohmann::json change_coordinators(const nlohmann::json& request,
+                                     const std::function<void()>& before_asking = {});
   [[nodiscard]] nlohmann::json ask_root(const nlohmann::json& request,
                                         const std::function<void()>& before_asking = {});
 
   /// Null unless that coordinator answers as the root.
-  std::function<nlohmann::json(MemberId coordinator, const nlohmann::json& request)> ask_;
-  MemberId coordinators_;
+  std::function<nlohmann::json(const ListedCoordinator&, const nlohmann::json& request)> ask_;
+  CoordinatorList coordinators_;
   MemberId highest_id_ = 0;  // In the cluster file.
-  MemberId root_ = 0;        // A guess.
+  std::size_t root_ = 0;     // A guess.
   std::chrono::milliseconds timeout_;
 };
 

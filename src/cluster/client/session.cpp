@@ -70,8 +70,7 @@ Session::Session(const Config& config, MemberIndex member, ClientOptions options
                 requests_.give_up(Clock::now(), Outcome::kNoQuorum);
               }),
       on_stop_(stop_, [this] { asio::post(io_, [this] { hang_up(); }); }) {
-  for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
-    coordinators_.push_back(config.members[each].name);
+  coordinators_ = coordinators_in(config);
   const auto run = [this] {
     host::request_short_slice();
     connect();

@@ -13,6 +13,7 @@
 
 #include "cluster/client/requests.hpp"
 #include "cluster/client/waiters.hpp"
+#include "cluster/io/known_coordinators.hpp"
 #include "cluster/io/ticker.hpp"
 #include "gracetree/identity.hpp"
 #include "host/os/cancellation.hpp"
@@ -87,7 +88,9 @@ class Session {
   [[nodiscard]] bool is_stopped() const { return stop_.stop_requested(); }
   [[nodiscard]] const ClientOptions& options() const { return options_; }
   /// Their names, by id.
-  [[nodiscard]] const std::vector<std::string>& coordinators() const { return coordinators_; }
+  [[nodiscard]] CoordinatorList coordinators() const {
+    return read_coordinators(folder_, cluster_).value_or(coordinators_);
+  }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -120,7 +123,7 @@ class Session {
   std::string domain_;
   Owner owner_;
   bool on_coordinator_;
-  std::vector<std::string> coordinators_;
+  CoordinatorList coordinators_;  // Of the cluster file.
   /// Only thread_ writes it. Writers read it for each record, so it lies among what never changes.
   std::atomic<Incarnation> trusted_incarnation_{};
   /// After a send, further requests gather for a SendGap, up to this. A steady writer then wakes nobody.

@@ -222,7 +222,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, state, detail,
                                                 certificate_expires, failed_handshakes, times, retire_to_free,
                                                 checkpoint_written, segment_removed, holds_data, disk_lacks,
                                                 history_since_ms, history_bytes, history_problem,
-                                                lacks_quorum, needs_vouch)
+                                                lacks_quorum, needs_vouch, proven_for)
 /// As the root sends it: `local` is the root.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Status, local, epoch, retired_bytes, hosts, holders, reports,
                                                 held_for, latency_buckets, times, last_host,

@@ -13,6 +13,7 @@
 #include "cluster/config/ports.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/protocol/coordinators.hpp"
 #include "cluster/protocol/log/seating.hpp"
 #include "gracetree/cluster_config.hpp"
 #include "host/os/memory_limits.hpp"
@@ -160,8 +161,11 @@ void Config::validate() const {
   require(id != 0, "id is missing");
   require(!state_directory.empty(), "state_directory is empty");
   require(members.size() <= kMaxMembers, fmt::format("a cluster has at most {} members", kMaxMembers));
-  require(coordinators == 1 || coordinators == 3 || coordinators == 5,
-          fmt::format("a cluster begins with 1, 3 or 5 coordinators; this has {}", coordinators));
+  const auto founders = founder_count();
+  require(coordinators != 0 && (founders == 1 || founders == 3 || founders == 5),
+          fmt::format("a cluster begins with 1, 3 or 5 coordinators; this has {}. Change their number with "
+                      "`gracetree coordinators add` and `remove`",
+                      coordinators == 0 ? 0 : founders));
   for_each_setting(*this, [](const Key& key, const auto& value) { check_range(key, value); });
   require(checkpoint_bytes <= log_limit_bytes / 2,
           "checkpoint_bytes must be at most half of log_limit_bytes");
@@ -175,7 +179,8 @@ void Config::validate() const {
     const auto& member = members[i];
     validate_member(member, coordinators > 1 && i < coordinators, !tls_directory.empty());
     require((member.role == Role::kCoordinator) == (i < coordinators), "coordinators must come before hosts");
-    require(i < coordinators ? all_ids[i] == i : all_ids[i] <= kMaxMemberId,
+    require(i < coordinators ? all_ids[i] < founders || protocol::is_added_coordinator(all_ids[i])
+                             : founders <= all_ids[i] && all_ids[i] <= kMaxMemberId,
             fmt::format("id {} of {} is out of range", all_ids[i], member.name));
     require(used_ids.insert(all_ids[i]).second,
             fmt::format("id {} of {} is used twice", all_ids[i], member.name));
@@ -199,6 +204,13 @@ std::size_t Config::coordinator_count() const {
   }));
 }
 
+std::uint32_t Config::founder_count() const {
+  if (first_coordinators != 0) return first_coordinators;
+  return static_cast<std::uint32_t>(std::ranges::count_if(members, [](const Member& member) {
+    return member.role == Role::kCoordinator && !protocol::is_added_coordinator(member.id);
+  }));
+}
+
 MemberIndex Config::index_of(std::string_view name) const {
   for (MemberIndex i = 0; i < members.size(); ++i) {
     if (members[i].name == name) return i;
@@ -211,6 +223,7 @@ std::vector<MemberId> Config::ids() const {
   all.reserve(members.size());
   MemberId next = 0;
   for (const Member& member : members) {
+    if (member.role == Role::kHost) next = std::max(next, first_coordinators);
     all.push_back(member.id != 0 ? member.id : next);
     if (all.back() < protocol::kFirstAddedId) next = all.back() + 1;
   }

@@ -22,16 +22,18 @@ std::vector<std::string> lines_of(const std::string& text) {
   return lines;
 }
 
-std::string without_hosts(const std::string& text, const Config& config, const std::set<std::string>& names) {
-  if (config.members.size() == config.coordinator_count()) return text;
+std::string without(Role role, const std::string& text, const Config& config,
+                    const std::set<std::string>& names) {
+  const std::string kind = role == Role::kHost ? "host" : "coordinator";
+  if (std::ranges::count(config.members, role, &Member::role) == 0) return text;
   const toml::table parsed = toml::parse(text);
   const auto ids = config.ids();
   auto lines = lines_of(text);
-  auto place = config.coordinator_count();
+  auto place = role == Role::kHost ? config.coordinator_count() : 0;
   bool follows_a_gap = false;
-  for (const toml::node& node : *parsed["host"].as_array()) {
+  for (const toml::node& node : *parsed[kind].as_array()) {
     const toml::table& host = *node.as_table();
-    if (host.is_inline()) throw Error("its hosts are not written as [[host]] tables");
+    if (host.is_inline()) throw Error(fmt::format("its {0}s are not written as [[{0}]] tables", kind));
     const std::size_t header = host.source().begin.line - 1;
     if (names.contains(config.members[place].name)) {
       std::size_t end = header;
@@ -66,13 +68,41 @@ void edit_hosts(const fs::path& file, std::span<const std::string> dropped, std:
   std::set<std::string> names(dropped.begin(), dropped.end());
   for (const Member& host : added) names.insert(host.name);
 
-  std::string text = without_hosts(read_file(target), config, names);
+  std::string text = without(Role::kHost, read_file(target), config, names);
   for (const Member& host : added) text += table_of(host);
 
   const auto ids = config.ids();
   for (MemberIndex place = 0; place < ids.size(); ++place) config.members[place].id = ids[place];
   std::erase_if(config.members, [&](const Member& member) { return names.contains(member.name); });
   config.members.insert(config.members.end(), added.begin(), added.end());
+  config.validate();
+
+  replace_keeping_owner(target, text);
+}
+
+void edit_coordinators(const fs::path& file, std::span<const std::string> dropped,
+                       std::span<const Member> added) {
+  const auto target = fs::canonical(file);
+  const auto lock = wait_for_lock(target.parent_path());
+  Config config = Config::load(file);
+  std::set<std::string> names(dropped.begin(), dropped.end());
+  for (const Member& coordinator : added) names.insert(coordinator.name);
+
+  std::string text = without(Role::kCoordinator, read_file(target), config, names);
+  for (const Member& coordinator : added) text += table_of(coordinator);
+  if (!dropped.empty() && config.first_coordinators == 0) {
+    config.first_coordinators = config.founder_count();
+    text.insert(text.starts_with("\xEF\xBB\xBF") ? 3 : 0,
+                fmt::format("first_coordinators = {}\n", config.first_coordinators));
+  }
+
+  const auto ids = config.ids();
+  for (MemberIndex place = 0; place < ids.size(); ++place) config.members[place].id = ids[place];
+  std::erase_if(config.members, [&](const Member& each) {
+    return each.role == Role::kCoordinator && names.contains(each.name);
+  });
+  config.members.insert(config.members.begin() + static_cast<std::ptrdiff_t>(config.coordinator_count()),
+                        added.begin(), added.end());
   config.validate();
 
   replace_keeping_owner(target, text);

@@ -17,4 +17,8 @@ void edit_hosts(const std::filesystem::path& file, std::span<const std::string> 
 /// Changes only that host's address, if the file lists the host. Throws as edit_hosts() does.
 void edit_address(const std::filesystem::path& file, std::string_view name, const std::string& address);
 
+/// As edit_hosts(). The hosts keep their ids.
+void edit_coordinators(const std::filesystem::path& file, std::span<const std::string> dropped,
+                       std::span<const Member> added);
+
 }  // namespace gracetree::cluster

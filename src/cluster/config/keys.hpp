@@ -131,6 +131,12 @@ void for_each_setting(auto& config, const auto& visit) {
                        "needs no fence after its reboot.",
             .omit_if_empty = true},
         config.machines_are_never_cloned);
+  visit(
+      Key{.name = "first_coordinators",
+          .meaning = "How many coordinators the cluster began with. `coordinators remove` writes it, so that "
+                     "the hosts keep their ids.",
+          .omit_if_empty = true},
+      config.first_coordinators);
   for_each_logged_setting(config, visit);
 }
 
@@ -150,16 +156,17 @@ void for_each_member_key(auto& member, const auto& visit) {
                          "it sends.",
               .omit_if_empty = true},
           member.near_root);
-    visit(Key{.name = "id",
-              .meaning = "The number that `host add` gave this host. With 0, the host is known by its place "
-                         "in the file.",
-              .omit_if_empty = true},
-          member.id);
-    visit(Key{.name = "site",
-              .meaning = "The name of the host's site, if it is far from the coordinators.",
-              .omit_if_empty = true},
-          member.site);
   }
+  visit(
+      Key{.name = "id",
+          .meaning = "The number that `host add` or `coordinators add` gave this member. With 0, the member "
+                     "is known by its place in the file.",
+          .omit_if_empty = true},
+      member.id);
+  visit(Key{.name = "site",
+            .meaning = "The name of the member's site. A host needs one if it is far from the coordinators.",
+            .omit_if_empty = true},
+        member.site);
   visit(Key{"domain",
             "The name of the domain that the member's readers open. The default is the member's name."},
         member.domain);

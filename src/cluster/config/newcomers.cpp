@@ -60,6 +60,11 @@ void choose_ports(const Config& config, std::span<Member> hosts) {
   }
 }
 
+std::string domain_for(const Config& config, const Member& member) {
+  const auto suffix = static_cast<std::uint32_t>(config.id ^ std::hash<std::string>()(member.name));
+  return fmt::format("{:.54}-{:08x}", member.name, suffix);
+}
+
 Config with_only(Config config, std::span<const Member> hosts) {
   config.members.resize(config.coordinator_count());
   config.members.insert(config.members.end(), hosts.begin(), hosts.end());
@@ -102,8 +107,7 @@ void complete_newcomers(const Config& config, std::span<Member> hosts) {
   for (Member& host : hosts) {
     validate_address(host);
     refuse_misspelt_address(host);
-    const auto suffix = static_cast<std::uint32_t>(config.id ^ std::hash<std::string>()(host.name));
-    host.domain = fmt::format("{:.54}-{:08x}", host.name, suffix);
+    host.domain = domain_for(config, host);
   }
   with_only(config, hosts).validate();
   for (const Member& member : config.members) {
@@ -116,6 +120,32 @@ void complete_newcomers(const Config& config, std::span<Member> hosts) {
       throw Error(
           fmt::format("the cluster file gives {} port {} to {}", host->address, host->port, member.name));
   }
+}
+
+void complete_coordinator(const Config& config, Member& newcomer) {
+  const auto is_free = [&](unsigned first) {
+    return std::ranges::none_of(config.members, [&](const Member& member) {
+      const auto is_among = [first](unsigned port) { return first <= port && port < first + 3; };
+      return member.address == newcomer.address && member.name != newcomer.name &&
+             (is_among(member.port) || is_among(member.etcd_client_port) || is_among(member.etcd_peer_port));
+    });
+  };
+  validate_address(newcomer);
+  refuse_misspelt_address(newcomer);
+  unsigned port = newcomer.port;
+  if (port == 0) port = config.is_on_loopback() ? find_free_ports(3) : config.members.front().port;
+  while (newcomer.port == 0 && !is_free(port)) ++port;
+  if (port + 2 > UINT16_MAX || !is_free(port))
+    throw Error(
+        fmt::format("a coordinator needs port {} and the next two to be free on {}", port, newcomer.address));
+  if (config.tls_directory.empty() && !loopback_address(newcomer.address))
+    throw Error(fmt::format("address {} of {} is not on loopback, so tls_directory must be set",
+                            newcomer.address, newcomer.name));
+  newcomer.role = Role::kCoordinator;
+  newcomer.port = static_cast<std::uint16_t>(port);
+  newcomer.etcd_client_port = static_cast<std::uint16_t>(port + 1);
+  newcomer.etcd_peer_port = static_cast<std::uint16_t>(port + 2);
+  newcomer.domain = domain_for(config, newcomer);
 }
 
 void prepare_folder(const Config& config, const fs::path& out) {
@@ -150,7 +180,9 @@ void write_newcomers(const Config& config, const fs::path& source, std::span<con
     replace_file(to.certificate, read_file(from.certificate), 0644);
   }
   const auto file = out / "cluster.toml";
-  fs::exists(file) ? edit_hosts(file, {}, hosts) : theirs.save(file);
+  const bool adds_hosts = hosts.empty() || hosts.front().role == Role::kHost;
+  if (!fs::exists(file)) return theirs.save(file);
+  adds_hosts ? edit_hosts(file, {}, hosts) : edit_coordinators(file, {}, hosts);
 }
 
 }  // namespace gracetree::cluster

@@ -1,4 +1,4 @@
-// What `host add` works out and writes on the operator's machine.
+// What `host add` and `coordinators add` work out and write on the operator's machine.
 #pragma once
 
 #include "gracetree/cluster_config.hpp"
@@ -11,6 +11,9 @@ std::vector<Member> parse_newcomers(std::string_view text);
 /// Gives each of `hosts` a domain, and a port if it has none. Throws Error unless they fit beside the members
 /// of `config`. A host that is there from an earlier `host add` is left for the root to judge.
 void complete_newcomers(const Config& config, std::span<Member> hosts);
+
+/// The same for a coordinator, whose etcd takes the two ports after its own.
+void complete_coordinator(const Config& config, Member& newcomer);
 
 /// Makes the folder for write_newcomers(). Throws Error if it has another cluster's files.
 void prepare_folder(const Config& config, const std::filesystem::path& out);

@@ -3,7 +3,9 @@
 namespace gracetree::cluster {
 
 Directory::Directory(const Config& config)
-    : coordinators_(static_cast<MemberId>(config.coordinator_count())) {
+    : coordinators_(coordinators_in(config).addresses(config.founder_count())),
+      list_(coordinators_in(config)) {
+  if (has_first_coordinators(config)) stored_ = list_;
   const auto ids = config.ids();
   for (MemberIndex place = 0; place < ids.size(); ++place)
     file_.emplace(ids[place], config.members[place]).first->second.id = ids[place];
@@ -12,6 +14,32 @@ Directory::Directory(const Config& config)
 void Directory::follow(Logged logged) {
   const std::lock_guard lock(mutex_);
   logged_ = std::move(logged);
+}
+
+bool Directory::follow(const CoordinatorList& list) {
+  const std::lock_guard lock(mutex_);
+  if (list.version <= list_.version || !list.is_sound()) return false;
+  list_ = list;
+  coordinators_ = list.addresses(coordinators_.founders());
+  for (const auto* part : {&list.listed, &list.removed}) {
+    for (const ListedCoordinator& each : *part) listed_coordinators_[each.id] = member_of(each);
+  }
+  return true;
+}
+
+void Directory::note_stored(const CoordinatorList& list) {
+  const std::lock_guard lock(mutex_);
+  stored_ = list;
+}
+
+CoordinatorList Directory::coordinator_list() const {
+  const std::lock_guard lock(mutex_);
+  return list_;
+}
+
+CoordinatorList Directory::stored_coordinators() const {
+  const std::lock_guard lock(mutex_);
+  return stored_;
 }
 
 void Directory::note_hearsay(const Member& member) {
@@ -40,7 +68,7 @@ std::optional<Member> Directory::first_of(std::initializer_list<const Members*> 
 }
 
 std::optional<Member> Directory::find(MemberId id) const {
-  return first_of({&logged_.added, &file_, &logged_.others, &hearsay_}, id);
+  return first_of({&logged_.added, &file_, &listed_coordinators_, &logged_.others, &hearsay_}, id);
 }
 
 // The cluster file may be stale, or may give the only address that this machine can reach.
@@ -57,7 +85,7 @@ std::vector<Member> Directory::homes(MemberId id) const {
 std::optional<Member> Directory::find_heard(MemberId id) const { return first_of({&hearsay_}, id); }
 
 std::optional<Member> Directory::find_listed(MemberId id) const {
-  return first_of({&logged_.added, &file_}, id);
+  return first_of({&logged_.added, &file_, &listed_coordinators_}, id);
 }
 
 std::string Directory::name_of(MemberId id) const {

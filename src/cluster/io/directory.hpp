@@ -3,7 +3,8 @@
 // Three sources, of which the first that knows a member counts:
 //  1. The log, for a host that `host add` admitted, or that `host set-address` has moved.
 //  2. This member's cluster file.
-//  3. The log's other hosts, and then what a peer has said of itself or a coordinator has said of it.
+//  3. The log's coordinators and other hosts, and then what a peer has said of itself or a coordinator has
+//  said of it.
 // A member that is behind the log has not heard of a newcomer. So a peer that no source knows is accepted if
 // its certificate was issued for a host of this very cluster.
 #pragma once
@@ -13,8 +14,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/protocol/coordinators.hpp"
-#include "gracetree/cluster_config.hpp"
+#include "cluster/io/known_coordinators.hpp"
 
 namespace gracetree::cluster {
 
@@ -33,10 +33,18 @@ class Directory {
   explicit Directory(const Config& config);
 
   void follow(Logged logged);
+  /// Takes the list if it is later than the one that it has, and returns whether it was.
+  bool follow(const CoordinatorList& list);
+  /// That list is on this member's disk.
+  void note_stored(const CoordinatorList& list);
   void note_hearsay(const Member& member);
   void forget_hearsay(MemberId id);
 
   [[nodiscard]] protocol::Coordinators coordinators() const;
+  [[nodiscard]] CoordinatorList coordinator_list() const;
+  /// The last list that has been stored, by which etcd goes. It lists nobody while only a cluster file is at
+  /// hand, and that cannot say who votes.
+  [[nodiscard]] CoordinatorList stored_coordinators() const;
   [[nodiscard]] std::optional<Member> find(MemberId id) const;
   /// Where to look for the member: where `find` says, and then where it last joined, if that is elsewhere.
   /// A coordinator never joins, so its second home is where it was last heard of.
@@ -55,6 +63,9 @@ class Directory {
 
   mutable std::mutex mutex_;  // Guards the rest.
   protocol::Coordinators coordinators_;
+  CoordinatorList list_;
+  CoordinatorList stored_;
+  Members listed_coordinators_;  // Of list_, with the removed ones.
   Members file_;
   Logged logged_;
   Members hearsay_;

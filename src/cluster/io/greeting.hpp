@@ -23,6 +23,7 @@ enum class Channel : std::uint8_t {
   kShutOut,       ///< Why the peer is no longer accepted, for its operator.
   kStarved,       ///< How many milliseconds late the sender's messages may be. See Slowness.
   kHistoryGreeting,
+  kCoordinators,  ///< From a coordinator: its CoordinatorList, if that has ever changed.
 };
 
 /// What a stream is for. Each is the type of the stream's first frame.

@@ -46,7 +46,7 @@ constexpr std::string_view kRevoked = "its certificate is revoked; see `gracetre
 
 std::string home_of(const Member& member) { return fmt::format("{} port {}", member.address, member.port); }
 
-bool is_operators(MemberId link) { return link > kMaxMemberId; }
+bool is_operators(MemberId link) { return link > kMaxMemberId && !protocol::is_added_coordinator(link); }
 
 Member with_id(const Config& config, MemberIndex place) {
   Member member = config.members.at(place);
@@ -81,7 +81,8 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       config_(config),
       directory_(config),
       self_(with_id(config, self)),
-      coordinators_(static_cast<MemberId>(config.coordinator_count())),
+      coordinators_(directory_.coordinators()),
+      folder_(config.directory_of(self)),
       log_(log),
       handlers_(std::move(handlers)),
       tls_(provide_credentials(config, self)),
@@ -89,12 +90,13 @@ Transport::Transport(asio::io_context& io, const Config& config, MemberIndex sel
       lookup_poll_(io),
       sweep_(io) {
   const auto& member = config.members.at(self);
+  restore_coordinators();
   const Listener::Handlers listening{
       .accepted = [this](Connection::Socket socket) { adopt(std::move(socket), std::nullopt); },
       .failed = [this](const std::string& reason) { log_.warn("cannot accept a connection: {}", reason); }};
   try {
     tcp_listener_.emplace(io, listen_endpoint(member), listening);
-    if (coordinators_ == 1 && config.is_on_loopback())
+    if (coordinators_.all().size() == 1 && config.is_on_loopback())
       unix_listener_.emplace(io, unix_twin(listen_endpoint(member)), listening);
   } catch (const std::system_error& error) {
     throw Error(
@@ -240,7 +242,7 @@ void Transport::connect_by_name(MemberId to) {
     failure = known.failure;
     for (const auto& address : known.addresses)
       link.endpoints.emplace(link.endpoints.begin(), address, home.port);
-    link.heard_endpoints = to < coordinators_ && &home != &homes.front() ? known.addresses.size() : 0;
+    link.heard_endpoints = coordinators_.is_one(to) && &home != &homes.front() ? known.addresses.size() : 0;
   }
   if (!link.endpoints.empty()) return connect(to);
   if (is_pending) {
@@ -253,7 +255,7 @@ void Transport::connect_by_name(MemberId to) {
 }
 
 void Transport::ask_who_is(MemberId id) {
-  for (MemberId coordinator = 0; coordinator < coordinators_; ++coordinator) {
+  for (const MemberId coordinator : coordinators_.all()) {
     if (coordinator != self_.id) send(coordinator, Channel::kWhoIs, pack(id));
   }
 }
@@ -378,9 +380,10 @@ void Transport::receive(Peer& peer, Frame frame) {
   if (channel == Channel::kIntroduction) return directory_.note_hearsay(Greeting::decode(frame.body).from);
   if (channel == Channel::kNameTaken) return;  // This is the machine that has the name.
   if (channel == Channel::kRevocation) return receive_revocation(frame.body);
+  if (channel == Channel::kCoordinators) return receive_coordinators(peer, frame.body);
   if (channel == Channel::kStarved) {
     const std::chrono::milliseconds asked(take<std::uint32_t>(frame.body));
-    const bool is_host = *peer.member >= coordinators_;
+    const bool is_host = !coordinators_.is_one(*peer.member);
     return slowness_.note_starvation(*peer.member, is_host ? std::min(asked, kMostForStarvedHost) : asked);
   }
   if (channel == Channel::kGreeting || channel > Channel::kReply)
@@ -423,7 +426,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (is_stream) return hand_over(peer, from.id, kind);
   check_home(peer, from);
   directory_.note_hearsay(from);
-  if (from.id < coordinators_) shut_out_.clear();
+  if (coordinators_.is_one(from.id)) shut_out_.clear();
   slowness_.note_round_trip(from.id, round_trip_of(peer.socket));
   links_[from.id].handshake_time = {};
   // The first answer may take as long as the handshake did.
@@ -443,8 +446,9 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
 // only to hosts, so what a coordinator passes on is first-hand.
 void Transport::send_news(Peer& peer, MemberId to) {
   send_revocations(*peer.connection);
-  if (self_.id >= coordinators_ || to < coordinators_) return;
-  for (MemberId other = 0; other < coordinators_; ++other) introduce(peer, directory_.find_heard(other));
+  send_coordinators(*peer.connection);
+  if (!coordinators_.is_one(self_.id) || coordinators_.is_one(to)) return;
+  for (const MemberId other : coordinators_.all()) introduce(peer, directory_.find_heard(other));
 }
 
 void Transport::greet(Peer& peer, MemberId to) {
@@ -490,8 +494,13 @@ void Transport::check_certificate(const Peer& peer) const {
 // An authority of the operator's own may sign for much else than this cluster's members.
 void Transport::check_membership(const Peer& peer, const Member& claimed) {
   if (directory_.is_removed(claimed)) throw Malformed(claimed.name + " has been removed");
-  if (const auto known = directory_.find(claimed.id); known && known->name == claimed.name) return;
   const auto& tls = peer.connection->tls();
+  // A member with an empty disk may know of no coordinator that is left. etcd trusts that name too.
+  if (protocol::is_added_coordinator(claimed.id)) {
+    if (tls && is_admitted_by_etcd(*tls->peer_certificate())) return;
+    throw Malformed("it is no coordinator");
+  }
+  if (const auto known = directory_.find(claimed.id); known && known->name == claimed.name) return;
   if (tls && x509::names_address(*tls->peer_certificate(), hosts_name(config_))) return;
   ask_who_is(claimed.id);
   throw Malformed("it is not known to be a member");
@@ -659,6 +668,7 @@ void Transport::drop_strangers() {
 void Transport::sweep() {
   drop_strangers();
   review_certificates();
+  store_coordinators();
   // What a handshake met may have been a queue, and not distance.
   for (const auto& [key, peer] : peers_) {
     if (!peer.member || slowness_.round_trip(*peer.member) == 0ms) continue;
@@ -673,7 +683,8 @@ void Transport::sweep() {
     }
     for (const MemberId member : idle) reset(member);
     // A host that has left has no other way to hear of a revocation.
-    if (peers_.empty() && self_.role == Role::kHost) dial(next_informant_++ % coordinators_, 0ms);
+    if (peers_.empty() && self_.role == Role::kHost)
+      dial(coordinators_.all()[next_informant_++ % coordinators_.all().size()], 0ms);
   }
   sweep_.expires_after(kSweepPeriod);
   sweep_.async_wait([this](asio::error_code cancelled) {

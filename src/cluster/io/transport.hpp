@@ -90,6 +90,9 @@ class Transport {
   [[nodiscard]] bool name_taken() const;
   /// Why other members refuse this one for good. Empty if none has said so since a coordinator accepted it.
   [[nodiscard]] const std::string& shut_out() const { return shut_out_; }
+  /// Takes a later list, stores it, and on a coordinator tells every peer.
+  void learn_coordinators(const CoordinatorList& list);
+  [[nodiscard]] const protocol::Coordinators& coordinators() const { return coordinators_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -132,6 +135,12 @@ class Transport {
   void connect_by_name(MemberId to);
   void ask_who_is(MemberId id);
   void introduce(Peer& peer, const std::optional<Member>& member);
+  // transport_coordinators.cpp
+  void restore_coordinators();
+  void store_coordinators();
+  void send_coordinators(Connection& connection);
+  void receive_coordinators(const Peer& peer, std::string_view body);
+
   void send_news(Peer& peer, MemberId to);
   void await_lookups();
   bool connect_by_unix_socket(MemberId to);
@@ -165,7 +174,9 @@ class Transport {
   const Config& config_;
   Directory directory_;
   const Member self_;
-  const MemberId coordinators_;
+  protocol::Coordinators coordinators_;  // The directory's.
+  const std::filesystem::path folder_;
+  bool must_store_coordinators_ = false;
   spdlog::logger& log_;
   Handlers handlers_;
   std::map<StreamKind, AcceptStream> accept_stream_;

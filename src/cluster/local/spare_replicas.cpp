@@ -91,7 +91,7 @@ class Inquiry {
     for (const MemberIndex holder : confirmed_.holders) {
       if (running_.contains(holder))
         confirmed_.extents[holder] =
-            config_.coordinator_count() == 1 ? std::nullopt : LogExtent::ask(config_, holder);
+            has_lone_log(config_.directory_of(holder)) ? std::nullopt : LogExtent::ask(config_, holder);
     }
     return confirmed_;
   }
@@ -132,7 +132,7 @@ void Confirmation::check_files(const Config& config) {
     const auto here = extents.find(member);
     if (here == extents.end()) return true;  // That root runs on, with a replica of its own.
     const auto& extent = here->second;
-    const bool has_log = config.coordinator_count() == 1
+    const bool has_log = !extent && member == 0 && has_lone_log(folder)
                              ? is_lone_log_sound(config, batches)
                              : extent && extent->batches >= batches && extent->is_on_disk(folder);
     return has_log && check_stored_files(folder / "files").empty();

@@ -108,6 +108,13 @@ struct Config {
 
   /// Sets the fields that `settings` name. An unknown name is a later release's, or the agent's.
   void adopt(const Settings& settings);
+  /// Takes the coordinators that `network` has now. Returns whether they are others than before.
+  bool follow_coordinators(const Network& network) {
+    const Coordinators* now = network.coordinators();
+    if (now == nullptr || *now == coordinators) return false;
+    coordinators = *now;
+    return true;
+  }
   /// How long a heartbeat may wait for a wakeup that comes anyway. Standbys take a late one for a lost root.
   [[nodiscard]] Duration heartbeat_slack() const {
     return coordinators.is_lone() ? std::min(heartbeat, link_timeout / 5) : Duration(0);

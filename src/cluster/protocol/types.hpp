@@ -116,6 +116,8 @@ struct Notice {
 
 inline constexpr const char* kHolderKind = "holder";
 
+class Coordinators;
+
 /// Carries frames between state machines. It may lose, repeat, delay and reorder them, but must not alter
 /// them or lie about their sender. No call may block, or call back into the state machine.
 class Network {
@@ -131,6 +133,8 @@ class Network {
   [[nodiscard]] virtual Duration allowance(const Address& /*peer*/) const { return {}; }
   /// Whether frames for `peer` have yet to leave only because the link is slow.
   [[nodiscard]] virtual bool is_sending(const Address& /*peer*/) const { return false; }
+  /// The coordinators of the newest list that this machine has heard of. Null if they are always the same.
+  [[nodiscard]] virtual const Coordinators* coordinators() const { return nullptr; }
 };
 
 }  // namespace gracetree::protocol

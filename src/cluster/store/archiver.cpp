@@ -71,7 +71,6 @@ Archiver::Archiver(Context& context, const etcd::Supervisor& supervisor)
       log_(context.log),
       is_quiet_(context.is_quiet),
       supervisor_(supervisor),
-      client_(context.config, self_, self_, [this] { return stop_.raised(); }),
       page_batches_(kMinPageBatches),
       links_(context, stop_,
              {.read = std::bind_front(&Archiver::read_own, this),
@@ -219,7 +218,7 @@ void Archiver::run() {
         const std::lock_guard opening(mutex_);
         archive_ = std::move(opened);
       }
-      if (!supervisor_.health().serving) {
+      if (!choose_etcd()) {
         set_filled(false);
         pause = kStartPoll;
         continue;
@@ -233,6 +232,7 @@ void Archiver::run() {
       found_nothing = through_ == before;
     } catch (const etcd::Unavailable&) {
       pause = kPeriod / 4;  // The supervisor reports it.
+      if (reads_voter_) client_.reset();
     } catch (const Malformed& damage) {
       const std::lock_guard lock(mutex_);
       damage_ = damage.what();
@@ -240,6 +240,17 @@ void Archiver::run() {
       explain(fmt::format("cannot archive the log: {}", error.what()));
     }
   }
+}
+
+// A learner runs no etcd, and reads a voter's. Returns whether there is one to read.
+bool Archiver::choose_etcd() {
+  const bool is_learner = supervisor_.is_learner();
+  if (std::exchange(reads_voter_, is_learner) != is_learner || !client_) {
+    client_ = std::make_unique<etcd::Client>(
+        context_.config, self_, is_learner ? supervisor_.voters().voter(turn_++) : context_.member(),
+        [this] { return stop_.raised(); });
+  }
+  return is_learner || supervisor_.health().serving;
 }
 
 // The caller holds mutex_.
@@ -263,7 +274,7 @@ void Archiver::set_aside(std::string_view why) {
 // Returns whether there is more to do at once.
 bool Archiver::copy() {
   const auto span = archive_->span();
-  const auto head = head_of(client_.transact({}));
+  const auto head = head_of(client_->transact({}));
   if (span.through > head.point.batches ||
       (span.through == head.point.batches && span.hash != 0 && span.hash != head.point.hash)) {
     throw Malformed("it holds batches that etcd has lost");
@@ -279,7 +290,7 @@ bool Archiver::copy() {
     batches = read_etcd(head);
     if (batches.empty()) {
       // A trim may have come between the two reads.
-      if (const auto later = head_of(client_.transact({})); later.erased <= span.through)
+      if (const auto later = head_of(client_->transact({})); later.erased <= span.through)
         copy_from_peers(later);
       return true;
     }
@@ -325,7 +336,7 @@ Batches Archiver::read_etcd(const Head& head) {
   const auto after = archive_->span().through;
   // A read past the head would fetch the pieces of an unfinished batch again and again.
   const auto range = protocol::batches_between(after, std::min(head.point.batches, after + page_batches_));
-  const Frames in_etcd = client_.transact({.read = range}).values;
+  const Frames in_etcd = client_->transact({.read = range}).values;
   Frames values = resolve(in_etcd);
   if (const auto absent = values.empty() ? reference_at(range.begin, in_etcd) : std::nullopt) {
     set_filled(false);
@@ -372,7 +383,7 @@ void Archiver::copy_from_peers(const Head& head) {
 // Copies from an archive whose hashes lead to the batches in etcd.
 bool Archiver::copy_from_proven(const Head& head, const ArchiveLinks::Take& take) {
   const auto after = archive_->span().through;
-  const protocol::LogPoint end = last_evicted(client_, head.point);
+  const protocol::LogPoint end = last_evicted(*client_, head.point);
   return end.batches > after &&
          (links_.fetch(after, head.point.batches, take, end) || copy_from_set_aside(head));
 }
@@ -380,7 +391,7 @@ bool Archiver::copy_from_proven(const Head& head, const ArchiveLinks::Take& take
 // An archive that was set aside for another log is of use again once the operator has put its own log back.
 bool Archiver::copy_from_set_aside(const Head& head) {
   if (searched_at_ == archive_->span().through) return false;
-  const protocol::LogPoint end = last_evicted(client_, head.point);
+  const protocol::LogPoint end = last_evicted(*client_, head.point);
   searched_at_ = archive_->span().through;
   for (const std::string& name : list_directory(folder_.parent_path())) {
     if (!name.starts_with(kSetAsideName)) continue;
@@ -450,7 +461,7 @@ void Archiver::evict() {
   std::ranges::sort(ends, std::greater());
   const auto through = is_pressed ? ends[voters.majority() - 1] : ends.back();
   if (through <= evicted_) return;
-  client_.erase(protocol::batches_between(0, through));
+  client_->erase(protocol::batches_between(0, through));
   evicted_ = through;
 }
 

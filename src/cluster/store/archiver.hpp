@@ -52,6 +52,7 @@ class Archiver {
   using Frames = std::vector<protocol::Frame>;
 
   void run();
+  bool choose_etcd();
   bool copy();
   Batches await_recent(const protocol::Head& head);
   Batches read_etcd(const protocol::Head& head);
@@ -87,7 +88,9 @@ class Archiver {
   const etcd::Supervisor& supervisor_;
 
   // These belong to thread_.
-  etcd::Client client_;
+  std::unique_ptr<etcd::Client> client_;
+  bool reads_voter_ = false;
+  std::size_t turn_ = 0;
   std::uint64_t page_batches_;
   std::optional<std::uint64_t> fills_at_;     // The head when etcd was first found to have the next batch.
   std::uint64_t found_through_ = 0;           // Where the archive ended when it was opened.

@@ -10,6 +10,7 @@
 #include "cluster/store/etcd/peer_asker.hpp"
 #include "cluster/store/etcd/summoner.hpp"
 #include "cluster/store/etcd/write_link.hpp"
+#include "cluster/store/growing_store.hpp"
 #include "cluster/store/log_check.hpp"
 #include "cluster/store/store.hpp"
 #include "host/os/clock.hpp"
@@ -72,6 +73,27 @@ std::uint64_t bytes_of(const protocol::StoreRequest& request) {
   return bytes;
 }
 
+etcd::Voters voters_of(const Context& context) {
+  const CoordinatorList list = context.directory().stored_coordinators();
+  const bool is_lone = std::ranges::count(list.listed, true, &ListedCoordinator::votes) == 1;
+  etcd::Voters voters{.list = {.version = list.version}};
+  voters.list.awaits_lone_log =
+      is_lone && (context.id() != 0 || !has_moved_lone_log(context.config.directory_of(context.self)));
+  const auto note = [&](const ListedCoordinator& each) {
+    voters.members[each.id] = context.directory().find_listed(each.id).value_or(member_of(each));
+  };
+  for (const ListedCoordinator& each : list.listed) {
+    note(each);
+    if (each.votes || is_lone) voters.list.names[each.id] = each.name;
+    if (each.id == context.id()) voters.is_learner = !each.votes && !is_lone;
+  }
+  for (const ListedCoordinator& each : list.removed) {
+    note(each);
+    voters.list.removed.push_back(each.id);
+  }
+  return voters;
+}
+
 class EtcdStore : public Store {
  public:
   explicit EtcdStore(Context& context)
@@ -81,7 +103,8 @@ class EtcdStore : public Store {
         supervisor_(
             config_, self_, context.log, std::bind_front(ask, std::ref(asker_)),
             [&context] { return context.is_root.load(); }, std::bind_front(find_damage, config_.id),
-            is_log_lost, [&context] { return context.is_quiet.load(); }, {},
+            is_log_lost, [&context] { return context.is_quiet.load(); },
+            [&context] { return voters_of(context); },
             {etcd::mark_file(context.domain_directory, context.member().domain), context.domain_id,
              context.options.gracetree_program}),
         summoner_(config_, self_, supervisor_.gauge(), context.log),
@@ -103,6 +126,7 @@ class EtcdStore : public Store {
 
   protocol::StoreReply execute(const protocol::StoreRequest& request) override {
     if (request.deposit) return {.reference = archiver_.deposit(request.deposit)};
+    if (!request.if_head && !request.read && supervisor_.is_learner()) return read_head_of_voter();
     etcd::CallWatch::Call call(calls_, !request.puts.empty());
     await_service();
     const std::uint64_t bytes = bytes_of(request);
@@ -159,6 +183,10 @@ class EtcdStore : public Store {
   [[nodiscard]] std::string find_vanished_file() const override { return archiver_.find_vanished_file(); }
 
  private:
+  protocol::StoreReply read_head_of_voter() {
+    return etcd::Client(config_, self_, supervisor_.voters().voter(turn_++)).transact({});
+  }
+
   void await_service() const {
     for (auto waited = 0ms;; waited += kStartPoll) {
       const auto now = supervisor_.health();
@@ -199,6 +227,7 @@ class EtcdStore : public Store {
   MemberId id_ = config_.ids()[self_];
   std::mutex mutex_;  // Guards idle_.
   std::vector<std::unique_ptr<etcd::Client>> idle_;
+  std::atomic<std::size_t> turn_ = 0;
   etcd::Padding padding_{config_, self_};
   etcd::PeerAsker asker_;
   etcd::Supervisor supervisor_;

@@ -49,6 +49,15 @@ class Store {
   [[nodiscard]] virtual StoreHealth health() const = 0;
   /// Looks at the disk, and says which batch's file has gone from it. Empty if none has.
   [[nodiscard]] virtual std::string find_vanished_file() const { return {}; }
+
+  // The rest serve a lone coordinator that grows to three, and are for the event loop. See growing_store.hpp.
+
+  /// To be called a few times a second.
+  virtual void tend() {}
+  /// Says whether etcd may take over the log as soon as it has a copy. False if it is too late to forbid
+  /// that.
+  virtual bool allow_move(bool /*allowed*/) { return true; }
+  [[nodiscard]] virtual bool has_moved() const { return false; }
 };
 
 /// All that it reads is on the disk, whatever became of the last process to write the file. It throws

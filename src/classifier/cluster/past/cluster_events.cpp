@@ -43,6 +43,12 @@ class ControlText {
                        host != members_.end() ? host->second : fmt::format("member-{}", move.id),
                        move.location);
   }
+  std::string operator()(const protocol::Relist& change) const {
+    std::vector<std::string> names;
+    for (const auto& each : change.list.listed)
+      names.push_back(each.name + (each.votes ? "" : " (a learner)"));
+    return fmt::format("the coordinators became {}", fmt::join(names, ", "));
+  }
   std::string operator()(const protocol::Set& set) {
     if (set.sets_before < sets_) return {};
     sets_ = set.sets_before + 1;

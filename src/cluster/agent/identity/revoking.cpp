@@ -38,10 +38,10 @@ bool revoke_here(Context& context, const std::string& host, std::int64_t time) {
 /// Answers with the coordinators that have stored it.
 void ask_coordinators(Context& context, const std::string& host, std::int64_t time,
                       const GiveResult& answer) {
-  const auto count = context.config.coordinator_count();
-  const auto awaited = std::make_shared<std::size_t>(count);
+  const std::vector<MemberId> voters = context.coordinators().voters();
+  const auto awaited = std::make_shared<std::size_t>(voters.size());
   const auto stored = std::make_shared<std::vector<MemberIndex>>();
-  for (MemberIndex to = 0; to < count; ++to) {
+  for (const MemberId to : voters) {
     context.requests.call(to, Service::kRevoke, pack(time) + host, kCoordinatorTimeout,
                           [=](const Requests::Reply& reply) {
                             if (reply) stored->push_back(to);
@@ -114,12 +114,15 @@ std::optional<std::string> revoke_certificates(const Config& config, MemberIndex
   const auto time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   const json request{{"verb", "revoke"}, {"host", name}, {"time", time.time_since_epoch().count()}};
   Session session(config, through, {.timeout = timeout + kCoordinatorTimeout + 1s});
+  std::map<MemberId, std::string> voters;
   std::set<std::string> lacking;
-  for (MemberIndex each = 0; each < config.coordinator_count(); ++each)
-    lacking.insert(config.members[each].name);
+  for (const ListedCoordinator& each : session.coordinators().listed) {
+    if (each.votes) lacking.insert(voters[each.id] = each.name);
+  }
+  const std::size_t count = lacking.size();
   for (;; host::sleep_for(kRetryPause)) {
-    for (const MemberIndex each : session.call(request)) lacking.erase(config.members.at(each).name);
-    if (2 * lacking.size() < config.coordinator_count()) break;
+    for (const MemberIndex each : session.call(request)) lacking.erase(voters[each]);
+    if (2 * lacking.size() < count) break;
     if (std::chrono::steady_clock::now() < deadline) continue;
     return fmt::format(
         "the revocation of {} is not confirmed, since {} did not tell {} that they have stored it; it may "

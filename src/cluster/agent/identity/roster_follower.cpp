@@ -16,6 +16,10 @@ RosterFollower::RosterFollower(Context& context, ResumeState& resume) : context_
 
 void RosterFollower::follow(const protocol::Ledger* ledger) {
   if (ledger == nullptr) return;
+  if (const CoordinatorList& list = ledger->roster().coordinators(); list.version != listed_) {
+    listed_ = list.version;
+    context_.transport.learn_coordinators(list);
+  }
   if (ledger->roster().changed_at() != followed_) follow_hosts(*ledger);
   const std::uint64_t own = context_.config.heap_bytes;
   const std::uint64_t smallest = ledger->smallest_heap();

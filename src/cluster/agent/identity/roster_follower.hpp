@@ -21,6 +21,7 @@ class RosterFollower {
   Context& context_;
   ResumeState& resume_;
   protocol::Position followed_;
+  std::uint64_t listed_ = 0;  // The version of the ledger's list of coordinators.
 };
 
 }  // namespace gracetree::cluster

@@ -62,6 +62,12 @@ json add_hosts(const Context& context, Coordinator& coordinator, const json& hos
                   " was removed while this command ran; run it again to add a new host of that name");
     protocol::Listing host{member.name, member.address, member.port, member.site};
     check_against_file(context.config, roster, host);
+    for (const CoordinatorList list = context.directory().coordinator_list();
+         const auto& other : list.listed) {
+      if (other.name == host.name ||
+          (list.version != 0 && other.location == host.location && other.port == host.port))
+        throw Error(describe_rival(other.name, other.location, other.port));
+    }
     const auto* rival = roster.rival_of(host);
     if (rival == nullptr) {
       missing.push_back(std::move(host));
@@ -95,8 +101,8 @@ json remove_host(const Context& context, Coordinator& coordinator, const std::st
                  std::uint64_t time, const json& after) {
   const protocol::Ledger& ledger = *coordinator.ledger();
   const protocol::Roster& roster = ledger.roster();
-  if (is_plain_name(name) && !may_name_a_host(context.config, name))
-    throw Error(name + " is a coordinator, and those cannot be removed");
+  if (context.directory().coordinator_list().find(name) != nullptr)
+    throw Error(name + " is a coordinator; see `gracetree coordinators remove`");
   const protocol::Unlist* last = roster.last_removal(name);
   if (last != nullptr && after != last->id) return result_of(*last);
   if (!ledger.namesakes(name, {}).empty() ||
@@ -139,8 +145,8 @@ json set_address(const Context& context, Coordinator& coordinator, const std::st
   const protocol::Readdress change{host->first, address};
   if (!ledger.accepts(change)) return true;
   std::vector<Member> others = context.directory().hosts();
-  const auto coordinators = std::span(context.config.members).first(context.config.coordinator_count());
-  others.insert(others.end(), coordinators.begin(), coordinators.end());
+  for (const auto coordinators = context.coordinators(); const MemberId id : coordinators.all())
+    others.push_back(context.directory().find(id).value_or(Member{}));
   for (const Member& other : others) {
     if (other.name != name && other.address == address && other.port == moved.port)
       throw Error(describe_rival(other.name, other.address, other.port));
@@ -179,8 +185,9 @@ json answer(const Context& context, Coordinator& coordinator, std::string_view t
 
 }  // namespace
 
-void serve_roster(Context& context, Coordinator& coordinator) {
+void serve_roster(Context& context, Coordinator& coordinator, VoterChanges& voters) {
   context.requests.serve(Service::kRoster, [&](std::string_view request, const Requests::Respond& respond) {
+    if (voters.serve(request, respond)) return;
     // A root that has been replaced would answer from an old ledger.
     answer_when_confirmed(context, coordinator, respond,
                           [&, text = std::string(request)]() -> Requests::Reply {

@@ -4,6 +4,8 @@
 // lacks. So a caller repeats its request, to any root, until the answer is a "result" or an "error".
 #pragma once
 
+#include "cluster/agent/voter_changes.hpp"
+
 namespace gracetree::protocol {
 class Coordinator;
 }
@@ -12,6 +14,6 @@ namespace gracetree::cluster {
 
 struct Context;
 
-void serve_roster(Context& context, protocol::Coordinator& coordinator);
+void serve_roster(Context& context, protocol::Coordinator& coordinator, VoterChanges& voters);
 
 }  // namespace gracetree::cluster

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/store/growing_store.hpp"
 #include "cluster/store/lone/lone_log.hpp"
 
 namespace gracetree::cluster {
@@ -20,9 +21,10 @@ bool has_etcd_data(const fs::path& home) {
 
 }  // namespace
 
-std::string find_vanished_file(const Config& config, MemberIndex self, const MemberFiles& files) {
+std::string find_vanished_file(const Config& config, MemberIndex self, const MemberFiles& files,
+                               bool is_learner) {
   const auto folder = config.directory_of(self);
-  const bool is_alone = config.coordinator_count() == 1;
+  const bool is_alone = !has_moved_lone_log(folder) && config.founder_count() == 1 && config.ids()[self] == 0;
   auto needed = files.store.pinned_paths();
   needed.push_back(folder / "identity");
   if (!is_alone) needed.push_back(folder / "archive/log.sqlite");
@@ -33,7 +35,7 @@ std::string find_vanished_file(const Config& config, MemberIndex self, const Mem
       if (!fs::exists(path)) return fmt::format("{} has gone from its disk", path.string());
     }
     if (is_alone) return find_vanished_segment(folder);
-    if (has_etcd_data(folder / "etcd")) return {};
+    if (is_learner || has_etcd_data(folder / "etcd")) return {};
     return fmt::format("the data in {} has gone from its disk", (folder / "etcd").string());
   } catch (const std::runtime_error& error) {
     return error.what();

@@ -8,6 +8,7 @@ namespace gracetree::cluster {
 
 /// Says which file that this coordinator's next start needs has no name, or cannot be looked for. Empty if
 /// none.
-std::string find_vanished_file(const Config& config, MemberIndex self, const MemberFiles& files);
+std::string find_vanished_file(const Config& config, MemberIndex self, const MemberFiles& files,
+                               bool is_learner);
 
 }  // namespace gracetree::cluster

@@ -97,6 +97,7 @@ class CoordinatorMachine final : public Coordinator {
 
   Time poll(Time now) override {
     PollClock clock(now);
+    follow_coordinators(now);
     store_.allow(driver_.store_allowance() + driver_.allowance(self_), now);
     if (leading()) {
       const bool waits_alone = root_ && config_.coordinators.is_lone() && store_.error().empty();
@@ -212,6 +213,13 @@ class CoordinatorMachine final : public Coordinator {
   };
 
   [[nodiscard]] bool leading() const { return root_ || loading_; }
+
+  void follow_coordinators(Time now) {
+    const bool voted = config_.coordinators.votes(self_);
+    if (!config_.follow_coordinators(driver_)) return;
+    if (!voted) quiet_since_ = now;
+    if (voted && !config_.coordinators.votes(self_) && leading()) retire(now);
+  }
 
   void receive_lead(Address from, Lead lead, Time now) {
     const bool is_current = lead.epoch >= std::max(leader_epoch_, store_.head().epoch);
@@ -363,7 +371,7 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void stand_by(PollClock& clock) {
-    if (retiring_) return;
+    if (retiring_ || !config_.coordinators.votes(self_)) return;
     if (const auto& vacant = vacancy_.vacant()) return fill_vacancy(*vacant, clock);
     const Duration doubt_after = 2 * config_.heartbeat + driver_.allowance(leader_.value_or(self_)) / 2;
     if (!config_.coordinators.is_lone() && !clock.due(quiet_since_ + doubt_after)) return;
@@ -428,7 +436,7 @@ class CoordinatorMachine final : public Coordinator {
       root_->poll(clock);
     }
     store_.poll(clock, root_ && root_->any_missing() ? config_.heartbeat : 2 * config_.heartbeat, true);
-    if (config_.coordinators.is_lone() || !clock.every(announced_at_, config_.heartbeat)) return;
+    if (config_.coordinators.all().size() == 1 || !clock.every(announced_at_, config_.heartbeat)) return;
     const StoreState state = driver_.store_state();
     if (root_ && !handing_over_) review_placement(state, clock);
     const bool confirmed =
@@ -514,7 +522,7 @@ class CoordinatorMachine final : public Coordinator {
     follow(self_, leader_epoch_, now);
   }
 
-  const Config config_;
+  Config config_;  ///< Only its coordinators change.
   const Address self_;
   const std::uint64_t nonce_;
   CoordinatorDriver& driver_;

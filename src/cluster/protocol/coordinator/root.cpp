@@ -33,9 +33,16 @@ Root::Root(const Config& settings, CoordinatorDriver& process, LogStore& claimed
       history_{(store.head().nonce + store.head().epoch.value * 0x9e3779b97f4a7c15) | 1},
       complete_(ledger.freed_through()),
       contact_at_(now) {
-  for (const Address standby : config.coordinators.all()) answered_at_[standby] = now;
+  follow_coordinators(now);
   config.adopt(ledger.effective_settings());
   for (const Breach& breach : ledger.breaches()) watch_.note_breach(breach);
+}
+
+// How many copies a file needs follows from the log, at the batch that changes the voters.
+void Root::follow_coordinators(Time now) {
+  if (const CoordinatorList& list = ledger.roster().coordinators(); list.version != 0)
+    config.coordinators = list.addresses(config.coordinators.founders());
+  for (const Address standby : config.coordinators.all()) answered_at_.try_emplace(standby, now);
 }
 
 void Root::resign() {
@@ -120,6 +127,7 @@ void Root::note_commit(const Pipeline::Proposal& proposal, Time now) {
   ensure(ledger.feature_level() == batch.feature_level,
          "a batch has the feature level of the log through it");
   if (!batch.controls.empty()) config.adopt(ledger.effective_settings());
+  if (!batch.controls.empty()) follow_coordinators(now);
   intake_.note_commit();
   slowdown_.note_commit(batch, took, proposal.left_runs, now);
   pacer_.note_batch(batch, took);

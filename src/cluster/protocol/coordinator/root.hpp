@@ -65,6 +65,7 @@ class Root : private RootState {
   void take_requests(Requests requests, Time now);
   void take_control(Control control, Time now);
   void take_removal(Remove remove, Time now);
+  void follow_coordinators(Time now);
   void note_commit(const Pipeline::Proposal& proposal, Time now);
 
   void poll_claims(PollClock& clock);

@@ -69,6 +69,7 @@ History HostMachine::history() const {
 }
 
 Time HostMachine::poll(Time now) {
+  config_.follow_coordinators(driver_);
   PollClock clock(now);
   if (!finished()) poll_replica(clock);
   if (finished()) {

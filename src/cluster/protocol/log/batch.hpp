@@ -234,8 +234,9 @@ struct Raise {
 };
 
 /// The order is part of the format.
-using Control = std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned,
-                             Withdraw, Enlist, Unlist, Resize, Set, Standing, SkipIds, Raise, Readdress>;
+using Control =
+    std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned, Withdraw, Enlist,
+                 Unlist, Resize, Set, Standing, SkipIds, Raise, Readdress, Relist>;
 
 /// Every member that had joined by `through` has passed it, except perhaps those that are left out. They are
 /// fewer than half. It ends the healthy wait and decides nothing else: see straggler_watch.hpp.

@@ -169,6 +169,9 @@ class Ledger {
   [[nodiscard]] bool changes(const Readdress& change) const {
     return feature_level_ >= FeatureLevel::k0_8 && roster_.accepts(change);
   }
+  [[nodiscard]] bool changes(const Relist& change) const {
+    return feature_level_ >= FeatureLevel::k0_8 && roster_.accepts(change);
+  }
   [[nodiscard]] bool changes(const Unlist& unlist) const;
   [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
   [[nodiscard]] bool changes(const Set& set) const { return set.sets_before == sets_; }
@@ -203,6 +206,7 @@ class Ledger {
   void enact(const Enlist& enlist);
   void enact(const SkipIds& skip) { roster_.skip(skip); }
   void enact(const Readdress& change) { roster_.readdress(change, point_.position); }
+  void enact(const Relist& change) { roster_.relist(change.list); }
   void enact(const Unlist& unlist);
   void enact(const Resize& resize) { roster_.resize(resize); }
   [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;

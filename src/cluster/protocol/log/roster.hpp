@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/protocol/types.hpp"
+#include "cluster/protocol/log/coordinator_list.hpp"
 
 namespace gracetree::protocol {
 
@@ -74,20 +74,31 @@ class Roster {
   [[nodiscard]] bool accepts(const Enlist& enlist) const;
   [[nodiscard]] bool accepts(const SkipIds& skip) const { return skip.through >= next_id(); }
   [[nodiscard]] bool accepts(const Resize& resize) const {
-    return heap_of(resize.coordinator) != resize.heap_bytes;
+    return heap_of(resize.coordinator) != resize.heap_bytes &&
+           std::ranges::count(coordinators_.removed, resize.coordinator, &ListedCoordinator::id) == 0;
   }
   [[nodiscard]] bool accepts(const Readdress& change) const {
     return hosts_.contains(change.id) && hosts_.at(change.id).assigned != change.location;
+  }
+  [[nodiscard]] bool accepts(const Relist& change) const {
+    return change.after == coordinators_.version && change.list.version > change.after &&
+           change.list.is_sound();
   }
   [[nodiscard]] bool admits(const Identity& identity) const;
   /// `here` is the position of the batch.
   void enlist(const Listing& host, Position here);
   void unlist(const Unlist& unlist, Position here);
   void readdress(const Readdress& change, Position here);
+  void relist(const CoordinatorList& list) {
+    coordinators_ = list;
+    for (const ListedCoordinator& removed : list.removed) heaps_.erase(removed.id);
+  }
   void note_join(const Identity& identity, Position here);
   void skip(const SkipIds& skip) { highest_id_ = skip.through; }
   void resize(const Resize& resize) { heaps_[resize.coordinator] = resize.heap_bytes; }
 
+  /// Empty while the coordinators are those of the first cluster file.
+  [[nodiscard]] const CoordinatorList& coordinators() const { return coordinators_; }
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
   [[nodiscard]] std::size_t count_in(const std::string& site) const;
   /// The listed host that has the name of `host`, or else its address and port. Null if there is none.
@@ -105,7 +116,7 @@ class Roster {
   }
 
   static void fields(auto& self, auto& visit) {
-    visit(self.hosts_, self.removed_, self.highest_id_, self.changed_at_, self.heaps_);
+    visit(self.hosts_, self.removed_, self.highest_id_, self.changed_at_, self.heaps_, self.coordinators_);
   }
   /// Call it after decoding.
   void index();
@@ -120,6 +131,7 @@ class Roster {
   Address highest_id_ = 0;
   Position changed_at_;
   std::map<Address, std::uint64_t> heaps_;
+  CoordinatorList coordinators_;
 
   std::map<std::string, std::size_t> site_sizes_;  ///< Derived from hosts_.
 };

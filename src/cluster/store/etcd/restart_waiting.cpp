@@ -142,8 +142,8 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
     }
   };
   gather(false);
-  if (all_wait && disk_.why_not_found_log &&
-      std::ranges::count(disks, LogEnd{}, &PeerState::end) == std::ssize(disks)) {
+  const bool may_found = !disk_.why_not_found_log || list_.awaits_lone_log;
+  if (all_wait && !may_found && std::ranges::count(disks, LogEnd{}, &PeerState::end) == std::ssize(disks)) {
     state_.proposes = false;
     detail_ = *disk_.why_not_found_log;
     delay_ = kProbePeriod;
@@ -170,7 +170,7 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
   // A generation that is left from a restart that was called off must not cost this disk its proofs.
   for (const auto peer : others_) {
     const auto& state = seen.peers[peer];
-    if (!state || !takes_part(*state) || (disk_.why_not_found_log && state->end == LogEnd{})) continue;
+    if (!state || !takes_part(*state) || (!may_found && state->end == LogEnd{})) continue;
     if (state->proposes && state->generation > state_.generation && !state->agreed.empty())
       return record(peer, state->agreed);
   }

@@ -117,6 +117,11 @@ Voters Supervisor::voters() const {
   return voters_;
 }
 
+bool Supervisor::is_learner() const {
+  const std::lock_guard lock(mutex_);
+  return voters_.is_learner;
+}
+
 std::vector<Coordinator> Supervisor::others() const {
   const std::lock_guard lock(mutex_);
   return machine_.others();
@@ -232,8 +237,7 @@ DiskSummary Supervisor::inspect() {
   DiskSummary summary = disk_.inspect();
   summary.was_held = !held.empty() && held == disk_.folder();
   Mark::apply(std::exchange(found_mark_, {}), disk_, summary);
-  if (summary.end == LogEnd{} && !voters_.awaits_lone_log)
-    summary.why_not_found_log = why_not_found_log(config_, place_);
+  if (summary.end == LogEnd{}) summary.why_not_found_log = why_not_found_log(config_, place_);
   return summary;
 }
 
@@ -691,11 +695,15 @@ void Supervisor::publish() {
   if (machine_.state().quorum) quorum_at_ = Clock::now();
   health_.has_quorum = Clock::now() - quorum_at_ < kQuorumMemory;
   health_.needs_word = machine_.needs_word();
-  health_.settled_list = machine_.is_settled() ? std::optional(voters_.list.version) : std::nullopt;
+  // A learner that waits has found that it could start etcd.
+  const bool could_start = voters_.is_learner && machine_.state().phase == Phase::kWaiting;
+  health_.settled_list =
+      machine_.is_settled() || could_start ? std::optional(voters_.list.version) : std::nullopt;
   if (health_.detail == machine_.detail()) return;
   health_.detail = machine_.detail();
   lock.unlock();
-  log_.info("{}", machine_.detail().empty() ? "etcd is serving" : machine_.detail());
+  if (!machine_.detail().empty()) return log_.info("{}", machine_.detail());
+  if (machine_.serving()) log_.info("etcd is serving");
 }
 
 void Supervisor::check_running() {

@@ -43,6 +43,7 @@ class Supervisor {
   [[nodiscard]] PeerState state() const;
   [[nodiscard]] StoreHealth health() const;
   [[nodiscard]] Voters voters() const;
+  [[nodiscard]] bool is_learner() const;
   [[nodiscard]] std::vector<Coordinator> others() const;
   /// A call to etcd is late or has failed, here or on another coordinator. Finds out why.
   void note_trouble();

@@ -19,6 +19,8 @@ struct VoterList {
   std::map<Coordinator, std::string> names;  ///< Empty while the list is not known.
   std::uint64_t version = 0;                 ///< Zero until the list has first been changed.
   std::vector<Coordinator> removed;
+  /// etcd is about to take over a lone coordinator's log, so empty disks may found it at any time.
+  bool awaits_lone_log = false;
 
   [[nodiscard]] std::size_t majority() const { return names.size() / 2 + 1; }
   /// The fewest voters among which a member serves. Their quorum is two disks of three or four coordinators,

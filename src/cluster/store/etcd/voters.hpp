@@ -9,11 +9,16 @@ namespace gracetree::cluster::etcd {
 struct Voters {
   VoterList list;
   std::map<Coordinator, Member> members;  ///< The removed ones too. Each has its id.
-  /// etcd is about to take over a lone coordinator's log, so empty disks may found it at any time.
-  bool awaits_lone_log = false;
+  /// This coordinator is listed, but runs no etcd yet.
+  bool is_learner = false;
 
   /// Those of a cluster file whose coordinators have never changed.
   static Voters of(const Config& config);
+  /// Each in turn.
+  [[nodiscard]] const Member& voter(std::size_t turn) const {
+    return members.at(
+        std::next(list.names.begin(), static_cast<std::ptrdiff_t>(turn % list.names.size()))->first);
+  }
   /// Says whose each member is.
   [[nodiscard]] Members identify(Members listed) const;
 };

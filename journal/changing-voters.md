@@ -1,0 +1,21 @@
+# Changing the coordinators of a running cluster
+
+**Ids.** Hosts' ids follow the founders', so an added coordinator takes one from a range of its own. No id or name is used twice, so a machine that returns
+after its removal is known for what it is.
+
+**Where the list lives.** A coordinator must know the others before etcd runs, so the log alone will not do. Each member stores the newest list that it has heard
+of, and coordinators tell it on every link. A cluster file cannot say who votes: one with a founder and two added coordinators would look like a growth from one.
+So a file that shows any change starts no etcd until a list has been heard.
+
+**Adding.** A learner reads a voter's etcd to fill its archive. Once it is a voter it joins like a member with an empty disk, so there is no second way to join.
+
+**Removing.** We first had a removed member stop as soon as it heard. The simulator then removed two in a row and lost the quorum, since etcd still counted both.
+Now the member leaves etcd before it stops, and the next change waits until every voter has seen that.
+
+**From one to three.**
+
+| Option | Verdict |
+|---|---|
+| Stop, convert the log, and start | Writers would wait for as long as the log is large |
+| Switch stores at the entry that makes the learners voters | After a kill between that entry and its copy, the learners would claim a log that lacks its end |
+| **Copy the log into etcd beside the root, switch by a mark on the one disk, and log the voters afterwards** | Chosen. etcd gets the very same head, so the root keeps its epoch |

@@ -1,0 +1,101 @@
+#include "cluster/client/coordinators.hpp"
+
+#include <fmt/ranges.h>
+
+#include <future>
+
+#include "cluster/client/roster_client.hpp"
+#include "cluster/config/host_list.hpp"
+#include "cluster/config/newcomers.hpp"
+#include "cluster/io/requests.hpp"
+
+namespace gracetree::cluster {
+namespace {
+
+/// Why a learner that has copied everything does not vote.
+std::string obstacle_to_learners(const CoordinatorList& list, const std::vector<NodeStatus>& answers) {
+  const bool is_lone = std::ranges::count(list.listed, true, &ListedCoordinator::votes) == 1;
+  if (is_lone && list.listed.size() == 2) return "one coordinator grows to three in one step, so add another";
+  for (std::size_t place = 0; place < answers.size(); ++place) {
+    const std::string& name = list.listed[place].name;
+    if ((!list.listed[place].votes && !is_lone) || std::cmp_equal(answers[place].proven_for, list.version))
+      continue;
+    if (!answers[place].state.empty()) return fmt::format("it waits until {} is ready", name);
+    return fmt::format("it waits for {0}. Start that, or run `gracetree coordinators remove {0}`", name);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<NodeStatus> ask_coordinators(Session& session, const CoordinatorList& list) {
+  const auto ask = [&](const ListedCoordinator& each) {
+    const auto answer = session.call({{"verb", "ask"},
+                                      {"to", each.id},
+                                      {"service", Service::kNodeStatus},
+                                      {"request", nullptr},
+                                      {"timeout_ms", session.options().timeout.count() / 2}});
+    return answer.is_null() ? NodeStatus{.name = each.name} : answer.get<NodeStatus>();
+  };
+  std::vector<std::future<NodeStatus>> asked(list.listed.size());
+  std::ranges::transform(list.listed, asked.begin(), [&](const auto& each) { return std::async(ask, each); });
+  std::vector<NodeStatus> all(asked.size());
+  std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
+  return all;
+}
+
+std::vector<CoordinatorInfo> list_coordinators(Session& session) {
+  const CoordinatorList list = session.coordinators();
+  const std::vector<NodeStatus> answers = ask_coordinators(session, list);
+  const std::string obstacle = obstacle_to_learners(list, answers);
+  std::vector<CoordinatorInfo> all;
+  for (const ListedCoordinator& each : list.listed) {
+    const NodeStatus& said = answers[all.size()];
+    const bool is_blocked =
+        !each.votes && !obstacle.empty() && (said.proven_for >= 0 || list.listed.size() <= 3);
+    all.push_back({each.name, each.location, each.port, each.site, said.state.empty() ? "silent" : said.state,
+                   each.votes && said.state != "learner" && said.state != "starting",
+                   is_blocked && !said.state.empty() ? obstacle : said.detail});
+  }
+  return all;
+}
+
+Member add_coordinator(const std::filesystem::path& cluster_file, Member newcomer,
+                       const std::filesystem::path& out, std::chrono::milliseconds timeout,
+                       const std::function<void()>& before_asking) {
+  Config config = Config::load(cluster_file);
+  const std::uint16_t asked_port = newcomer.port;
+  complete_coordinator(config, newcomer);
+  RosterClient root(config, timeout);
+  prepare_folder(config, out);
+  root.add_coordinator(newcomer, before_asking);
+  if (asked_port != 0 && asked_port != newcomer.port)
+    throw Error(describe_rival(newcomer.name, newcomer.address, newcomer.port));
+  // An earlier run of the command may have got as far as to edit the file.
+  std::erase_if(config.members, [&](const Member& each) { return each.name == newcomer.name; });
+  write_newcomers(config, cluster_file, std::span(&newcomer, 1), out);
+  try {
+    edit_coordinators(cluster_file, {}, std::span(&newcomer, 1));
+  } catch (const std::runtime_error& error) {
+    throw Unconfirmed(fmt::format("that is done, but {} could not be changed to match: {}",
+                                  cluster_file.string(), error.what()));
+  }
+  return newcomer;
+}
+
+Member add_coordinator(const std::filesystem::path& cluster_file, const Member& newcomer,
+                       const std::filesystem::path& out, std::chrono::milliseconds timeout) {
+  return add_coordinator(cluster_file, newcomer, out, timeout, {});
+}
+
+std::vector<NodeStatus> Client::coordinators() {
+  return ask_coordinators(*session_, session_->coordinators());
+}
+
+std::vector<CoordinatorInfo> Client::list_coordinators() { return cluster::list_coordinators(*session_); }
+
+void Client::remove_coordinators(const std::vector<std::string>& names) {
+  RosterClient(*session_).remove_coordinators(names);
+}
+
+}  // namespace gracetree::cluster
