@@ -242,19 +242,19 @@ class Cluster:
         until("no host is named", has_no_names)
 
     @contextlib.contextmanager
-    def faulty(self, host: str) -> Iterator[None]:
-        """The host is not healthy from now until it has caught up, and the root no longer names it."""
+    def faulty(self, *hosts: str) -> Iterator[None]:
+        """The hosts are not healthy from now until they have caught up, and the root no longer names them."""
         began = time.monotonic_ns()
         yield
-        self.await_ready(host)
+        self.await_ready(*hosts)
         self.await_calm()
-        self.faults.append((host, began, time.monotonic_ns()))
+        self.faults += [(host, began, time.monotonic_ns()) for host in hosts]
 
     @contextlib.contextmanager
-    def cut_off(self, name: str) -> Iterator[None]:
-        """The router drops its packets both ways, and tells nobody."""
+    def cut_off(self, *names: str) -> Iterator[None]:
+        """The router drops their packets both ways, and tells nobody."""
         def rules(verb: str) -> str:
-            return "".join(f"rule {verb} {way} {self.addresses[name]} blackhole\n" for way in ("from", "to"))
+            return "".join(f"rule {verb} {way} {self.addresses[name]} blackhole\n" for name in names for way in ("from", "to"))
 
         run("ip", "-batch", "-", stdin=rules("add"))
         yield

@@ -62,6 +62,34 @@ def cut(kind: str, cluster: Cluster) -> str:
     return ""
 
 
+def pause_two(cluster: Cluster) -> str:
+    parents, writers = cluster.parents(), list(cluster.writers)
+    hosts = [host for host in parents if host not in parents.values() and host not in writers][-2:]
+    if len(hosts) < 2:
+        raise Impossible
+    with cluster.faulty(*hosts):
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            for host in hosts:
+                cluster.signal(host, number)
+            if number == signal.SIGSTOP:
+                last(cluster)
+    return ""
+
+
+def rack_among(parents: dict[str, str | None], writers: list[str]) -> list[str]:
+    """The worst fifth of the hosts: those at the top of the tree, which are each other's backups."""
+    if len(parents) < 15:
+        raise Impossible
+    return sorted((host for host in parents if host not in writers), key=lambda host: depth(parents, host))[:len(parents) // 5]
+
+
+def cut_rack(cluster: Cluster) -> str:
+    hosts = rack_among(cluster.parents(), list(cluster.writers))
+    with cluster.faulty(*hosts), cluster.cut_off(*hosts):
+        last(cluster)
+    return ""
+
+
 def stall_reader(cluster: Cluster) -> str:
     host = choose(cluster, "leaf")
     with cluster.faulty(host):
@@ -183,6 +211,8 @@ def load(cluster: Cluster) -> str:
 EVENTS: dict[str, Callable[[Cluster], str]] = {
     "calm": calm,
     **{f"{verb.__name__}-{kind}": partial(verb, kind) for verb in (pause, cut) for kind in ("leaf", "relay", "top")},
+    "pause-two": pause_two,
+    "cut-rack": cut_rack,
     "stall-reader": stall_reader,
     "restart-coords": restart_coordinators,
     "restart-hosts": restart_hosts,

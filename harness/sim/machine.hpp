@@ -134,6 +134,9 @@ class Machine final : private HostDriver, private CoordinatorDriver {
   [[nodiscard]] Duration allowance(const Address& peer) const override {
     return std::max(starvation, peer < world_.size() ? world_.machine(peer).starvation : 0us);
   }
+  [[nodiscard]] Duration round_trip(const Address& peer) const override {
+    return peer < world_.size() ? 2 * world_.distance(address_, peer) : 0us;
+  }
   void apply(Delivery batch) override;
   void complete(Position through) override;
   void reclaim(Position through) override;

@@ -35,12 +35,36 @@ const Member& choose_leaf(World& world) {
   return *chosen;
 }
 
+/// Hosts that join together get neighbouring seats, so a rack may well hold the whole top of the tree.
+std::vector<Machine*> choose_rack(World& world, const Member& leaf) {
+  const Ledger& ledger = world.host(0).ledger();
+  std::vector<Machine*> rack;
+  const auto add = [&](const Member* member) {
+    Machine* host = &world.machine(member->identity.address);
+    if (!host->writes() && std::ranges::count(rack, host) == 0) rack.push_back(host);
+  };
+  std::ranges::for_each(ancestors_of(world, leaf), add);
+  std::ranges::for_each(ledger.backups(leaf, world.setup.config), add);
+  for (const Member& member : ledger.members()) {
+    if (rack.size() < world.setup.hosts / 5) add(&member);
+  }
+  return rack;
+}
+
 std::vector<Machine*> choose_victims(World& world, Setback setback) {
   if (setback == Setback::kNone || setback == Setback::kRestartInTurn) return {};
   const auto machine = [&](const Member* member) { return &world.machine(member->identity.address); };
   const Member& leaf = choose_leaf(world);
   const std::vector<const Member*> above = ancestors_of(world, leaf);
   if (setback == Setback::kPauseLeaf) return {machine(&leaf)};
+  if (setback == Setback::kPowerOffRack) return choose_rack(world, leaf);
+  if (setback == Setback::kPauseTwoLeaves) {
+    const auto& members = world.host(0).ledger().members();
+    const auto other = std::find_if(members.rbegin(), members.rend(), [&](const Member& each) {
+      return &each != &leaf && !machine(&each)->writes();
+    });
+    return {machine(&leaf), machine(&*other)};
+  }
   if (setback == Setback::kPauseTopRelay) return {machine(above.back())};
   if (setback != Setback::kPauseRelayAndBackup) return {machine(above.front())};
   return {machine(above.front()), machine(world.host(0).ledger().backups(leaf, world.setup.config).front())};
@@ -50,6 +74,7 @@ void strike(World& world, Setback setback, Machine& victim, Duration span) {
   const auto repair = [&](std::function<void()> action) { world.events.after(span, std::move(action)); };
   switch (setback) {
     case Setback::kPowerOffRelay:
+    case Setback::kPowerOffRack:
       victim.crash();
       return repair([&victim] { victim.boot(Disk::kKept); });
     case Setback::kCutOffRelay:
@@ -93,9 +118,15 @@ std::uint64_t count_frames(World& world) {
 
 std::string_view name_of(Setback setback) {
   static constexpr std::array<std::string_view, static_cast<std::size_t>(Setback::kCount)> kNames{
-      "none",          "pause-leaf", "pause-relay",         "pause-top-relay",        "power-off-relay",
-      "cut-off-relay", "kill-relay", "stall-relays-reader", "pause-relay-and-backup", "restart-in-turn"};
+      "none",           "pause-leaf",     "pause-relay",         "pause-top-relay",        "power-off-relay",
+      "cut-off-relay",  "kill-relay",     "stall-relays-reader", "pause-relay-and-backup", "pause-two-leaves",
+      "power-off-rack", "restart-in-turn"};
   return kNames.at(static_cast<std::size_t>(setback));
+}
+
+Duration longest_healthy_wait(Setback setback) {
+  if (setback == Setback::kPowerOffRack) return 150ms;
+  return setback == Setback::kRestartInTurn ? 50ms : 100ms;
 }
 
 SetbackTimes run_setback(World& world, Setback setback, Duration span) {
@@ -126,7 +157,11 @@ SetbackTimes run_setback(World& world, Setback setback, Duration span) {
     }
     readers.reach(applied, world.now());
     healthy.reach(world.host(0).healthy_wait_ends_at(), world.now());
-    if (std::ranges::any_of(world.host(0).left_out(), is_spared)) wronged += kStep;
+    const std::vector<Address> left_out = world.host(0).left_out();
+    const auto innocent = std::ranges::find_if(left_out, is_spared);
+    if (innocent == left_out.end()) continue;
+    world.trace(world.machine(*innocent).name(), "is left out, though it has no fault");
+    wronged += kStep;
   }
   world.on_accepted = nullptr;
   const std::chrono::duration<double> seconds = watched;
@@ -144,12 +179,8 @@ void run_setbacks(World& world, std::ostream& out) {
     out << name_of(setback) << ": readers_ms " << times.readers << " healthy_ms " << times.healthy
         << " wronged " << times.wronged << " frames_per_second " << times.frames_per_second << std::endl;
     expect(times.readers.longest < 100ms, "late: a healthy host waited for a faulty one");
-    // A small cluster leaves out only one host before the root has named them.
-    const Duration of_two = world.setup.hosts >= 100 ? 150ms : 2000ms;
-    const Duration bound = setback == Setback::kPauseRelayAndBackup ? of_two
-                           : setback == Setback::kRestartInTurn     ? 50ms
-                                                                    : 100ms;
-    expect(times.healthy.longest < bound, "late: the healthy wait was held up by a faulty host");
+    expect(times.healthy.longest < longest_healthy_wait(setback),
+           "late: the healthy wait was held up by a faulty host");
     expect(setback != Setback::kNone || times.wronged == 0, "a calm wait left out a host");
     expect(world.run_until([&] { return world.all_joined(); }, 30s), "stuck: a host did not come back");
     expect(world.frees_within(10s), "stuck: frees never flowed again");

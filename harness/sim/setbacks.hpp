@@ -16,11 +16,16 @@ enum class Setback : std::uint8_t {
   kKillRelay,
   kStallRelaysReader,
   kPauseRelayAndBackup,
+  kPauseTwoLeaves,
+  kPowerOffRack,   ///< A fifth of the hosts: a leaf's parent, backups and top relay, and then the highest
+                   ///< seats.
   kRestartInTurn,  ///< Each agent but the writers' stops cleanly, and starts again.
   kCount,
 };
 
 std::string_view name_of(Setback setback);
+/// In one site.
+Duration longest_healthy_wait(Setback setback);
 
 struct SetbackTimes {
   Waits readers;  ///< Until every host without a fault has applied a change,

@@ -104,6 +104,9 @@ class Networked : public Driver {
   [[nodiscard]] protocol::Duration allowance(const protocol::Address& peer) const override {
     return context_.transport.slowness().allowance(peer);
   }
+  [[nodiscard]] protocol::Duration round_trip(const protocol::Address& peer) const override {
+    return context_.transport.slowness().round_trip(peer);
+  }
   [[nodiscard]] bool is_sending(const protocol::Address& peer) const override {
     return context_.transport.is_sending(peer);
   }

@@ -19,6 +19,8 @@ constexpr milliseconds kUsualWait = 25ms;
 /// and for these round trips, on a link and in a handshake.
 constexpr milliseconds kNearForLink = 250ms;
 constexpr milliseconds kNearForHandshake = 100ms;
+/// No wait needs to allow for a round trip as short as this.
+constexpr milliseconds kNoDistance = 2ms;
 /// One round of a busy event loop may take this many turns.
 constexpr int kTurnsAllowed = 40;
 constexpr int kRoundTripsOfHandshake = 4;
@@ -81,9 +83,9 @@ void Slowness::note_starvation(MemberId peer, milliseconds allowance) {
 
 void Slowness::note_round_trip(MemberId peer, milliseconds round_trip) {
   const std::lock_guard lock(mutex_);
-  if (round_trip <= kNearForHandshake && !peers_.contains(peer)) return;
+  if (round_trip <= kNoDistance && !peers_.contains(peer)) return;
   has_peers_ = true;
-  peers_[peer].round_trip = round_trip > kNearForHandshake ? round_trip : 0ms;
+  peers_[peer].round_trip = round_trip > kNoDistance ? round_trip : 0ms;
 }
 
 Slowness::Peer Slowness::current(MemberId peer) const {
@@ -105,7 +107,8 @@ milliseconds Slowness::allowance(MemberId peer) const {
 
 milliseconds Slowness::handshake_allowance(MemberId peer) const {
   const Peer known = current(peer);
-  return known.starvation + kRoundTripsOfHandshake * known.round_trip;
+  return known.starvation +
+         (known.round_trip > kNearForHandshake ? kRoundTripsOfHandshake * known.round_trip : 0ms);
 }
 
 }  // namespace gracetree::cluster

@@ -53,7 +53,7 @@ class Slowness {
   [[nodiscard]] Milliseconds allowance(MemberId peer) const;
   /// The same, for a connection that has yet to be made.
   [[nodiscard]] Milliseconds handshake_allowance(MemberId peer) const;
-  /// Zero for a peer that is near.
+  /// Zero for a peer in the same site.
   [[nodiscard]] Milliseconds round_trip(MemberId peer) const { return current(peer).round_trip; }
   [[nodiscard]] Milliseconds own_starvation() const { return own_; }
 

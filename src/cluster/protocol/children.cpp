@@ -1,6 +1,19 @@
 #include "cluster/protocol/children.hpp"
 
+#include "cluster/protocol/wave_timer.hpp"
+
 namespace gracetree::protocol {
+namespace {
+
+/// Each may cost a handshake. They are the highest in their sites, and the rest hang from them.
+constexpr std::size_t kMostBeckoned = 48;
+
+void note_heard(Child& child, Time now) {
+  child.heard_at = now;
+  child.owes_since = child.report.batches < child.sent_batches ? std::optional(now) : std::nullopt;
+}
+
+}  // namespace
 
 Child* Children::find(Address address) {
   const auto found = std::find_if(children_.begin(), children_.end(),
@@ -18,7 +31,7 @@ void Children::erase_if(const std::function<bool(const Child&)>& gone) {
 
 void Children::arriving(Address from, Time now) {
   Child* child = find(from);
-  if (child != nullptr && now <= silent_at(*child)) child->heard_at = now;
+  if (child != nullptr && now <= silent_at(*child)) note_heard(*child, now);
 }
 
 void Children::forget(Address address) {
@@ -60,6 +73,8 @@ void Children::adopt(Address from, const Attach& attach, Welcome welcome, Time n
     child->movable = !attach.insist || !log_.is_recent(attach.have.offset);
     child->sent_batches = child->report.batches = attach.have.batches;
     child->sent_offset = attach.have.offset;
+    if (attach.window_end != 0) child->report.offset = attach.have.offset;
+    child->report.window_end = attach.window_end;
   }
   child->told_depth = welcome.depth;
   child->told_log_lost = false;
@@ -78,7 +93,6 @@ void Children::receive(Address from, ProgressAck report, Time now) {
   if (report.batches < child->report.batches) return;  // Overtaken by a later one, so no sign of life.
   // This process has not run, and the report may have waited in its socket since before the child lost power.
   if (now > silent_at(*child)) return;
-  child->heard_at = now;
   if (!child->unverified && (report.resend || report.batches > child->sent_batches)) {
     child->sent_batches = report.batches;
     child->sent_offset = report.offset;
@@ -87,6 +101,7 @@ void Children::receive(Address from, ProgressAck report, Time now) {
   child->throttle.note_reported(report.offset, now);
   child->report = std::move(report);
   child->reported_at = now;
+  note_heard(*child, now);
 }
 
 void Children::receive(Address from, Findings findings, Time now) {
@@ -107,6 +122,7 @@ void Children::send_batch(Child& child, const LogPoint& point, const Frame& fram
   child.sent_batches = point.batches;
   child.sent_offset = point.offset;
   child.spoke_at = now;
+  if (!child.owes_since) child.owes_since = now;
 }
 
 // No wave waits for a checkpointer, and its packets would compete with the store's. So it gets the log in
@@ -221,6 +237,41 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
       child.findings = {};
       findings_changed_ = true;
     }
+  }
+}
+
+std::vector<const Member*> Children::stranded_below(const Child& silent, const Ledger& ledger) const {
+  MemberSet elsewhere;
+  for (const Child& child : children_) {
+    if (&child != &silent && child.reported_at > silent.reported_at)
+      elsewhere.merge(child.report.claim.cover);
+  }
+  std::vector<const Member*> members;
+  silent.report.claim.cover.for_each_not_in(elsewhere, [&](MemberBit slot) {
+    if (ledger.slots().contains(slot) && ledger.in_slot(slot).identity.address != silent.address)
+      members.push_back(&ledger.in_slot(slot));
+    return true;
+  });
+  std::ranges::stable_sort(members, {},
+                           [&](const Member* member) { return ledger.seating().seat_of(*member); });
+  members.resize(std::min(members.size(), kMostBeckoned));
+  return members;
+}
+
+void Children::beckon(const Ledger& ledger, PollClock& clock) {
+  for (Child& child : children_) {
+    if (!child.owes_since || child.beckoned_at >= child.heard_at || !child.has_claim() ||
+        child.report.claim.cover.count_not_in({}) == 1)
+      continue;
+    const Duration patience =
+        2 * kLongestAcknowledgement +
+        answer_time(network_, child.address,
+                    child.sent_offset - std::min(child.sent_offset, child.report.offset));
+    if (!clock.due(std::max(*child.owes_since + patience, child.beckoned_at + config_.link_timeout)))
+      continue;
+    child.beckoned_at = clock.now();
+    const Frame news = to_frame(HeadNews{.head = log_.head(), .beckons = true});
+    for (const Member* member : stranded_below(child, ledger)) network_.send(member->identity.address, news);
   }
 }
 

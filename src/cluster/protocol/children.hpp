@@ -40,6 +40,9 @@ struct Child {
   bool awaits_rerouted = false;
   /// It has missed a report since it was sent a batch, so what it last said of its pace is out of date.
   bool is_quiet = false;
+  /// Since when it has said nothing, though it has not acknowledged all that it was sent.
+  std::optional<Time> owes_since;
+  Time beckoned_at = kLongAgo;  ///< When the members below it were last offered a way round it.
   Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end && !is_throttled(); }
@@ -49,6 +52,9 @@ struct Child {
 
 class Children {
  public:
+  /// A relay reports within this time of a batch, even if the wave below it has not returned.
+  static constexpr Duration kLongestAcknowledgement = std::chrono::milliseconds(15);
+
   /// The root gives its own address, for tunnels.
   Children(const Config& config, Network& network, const LogCache& log, Address root = 0)
       : config_(config), network_(network), log_(log), root_(root) {}
@@ -83,6 +89,9 @@ class Children {
   /// Streams, sends heartbeats, and drops silent children. `head` is the furthest that the log is known to
   /// go.
   void poll(PollClock& clock, Depth depth, Position head);
+  /// Offers this machine as a parent to the members below a child that has just fallen silent. Their backups
+  /// may have failed with it, and in an idle cluster they have no other sign. See backups.hpp.
+  void beckon(const Ledger& ledger, PollClock& clock);
 
   [[nodiscard]] const std::vector<Child>& all() const { return children_; }
   [[nodiscard]] Claim claim() const;
@@ -111,6 +120,7 @@ class Children {
   void send_held(Child& child, Time now);
   [[nodiscard]] std::optional<Current> current_for(const Child& child) const;
   void keep_alive(Child& child, PollClock& clock, Depth depth, Position head);
+  [[nodiscard]] std::vector<const Member*> stranded_below(const Child& silent, const Ledger& ledger) const;
   void erase_if(const std::function<bool(const Child&)>& gone);
 
   const Config& config_;

@@ -28,6 +28,13 @@ void MemberSet::merge(const MemberSet& other) {
   for (std::size_t i = 0; i < other.words_.size(); ++i) words_[i] |= other.words_[i];
 }
 
+std::size_t MemberSet::count_not_in(const MemberSet& other) const {
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < words_.size(); ++i)
+    count += std::popcount(words_[i] & ~(i < other.words_.size() ? other.words_[i] : 0));
+  return count;
+}
+
 MemberBit MemberSet::next(MemberBit from, bool present) const {
   for (; from / 64 < words_.size(); from = (from / 64 + 1) * 64) {
     const std::uint64_t word = (present ? words_[from / 64] : ~words_[from / 64]) >> (from % 64);

@@ -20,6 +20,8 @@ class MemberSet {
   }
   [[nodiscard]] bool empty() const { return words_.empty(); }
   [[nodiscard]] MemberBit first_absent() const { return next(0, false); }
+  /// How many of its slots `other` lacks.
+  [[nodiscard]] std::size_t count_not_in(const MemberSet& other) const;
   friend bool operator==(const MemberSet&, const MemberSet&) = default;
 
   /// Visits the slots that `other` lacks, until `visit` returns false.

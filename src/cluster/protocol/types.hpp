@@ -131,6 +131,8 @@ class Network {
   /// How much later than usual `peer` may be heard just now though it lives, as when either machine is known
   /// to be starved of cores. Every timeout for that peer grows by as much.
   [[nodiscard]] virtual Duration allowance(const Address& /*peer*/) const { return {}; }
+  /// The quickest round trip that the link to `peer` has shown. Zero if that is short, or not known.
+  [[nodiscard]] virtual Duration round_trip(const Address& /*peer*/) const { return {}; }
   /// Whether frames for `peer` have yet to leave only because the link is slow.
   [[nodiscard]] virtual bool is_sending(const Address& /*peer*/) const { return false; }
   /// The coordinators of the newest list that this machine has heard of. Null if they are always the same.

@@ -12,6 +12,15 @@
 
 namespace gracetree::protocol {
 
+/// What its distance, a lack of cores and so many bytes on their way add to the wait for a peer's answer.
+inline Duration answer_time(const Network& network, Address peer, std::uint64_t bytes) {
+  constexpr std::uint64_t kBytesInAMicrosecond = 25;  // A modest link.
+  // A starved peer gets only a part of what its timeout grows by, since a needless second try costs little.
+  constexpr int kShareOfAllowance = 8;
+  return network.round_trip(peer) + network.allowance(peer) / kShareOfAllowance +
+         Duration(std::min<std::uint64_t>(bytes, kMaxFrameBytes) / kBytesInAMicrosecond);
+}
+
 /// The median of the last few times. One fault gives one sample however long it lasts, so it moves nothing.
 class UsualTime {
  public:
@@ -26,6 +35,8 @@ class UsualTime {
 
   /// The margin covers a machine's hiccups, and the factor covers the spread of times that are long anyway.
   [[nodiscard]] Duration allowance(Duration margin) const { return 3 * median_ / 2 + margin; }
+  /// Whether it has seen enough times to go by.
+  [[nodiscard]] bool is_known() const { return noted_ >= kSamples / 4; }
 
  private:
   static constexpr std::size_t kSamples = 16;
@@ -39,7 +50,7 @@ class UsualTime {
 class WaveTimer {
  public:
   /// No caller gives a larger margin than this.
-  static constexpr Duration kWidestMargin = std::chrono::milliseconds(100);
+  static constexpr Duration kWidestMargin = std::chrono::milliseconds(200);
 
   /// To be called at each poll.
   void note(Position head, Position passed, Time now) {
@@ -52,6 +63,15 @@ class WaveTimer {
     if (!timed_ && passed < head) timed_ = arrivals_.back();
     const Time oldest = now - std::min(usual_.allowance(kWidestMargin), kLongestMemory);
     while (arrivals_.size() > 1 && arrivals_[1].at <= oldest) arrivals_.pop_front();
+  }
+
+  /// The wave that is being timed says nothing of the usual time.
+  void discard_wave() { timed_.reset(); }
+  [[nodiscard]] bool knows_usual_time() const { return usual_.is_known(); }
+  /// How long ago this machine had the position, as far as it remembers.
+  [[nodiscard]] Duration age_of(Position position, Time now) const {
+    const auto first = std::ranges::lower_bound(arrivals_, position, {}, &Arrival::head);
+    return first == arrivals_.end() ? Duration(0) : now - first->at;
   }
 
   /// Whoever has not passed this position is overdue.

@@ -9,23 +9,29 @@ plant_bug(leaves_out_a_straggler_unnamed coordinator/straggler_watch.cpp "Punctu
   "a healthy position left out" ${chaos})
 plant_bug(frees_without_a_straggler coordinator/root.cpp "writers_.note_punctual(stragglers_.punctual());"
   "complete_ = std::max(complete_, stragglers_.answered());" "freed early" ${chaos})
-plant_bug(reports_a_straggler_as_on_time host/straggler_report.cpp "report.ahead.back().merge(added);"
-  "report.ahead.back().cover.merge(added.cover);" "a healthy position left out" ${chaos})
+plant_bug(reports_a_straggler_as_on_time host/straggler_report.cpp "list.back().merge(added);"
+  "list.back().cover.merge(added.cover);" "a healthy position left out" ${chaos})
 plant_bug(leaves_out_its_own_host host/host.cpp "punctual_.through.position, feed_.passed()," "punctual_.through.position,"
   "a healthy position left out" ${chaos})
 plant_bug(never_turns_to_a_backup host/backups.cpp "finder_.prefer(tried_);" ""
   "late: a healthy host waited" ${setbacks})
-plant_bug(reports_only_with_its_stragglers host/straggler_report.cpp "if (least >= overdue) return" "return"
+plant_bug(reports_only_with_its_stragglers host/straggler_report.cpp "if (least >= on_time) return" "return"
   "late: the healthy wait" ${setbacks})
 plant_bug(stops_without_a_farewell host/host.cpp "finder_.send(Farewell{self_.incarnation, self_.session});" ""
   "late: the healthy wait" ${setbacks})
 
-remove_guard(leaves_out_half coordinator/straggler_watch.cpp "2 * count_not_in(left_out, {}) < members" "true"
+remove_guard(leaves_out_half coordinator/straggler_watch.cpp "2 * left_out.count_not_in({}) < ledger.members().size()" "true"
   ProtocolStragglers.OneOfTwoHostsIsNeverLeftOut)
-remove_guard(leaves_out_the_last_of_a_slow_wave coordinator/straggler_watch.cpp "answers_.overdue(kLeastLead, now)" "most_answered_"
+remove_guard(leaves_out_the_last_of_a_slow_wave coordinator/straggler_watch.cpp "now + most_.age_of(half, now) / 2 + kLeastLead" "now"
   ProtocolStragglers.NobodyIsLeftOutOfAWaveThatIsSlowEverywhere)
-remove_guard(sends_no_empty_batch coordinator/straggler_watch.cpp "wants_empty_batch_ = !claims.empty()" "wants_empty_batch_ = false"
+remove_guard(hurries_a_host_that_moves coordinator/straggler_watch.cpp "clock.due(floor_moved_at_ + kMargin)" "true"
+  ProtocolStragglers.AHostThatStillMovesGetsLongerThanOneThatStandsStill)
+remove_guard(takes_failures_for_the_usual_time coordinator/straggler_watch.cpp "all_.discard_wave();" ""
+  ProtocolStragglers.OneFailureAfterAnotherDoesNotBecomeTheUsualTime)
+remove_guard(beckons_nobody children.cpp "network_.send(member->identity.address, news);" ";"
   ProtocolBackups.ALoneRecordGoesRoundARelayThatDiesBeforeOrAfterPassingItOn)
+remove_guard(trusts_an_idle_parent host/backups.cpp "runs_sent_at >= heard_at" "false"
+  ProtocolBackups.AnIdleClustersFirstRecordGoesUpRoundASilentRelay)
 remove_guard(paces_by_a_silent_host children.cpp "child.has_claim() && !child.is_quiet" "child.has_claim()"
   ProtocolStragglers.ASilentHostDoesNotSetThePace)
 remove_guard(hides_a_move_from_its_children host/links.cpp "if (heartbeat.rerouted)" "if (false)"

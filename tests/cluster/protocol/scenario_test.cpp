@@ -244,8 +244,10 @@ std::uint64_t resend_past_a_relay(bool direct, Duration unproven_for, bool proof
     const bool holds = requests != nullptr && requests->direct && !requests->runs.empty() &&
                        requests->runs.front().origin == earlier;
     if (holds) held.push_back(frame);
-    // With news from a backup, the host would go round the relay and get its answers in time.
-    return holds || std::holds_alternative<HeadNews>(message);
+    // If the host could go round the relay, it would get its answers in time.
+    const auto* attach = std::get_if<Attach>(&message);
+    return holds || std::holds_alternative<HeadNews>(message) ||
+           (attach != nullptr && attach->incarnation == earlier);
   };
   relay.pause();
   world.run_for(50ms);

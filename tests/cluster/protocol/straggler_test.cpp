@@ -68,9 +68,7 @@ TEST_P(ProtocolSetback, DelaysNoOtherHostBy100MsWhetherTheWriterGetsGrantsOrNot)
     settle(world);
     const SetbackTimes times = run_setback(world, setback, 600ms);
     EXPECT_LT(times.readers.longest, 100ms) << direct_writers;
-    if (setback != Setback::kPauseRelayAndBackup) {
-      EXPECT_LT(times.healthy.longest, setback == Setback::kRestartInTurn ? 50ms : 100ms) << direct_writers;
-    }
+    EXPECT_LT(times.healthy.longest, longest_healthy_wait(setback)) << direct_writers;
     EXPECT_EQ(times.wronged, 0) << direct_writers;
     EXPECT_THAT(alerts_of(world), IsEmpty());
     world.drain(30s);
@@ -185,6 +183,34 @@ TEST(ProtocolBackups, ALoneRecordGoesRoundARelayThatDiesBeforeOrAfterPassingItOn
   }
 }
 
+TEST(ProtocolBackups, AnIdleClustersFirstRecordGoesUpRoundASilentRelay) {
+  for (const bool top : {false, true}) {
+    sim::Setup setup = busy();
+    setup.writers_near_root = false;
+    setup.config.direct_writers = 0;
+    World world(setup);
+    settle(world);
+    // On its return it takes the last seat.
+    world.host(0).leave();
+    ASSERT_TRUE(world.run_until([&] { return world.host(0).state() == HostState::kLeft; }, 5s));
+    world.host(0).rejoin();
+    world.drain(5s);
+    world.writing = false;
+    world.run_for(2s);
+    Machine& parent = proper_parent(world, world.host(0));
+    (top ? proper_parent(world, parent) : parent).pause();
+    const Position before = world.oracle.last_record();
+    const Time began = world.now();
+    world.writing = true;
+    world.run_for(1ms);
+    world.writing = false;
+    while (world.oracle.last_record() == before && world.now() - began < 5s) world.run_for(1ms);
+    EXPECT_LT(world.now() - began, 60ms) << top;
+    healthy_wait(world);
+    EXPECT_LT(world.now() - began, 125ms) << top;
+  }
+}
+
 TEST(ProtocolBackups, RecordsThatWereInASilentRelayAreSentAgainAtOnce) {
   sim::Setup setup = busy();
   setup.writers = setup.hosts;
@@ -214,8 +240,8 @@ TEST(ProtocolStragglers, ASilentHostDoesNotSetThePace) {
   EXPECT_LT(world.host(0).writer().tally.slowest_answer, 30ms);
 }
 
-TEST(ProtocolStragglers, AreLeftOutOnlyWhileTheyAreFewAndNothingComesInForceWithoutThem) {
-  World world(busy());
+TEST(ProtocolStragglers, AreLeftOutOnlyWhileTheyAreTheFewerAndNothingComesInForceWithoutThem) {
+  World world(busy(20));
   settle(world);
   Machine& first = a_deep_host(world);
   first.stall_reader(true);
@@ -223,10 +249,45 @@ TEST(ProtocolStragglers, AreLeftOutOnlyWhileTheyAreFewAndNothingComesInForceWith
   const Position stalled_at = world.oracle.head().position;
   EXPECT_LT(healthy_wait(world), 80ms);
   EXPECT_THAT(world.host(0).left_out(), ElementsAre(first.address()));
-  proper_parent(world, first).stall_reader(true);
-  world.run_for(20ms);
-  EXPECT_GT(healthy_wait(world), 500ms);
+  std::uint32_t next = 1;
+  const auto stall_more = [&](unsigned count) {
+    for (; count > 0; ++next) {
+      if (&world.host(next) == &first) continue;
+      world.host(next).stall_reader(true);
+      --count;
+    }
+    world.run_for(20ms);
+  };
+  stall_more(8);
+  EXPECT_LT(healthy_wait(world), 120ms);
+  EXPECT_EQ(world.host(0).left_out().size(), 9U);
+  stall_more(1);
+  EXPECT_GE(healthy_wait(world), 5s);
   EXPECT_LE(world.oracle.freed_through(), stalled_at);
+}
+
+TEST(ProtocolStragglers, AHostThatStillMovesGetsLongerThanOneThatStandsStill) {
+  World world(busy(6));
+  settle(world);
+  // It loses 4 ms with each batch, and then makes up for that.
+  world.host(5).apply_delay = 12ms;
+  world.events.after(300ms, [&] { world.host(5).apply_delay = 0ms; });
+  const SetbackTimes times = run_setback(world, Setback::kNone, 0s);
+  EXPECT_GT(times.healthy.longest, 100ms);
+  EXPECT_EQ(times.wronged, 0);
+}
+
+TEST(ProtocolStragglers, OneFailureAfterAnotherDoesNotBecomeTheUsualTime) {
+  World world(busy(60));
+  settle(world);
+  const std::vector<Member> members = world.host(0).ledger().members();
+  for (std::size_t last = 1; last <= 28; ++last) {
+    world.machine(members[members.size() - last].identity.address).pause();
+    world.run_for(20ms);
+    const Duration took = healthy_wait(world);
+    ASSERT_LT(took, 100ms) << last;
+    world.run_for(500ms - took);
+  }
 }
 
 TEST(ProtocolStragglers, OneOfTwoHostsIsNeverLeftOut) {

@@ -12,6 +12,7 @@ constexpr std::uint64_t kLeastGain = 4;
 }  // namespace
 
 void Backfill::poll(PollClock& clock, bool committing) {
+  began_at_ = std::min(began_at_, clock.now());
   if (root_.store.reading()) return;
   // A member that is behind holds up frees, so it goes before guests, and nobody waits for a checkpointer.
   // Then the one furthest behind goes, so that it meets the others and one read serves them all.
@@ -30,7 +31,11 @@ void Backfill::poll(PollClock& clock, bool committing) {
   const bool can_wait =
       root_.is_checkpointer(*chosen) && committing && root_.ledger.load().log <= root_.config.log_limit / 2;
   const std::uint64_t head = root_.log.head().offset;
-  if (can_wait && kLeastGain * (head - read_at_offset_) <= read_bytes_ && !clock.due(rested_at_)) return;
+  // A new root's log grows by the backlog of the takeover, which is no measure of the load, and is more
+  // urgent.
+  const bool is_new = clock.now() - began_at_ < root_.config.link_timeout;
+  const bool gains = is_new || kLeastGain * (head - read_at_offset_) <= read_bytes_;
+  if (can_wait && gains && !clock.due(rested_at_)) return;
   read_at_offset_ = head;
   read_at_ = clock.now();
   wanted_after_ = chosen->sent_batches;

@@ -23,6 +23,7 @@ class Backfill {
 
   RootState& root_;
   Reception& reception_;
+  Time began_at_ = Time::max();
   Time read_at_;
   std::uint64_t read_at_offset_ = 0;  ///< The size of the log when that read began.
   std::uint64_t read_bytes_ = 0;

@@ -16,6 +16,9 @@ namespace gracetree::protocol {
 
 class CatchUpTree {
  public:
+  /// Catching up is bound by bytes and not by hops, so this tree is narrower than the members'.
+  static constexpr std::uint32_t kFollowers = 3;
+
   explicit CatchUpTree(const Config& config)
       : followers_(std::min(config.fanout, kFollowers)), open_for_(config.link_timeout) {}
 
@@ -38,9 +41,6 @@ class CatchUpTree {
   }
 
  private:
-  /// Catching up is bound by bytes and not by hops, so this tree is narrower than the members'.
-  static constexpr std::uint32_t kFollowers = 3;
-
   struct Convoy {
     Time since;
     std::vector<Address> guests;  ///< In order of arrival, so each follows an earlier one.

@@ -148,6 +148,7 @@ void Root::poll(PollClock& clock) {
   children.note_standings(ledger);
   children.note_log_lost(losses_.log_lost());
   children.poll(clock, 0, log.head().position);
+  children.beckon(ledger, clock);
   poll_claims(clock);
   if (children.log_lost() != losses_.log_lost()) clock.wake_by(clock.now() + Duration(1));
   poll_standings(clock.now());
@@ -247,14 +248,13 @@ bool Root::frees_due() const {
   };
   return is_news(complete_, ledger.freed_through()) || is_news(lag_.healthy(), ledger.healthy_through()) ||
          (config.reclaims_by_host && is_news(lag_.current(), ledger.reclaimed_through())) ||
-         stragglers_.has_unlogged() || stragglers_.wants_empty_batch();
+         stragglers_.has_unlogged();
 }
 
 // Handlers and the cap go by the log, as do the writers that get no Grant.
 bool Root::frees_awaited() const {
   const Load held = ledger.load();
-  return writers_.any_indirect() || held.handlers > 0 || held.retired > config.retired_limit / 8 ||
-         stragglers_.wants_empty_batch();
+  return writers_.any_indirect() || held.handlers > 0 || held.retired > config.retired_limit / 8;
 }
 
 // Every member pays for every batch. So one host gets a batch whenever the store is free, and a fleet at a

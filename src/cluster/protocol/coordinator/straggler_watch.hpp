@@ -1,11 +1,16 @@
-// Ends the healthy wait without a few stragglers, long before the root may name them as behind.
+// Ends the healthy wait without its stragglers, long before the root may name them as behind.
 //
 // - The result is a position together with every member that is not known to have passed it. Both come from
 //   claims alone, so the result is true whatever the clock says, and stays true under any later root.
-// - A member is left out once it is overdue, if there are few such. One that the log names as behind, or
-// whose
-//   agent has said that it stops, is left out at once. Most members are never left out.
+// - A member that the log names as behind, or whose agent has said that it stops, is left out at once.
+// - Any other is left out only of waves for which it is overdue, and only once it counts as absent. That is
+// soon if
+//   it stands still and its own fault is the only explanation. It takes longer if it may only be on its way
+//   round a failed relay, if many are overdue at once, or if it is still moving.
+// - Most members are never left out.
 // - Nothing here is an alert, or bears on what is in force, freed or trimmed.
+//
+// journal/backups-and-stragglers.md has what each rule gains.
 #pragma once
 
 #include "cluster/protocol/coordinator/root_state.hpp"
@@ -27,10 +32,7 @@ class StragglerWatch {
   std::optional<Punctual> take_unlogged();
   /// Whether hosts that get no Grant have yet to hear of a result that ends a wait.
   [[nodiscard]] bool has_unlogged() const;
-  /// Whether several hosts are overdue with the last record, and too few batches have followed it for their
-  /// backups to speak. Their relay may have died after it had passed that record on.
-  [[nodiscard]] bool wants_empty_batch() const { return wants_empty_batch_; }
-  /// While a wave is overdue, what all but a few stragglers have passed. They must not space out the batches.
+  /// While a wave is overdue, what all but the stragglers have passed. They must not space out the batches.
   [[nodiscard]] Position answered() const { return answered_; }
 
  private:
@@ -39,26 +41,46 @@ class StragglerWatch {
     Time at;
   };
 
-  /// The members that no wait is held up for.
-  [[nodiscard]] MemberSet excused() const;
-  /// The members that had joined by `position`, less those that claims show to have passed it.
-  [[nodiscard]] MemberSet short_of(Position position, std::span<const Claim* const> claims) const;
-  /// The furthest that claims show all members to have passed, but for the excused and `others` more.
-  [[nodiscard]] Position passed_but_for(MemberSet excused, std::size_t others,
-                                        std::span<const Claim* const> claims) const;
-  void forget_returned(std::span<const Claim* const> claims, Time now);
+  /// Lists the members that no wait is held up for.
+  void list_excused();
+  /// The members that had joined by `position`, less the `spared` and those that claims show to have passed
+  /// it.
+  [[nodiscard]] MemberSet short_of(Position position, MemberSet spared = {}) const;
+  /// The furthest that claims show all members to have passed, but for the `spared` and `others` more.
+  [[nodiscard]] Position passed_but_for(MemberSet spared, std::size_t others) const;
+  /// The excused and the absent.
+  [[nodiscard]] MemberSet unawaited() const;
+  /// So many may fail at one moment by chance.
+  [[nodiscard]] std::size_t few() const;
+  void list_claims();
+  bool raise_floor();
+  void forget_returned(Time now);
+  void time_waves(Position current, PollClock& clock);
+  /// Whoever has not passed this position is overdue by the margin.
+  [[nodiscard]] Position overdue(Duration margin, Time now) const;
+  void find_absent(PollClock& clock);
+  [[nodiscard]] bool hangs_from(MemberBit slot, const MemberSet& relays) const;
 
   const RootState& root_;
-  WaveTimer timer_;
+  std::vector<const Claim*> claims_;  ///< The children's and `floor_`, highest first, during measure().
   std::map<Incarnation, Stopping> stopping_;
+  MemberSet excused_;
+  std::optional<Position> listed_at_;  ///< The change of the ledger that it reflects.
+  MemberSet absent_;
+
+  WaveTimer all_;   ///< Until every member that is not named has passed a wave,
+  WaveTimer most_;  ///< and until all but a few have.
+  Position most_passed_;
+  Position half_passed_;
+  std::deque<std::pair<Time, Position>>
+      leads_;                       ///< When half of the members will have been ahead long enough,
+  Position led_;                    ///< and the last position for which they have.
+  Claim floor_;                     ///< What all but the unawaited have passed,
+  Time floor_moved_at_ = kLongAgo;  ///< and when the last of them last moved.
+
   std::optional<Punctual> punctual_;
   Position logged_;  ///< Of the last result that a batch has carried.
   Position answered_;
-  Position most_answered_;
-  WaveTimer answers_;  ///< Of when that rose.
-  Position last_record_;
-  std::uint64_t last_record_batch_ = 0;
-  bool wants_empty_batch_ = false;
 };
 
 }  // namespace gracetree::protocol

@@ -7,10 +7,10 @@ using namespace std::chrono_literals;
 
 /// Added to the usual time between a backup's news and the parent's batch.
 constexpr Duration kMargin = 8ms;
-/// A parent forwards a batch only once it has all of it, so a large one gets the time of a modest link.
-constexpr std::uint64_t kBytesInAMicrosecond = 25;
-/// A starved parent gets only this part of what its timeout grows by, since a needless move costs little.
-constexpr int kShareOfAllowance = 8;
+/// Records that were sent up the tree have usually come back in a batch by then,
+constexpr Duration kWaitForBatch = 15ms;
+/// and a busy log has had one.
+constexpr Duration kLongestGap = 40ms;
 constexpr unsigned kMostDoublings = 6;
 constexpr Duration kRenewalPeriod = 3s;
 
@@ -32,7 +32,13 @@ void Backups::note_arrival(Duration took) {
 }
 
 void Backups::receive(Address from, const HeadNews& news, const LogPoint& head, Time now) {
+  if (news.beckons) {
+    if (!doubt_) doubt_ = {.parent = finder_.parent()};
+    doubt_->beckoner = from;
+    return;
+  }
   if (from == finder_.parent()) {
+    answered_at_ = now;
     if (parent_ == Parent::kAsked && awaited_ && news.head.batches < awaited_->head.batches)
       parent_ = Parent::kLacksIt;
     return;
@@ -71,8 +77,7 @@ void Backups::subscribe(PollClock& clock) {
 
 Duration Backups::patience(std::uint64_t lacking_bytes) const {
   return std::min(usual_.allowance(kMargin) * (1 << recent_tries_), 3 * config_.heartbeat) +
-         Duration(std::min<std::uint64_t>(lacking_bytes, kMaxFrameBytes) / kBytesInAMicrosecond) +
-         finder_.allowance(finder_.parent()) / kShareOfAllowance;
+         answer_time(network_, finder_.parent().value_or(newest_.by), lacking_bytes);
 }
 
 bool Backups::blames_parent(PollClock& clock, Duration patience) {
@@ -83,7 +88,43 @@ bool Backups::blames_parent(PollClock& clock, Duration patience) {
   return false;
 }
 
-void Backups::poll(PollClock& clock, const LogPoint& head, bool may_move) {
+void Backups::turn_to(Address relay, Time now) {
+  tried_ = relay;
+  finder_.prefer(tried_);
+  parent_ = Parent::kUnasked;
+  recent_tries_ = std::min(recent_tries_ + 1, kMostDoublings);
+  tried_at_ = eased_at_ = now;
+}
+
+void Backups::poll_doubt(PollClock& clock, Time runs_sent_at) {
+  const std::optional<Address> parent = finder_.parent();
+  const Time heard_at = std::max(finder_.heard_at(), answered_at_);
+  if (!doubt_ && parent && runs_sent_at >= heard_at && runs_sent_at > doubted_at_ &&
+      clock.due(std::max(runs_sent_at + kWaitForBatch, heard_at + kLongestGap)))
+    doubt_ = {.parent = parent};
+  if (!doubt_) return;
+  doubted_at_ = clock.now();
+  const bool is_answered = doubt_->asked_at && heard_at > *doubt_->asked_at;
+  if (is_answered || (parent && (parent != doubt_->parent || config_.coordinators.is_one(*parent)))) {
+    if (!awaited_) finder_.prefer(std::nullopt);
+    return doubt_.reset();
+  }
+  if (parent && !doubt_->asked_at) {
+    network_.send(*parent, to_frame(HeadRequest{}));
+    doubt_->asked_at = clock.now();
+  }
+  if (!clock.due(std::max(doubt_->asked_at.value_or(kLongAgo), tried_at_) + patience(0))) return;
+  if (doubt_->beckoner) {
+    turn_to(*std::exchange(doubt_->beckoner, std::nullopt), clock.now());
+  } else if (doubt_->sources_tried < sources_.size()) {
+    turn_to(sources_[doubt_->sources_tried++], clock.now());
+  } else {
+    return doubt_.reset();
+  }
+  clock.wake_by(clock.now() + patience(0));
+}
+
+void Backups::poll(PollClock& clock, const LogPoint& head, Time runs_sent_at, bool may_move) {
   const Time now = clock.now();
   subscribe(clock);
   for (; recent_tries_ > 0 && now - eased_at_ >= config_.link_timeout; --recent_tries_)
@@ -96,6 +137,11 @@ void Backups::poll(PollClock& clock, const LogPoint& head, bool may_move) {
   }
   if (!may_move) newest_ = {};
   if (!awaited_ && newest_.head.batches > head.batches) awaited_ = newest_;
+  if (may_move) {
+    poll_doubt(clock, runs_sent_at);
+  } else {
+    doubt_.reset();
+  }
   finder_.stay(proper_parent_lags_ || has_moved());
   if (!awaited_ || has_moved() || newest_.by == finder_.parent()) return;
 
@@ -103,11 +149,7 @@ void Backups::poll(PollClock& clock, const LogPoint& head, bool may_move) {
   const Time since = finder_.parent() ? std::max(awaited_->at, tried_at_) : tried_at_;
   // Each try needs fresh news, since the backup may have failed as well.
   if (newest_.at <= tried_at_ || !clock.due(since + wait) || !blames_parent(clock, wait)) return;
-  tried_ = newest_.by;
-  finder_.prefer(tried_);
-  parent_ = Parent::kUnasked;
-  recent_tries_ = std::min(recent_tries_ + 1, kMostDoublings);
-  tried_at_ = eased_at_ = now;
+  turn_to(newest_.by, now);
 }
 
 void Subscribers::receive(Address from, const HeadRequest& request, const LogPoint& head, Time now) {

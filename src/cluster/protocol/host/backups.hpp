@@ -7,6 +7,10 @@
 //
 // A member whose own link is slow would be late under any parent. So it moves only if its parent is silent,
 // or says that it lacks the batch too. And having moved, it stays there until it has been on time again.
+//
+// The backups may have failed with the parent, and an idle log gives them nothing to announce. So a member
+// also doubts its parent when a relay further up beckons it, or when records that it has sent up bring no
+// batch. It then puts a question to the parent, and moves only if that goes unanswered.
 #pragma once
 
 #include "cluster/protocol/host/parent_finder.hpp"
@@ -21,7 +25,6 @@ class Backups {
   static constexpr std::uint32_t kBatchesForEachNews = 3;
   /// With two, the member finds its way round a parent that fails together with one of them.
   static constexpr std::uint32_t kMostSources = 2;
-  static constexpr std::uint32_t kLongestTurn = kBatchesForEachNews * kMostSources;
 
   Backups(const Config& config, Network& network, ParentFinder& finder)
       : config_(config), network_(network), finder_(finder) {}
@@ -33,8 +36,8 @@ class Backups {
   void resign();
   void receive(Address from, const HeadNews& news, const LogPoint& head, Time now);
   void unreachable(Address peer, Time now);
-  /// `may_move` is false while this member is late through its own fault.
-  void poll(PollClock& clock, const LogPoint& head, bool may_move);
+  /// `may_move` is false while this member is late through its own fault. `runs_sent_at` is ParentSender's.
+  void poll(PollClock& clock, const LogPoint& head, Time runs_sent_at, bool may_move);
 
  private:
   struct Announced {
@@ -43,6 +46,12 @@ class Backups {
     Time at;
   };
   enum class Parent : std::uint8_t { kUnasked, kAsked, kLacksIt };
+  struct Doubt {
+    std::optional<Address> parent;
+    std::optional<Address> beckoner;
+    std::optional<Time> asked_at;
+    std::size_t sources_tried = 0;
+  };
 
   void subscribe(PollClock& clock);
   void note_arrival(Duration took);
@@ -50,6 +59,8 @@ class Backups {
   [[nodiscard]] Duration patience(std::uint64_t lacking_bytes) const;
   /// Whether the parent is to blame for the batch that has not come.
   bool blames_parent(PollClock& clock, Duration patience);
+  void poll_doubt(PollClock& clock, Time runs_sent_at);
+  void turn_to(Address relay, Time now);
 
   const Config& config_;
   Network& network_;
@@ -64,6 +75,9 @@ class Backups {
   Announced newest_;
   std::optional<Announced> awaited_;  ///< The oldest news of a batch that has not come.
   Parent parent_ = Parent::kUnasked;  ///< About that batch.
+  std::optional<Doubt> doubt_;
+  Time doubted_at_ = kLongAgo;
+  Time answered_at_ = kLongAgo;  ///< When a parent last answered a question.
   UsualTime usual_;
   std::optional<Address> tried_;  ///< The last relay that it has asked, unless it has been on time since.
   unsigned recent_tries_ = 0;     ///< Each doubles the patience for a while.

@@ -84,7 +84,7 @@ Time HostMachine::poll(Time now) {
     take_seat(*ledger_, now);
   }
   if (member() != nullptr)
-    backups_.poll(clock, log_.head(),
+    backups_.poll(clock, log_.head(), sender_.runs_sent_at(),
                   in_step() && !clogged() && !ledger_->standing(self_.incarnation).named());
   finder_.poll(clock, {.have = log_.head(),
                        .wants_ledger = lacks_ledger(),
@@ -92,11 +92,13 @@ Time HostMachine::poll(Time now) {
                        .admitted = admitted_ || state_ == HostState::kMember,
                        .leaving = is_leaving(),
                        .lineage = lineage_,
-                       .history = history()});
+                       .history = history(),
+                       .window_end = window_end()});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   if (ledger_) children_.note_standings(*ledger_);
   children_.poll(clock, finder_.depth(), known_head());
+  if (ledger_ && finder_.rooted()) children_.beckon(*ledger_, clock);
   subscribers_.poll(log_.head(), now);
   const ParentSender::Pace pace = poll_reports(clock);
   if (ledger_) poll_requests(clock, *ledger_, pace);
@@ -354,7 +356,7 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
   ProgressAck report{.batches = head.batches, .offset = head.offset, .claim = children_.claim()};
   // A leaf answers early in a wave, so its later records can still make the next batch.
   const bool relaying = !report.claim.cover.empty() && wave_has_records_;
-  report.window_end = std::min(head.offset + config_.window_bytes, feed_.room_end());
+  report.window_end = window_end();
   if (const Member* self = member()) {
     const Position passed = std::max(feed_.passed(), self->joined_at.previous());
     if (passed != own_claim_.passed || own_claim_.cover.empty()) {

@@ -1,4 +1,5 @@
 // How a host answers its children, and what it makes of its parents' answers.
+#include "cluster/protocol/coordinator/catch_up_tree.hpp"
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/host/machine.hpp"
 
@@ -26,6 +27,16 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   return room ? std::nullopt : std::optional(Reason::kBusy);
 }
 
+// A root knows nothing of its predecessor's convoys, and may send a leader more followers than it should
+// feed.
+std::optional<Address> HostMachine::follower_for(Address guest, const Attach& attach) const {
+  if (!ledger_ || member() != nullptr || ledger_->find(attach.incarnation) != nullptr ||
+      children_.count_guests(*ledger_, guest) < CatchUpTree::kFollowers)
+    return std::nullopt;
+  const Child& child = children_.all()[guest % children_.all().size()];
+  return child.address != guest ? std::optional(child.address) : std::nullopt;
+}
+
 void HostMachine::pass_to_root(Address asker, Attach attach) {
   if (!finder_.rooted()) return;
   attach.asker = asker;
@@ -39,6 +50,9 @@ void HostMachine::handle(Address from, const Attach& attach, Time now) {
     if (!finder_.parent() && (attach.wants_ledger || !attach.admitted)) waiting_.add(from, attach, now);
     return;
   }
+  if (const std::optional<Address> follower = follower_for(from, attach))
+    return driver_.send(from,
+                        to_frame(Refuse{attach.link, Reason::kRedirect, attach.have.position, *follower}));
   Welcome welcome{.depth = finder_.depth(), .head = known_head()};
   if (attach.wants_ledger && ledger_) welcome.ledger = Blob{encode(*ledger_)};
   children_.adopt(from, attach, std::move(welcome), now);

@@ -78,6 +78,9 @@ class HostMachine final : public Host {
   }
   /// Whether it can take no more of the log until its replica moves, and so has none to pass on.
   [[nodiscard]] bool clogged() const { return log_.head().offset >= feed_.room_end(); }
+  [[nodiscard]] std::uint64_t window_end() const {
+    return std::min(log_.head().offset + config_.window_bytes, feed_.room_end());
+  }
 
   [[nodiscard]] Refusal closed(Time now) const;
   void complain(std::string problem);
@@ -89,6 +92,8 @@ class HostMachine final : public Host {
   // From children (links.cpp).
 
   [[nodiscard]] std::optional<Reason> objection(Address from, const Attach& attach) const;
+  /// One of its own guests, if it has enough of them and is only a guest itself.
+  [[nodiscard]] std::optional<Address> follower_for(Address guest, const Attach& attach) const;
   /// Acts as the proxy of `asker`.
   void pass_to_root(Address asker, Attach attach);
   void handle(Address from, const Attach& attach, Time now);

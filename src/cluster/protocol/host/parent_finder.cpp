@@ -87,7 +87,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   const bool succeeds = from == successor_ || from == preferred_ ||
                         (is_under_root() && config_.coordinators.is_one(from) && now > doubted_at());
   const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
-  const bool is_detour = seated_ && is_stranger(from);
+  const bool is_detour = seated_ && is_stranger(from) && from != preferred_;
   const bool is_early = better && is_detour && !weigh_detour(from, now);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better || is_early) {
     network_.send(from, to_frame(Detach{welcome.link}));
@@ -146,7 +146,7 @@ void ParentFinder::redirect_search(Address from, const Refuse& refuse, Time now)
   if (config_.coordinators.is_one(from) && refuse.reason != Reason::kNotRoot) root_hint_ = from;
   if (seated_) {
     if (rank(from) == reach_ && reach_ < ancestors_.size()) restart_search(now, reach_ + 1);
-  } else if (refuse.reason == Reason::kRedirect && !redirect_) {
+  } else if (refuse.reason == Reason::kRedirect && (!redirect_ || (from == redirect_ && refuse.asker == 0))) {
     redirect_ = refuse.redirect;
     redirected_at_ = now;
     asked_at_ = kLongAgo;
@@ -243,6 +243,9 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   for (std::size_t i = 0; i < std::min(end, top); ++i) {
     if (ancestors_[i] != parent_) candidates.push_back(ancestors_[i]);
   }
+  // Under a relay further up, a member takes a place that is meant for a whole branch.
+  if (parent_ && rooted() && rank(*parent_) > 1 && !backups_.empty())
+    candidates.push_back(backups_[backups_asked_++ % backups_.size()]);
   if (end > top) std::ranges::copy(config_.coordinators.all(), std::back_inserter(candidates));
   return candidates;
 }
@@ -311,6 +314,7 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     drop(clock.now());
   }
   if (std::exchange(asks_preferred_, false) && preferred_) ask(*preferred_, attach);
+  attach.window_end = 0;  // Of the others that are asked, several may answer.
   if (const std::optional<Address> detour = next_detour(clock)) {
     note_unanswered(*detour, clock.now());
     ask(*detour, attach);

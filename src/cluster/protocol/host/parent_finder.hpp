@@ -126,6 +126,7 @@ class ParentFinder {
   Time asked_standbys_at_ = kLongAgo;
   Time asked_detour_at_ = kLongAgo;
   std::size_t detours_asked_ = 0;
+  std::size_t backups_asked_ = 0;
   Address offerer_ = 0;         ///< The last member that offered a detour.
   Time offered_at_ = kLongAgo;  ///< When the present run of such offers began.
   Time last_offer_at_ = kLongAgo;

@@ -1,5 +1,7 @@
 #include "cluster/protocol/host/parent_sender.hpp"
 
+#include "cluster/protocol/children.hpp"
+
 namespace gracetree::protocol {
 namespace {
 
@@ -7,10 +9,6 @@ constexpr std::size_t kRequestFrameBytes = 1 << 20;
 constexpr Duration kAnswerDelay = std::chrono::milliseconds(1);
 /// The least time between two reports that bring only news of stragglers.
 constexpr Duration kStragglersGap = std::chrono::milliseconds(2);
-
-Position furthest(const ProgressAck& report) {
-  return (report.ahead.empty() ? report.healthy_claim() : report.ahead.front()).passed;
-}
 
 }  // namespace
 
@@ -31,7 +29,7 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
   if (!finder_.parent()) return false;
   const bool has_answer = report.claim.passed > reported_.claim.passed ||
                           report.healthy_claim().passed > reported_.healthy_claim().passed ||
-                          furthest(report) > furthest(reported_);
+                          report.front().passed > reported_.front().passed;
   const Time answer_due_at = answer_due_at_.value_or(clock.now() + kAnswerDelay);
   if (has_answer) answer_due_at_ = answer_due_at;
   const bool answers = has_answer && (prompt || clock.due(answer_due_at));
@@ -43,7 +41,12 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
   const bool drained = has_risen(&Progress::applied) || has_risen(&Progress::pace);
   // The root may be holding every writer's records until it hears this.
   const bool confirms = report.readiness.confirmed > reported_.readiness.confirmed;
-  const bool news = resend_ || answers || confirms || drained ||
+  // The parent takes a relay that is silent for longer for one that has failed.
+  if (report.batches > reported_.batches && !unreported_since_ && report.claim.cover.count_not_in({}) > 1)
+    unreported_since_ = clock.now();
+  const bool acknowledges =
+      unreported_since_ && clock.due(*unreported_since_ + Children::kLongestAcknowledgement);
+  const bool news = resend_ || acknowledges || answers || confirms || drained ||
                     report.window_end >= reported_.window_end + config_.window_bytes / 4 ||
                     (report.ahead != reported_.ahead && clock.due(reported_at_ + kStragglersGap));
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
@@ -59,6 +62,7 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
   reported_ = std::move(report);
   reported_at_ = clock.now();
   answer_due_at_.reset();
+  unreported_since_.reset();
   clock.wake_by(clock.now() + config_.heartbeat + config_.child_slack());
   return answers;
 }
@@ -156,6 +160,7 @@ void ParentSender::poll_requests(PollClock& clock, Outbox& outbox, const Ledger&
   if (!due(clock, requested_at_, wait, urgent_ || (own && outbox.urgent()))) return;
   urgent_ = false;
   if (own) outbox.take_unsent(requests_.runs, clock.now());
+  if (!requests_.runs.empty() && finder_.heard_at() >= runs_sent_at_) runs_sent_at_ = clock.now();
   send(std::exchange(requests_, {}));
 }
 

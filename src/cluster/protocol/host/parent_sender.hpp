@@ -27,6 +27,8 @@ class ParentSender {
   void flush();
   /// Whether it has lately passed on requests of its children.
   [[nodiscard]] bool has_relayed(Time now) const { return now - relayed_at_ < config_.link_timeout; }
+  /// When it first sent records to its parent, after the last word that it had from there at that time.
+  [[nodiscard]] Time runs_sent_at() const { return runs_sent_at_; }
 
   /// The root has answered this session. `from` is a coordinator.
   void receive(Address from, const Grant& grant, Time now);
@@ -56,6 +58,7 @@ class ParentSender {
   ProgressAck reported_;
   Time reported_at_ = kLongAgo;
   std::optional<Time> answer_due_at_;
+  std::optional<Time> unreported_since_;  ///< When a relay got the first batch that no report has covered.
   bool resend_ = false;
   std::uint64_t missed_after_ = 0;
   Time missed_at_ = kLongAgo;
@@ -70,6 +73,7 @@ class ParentSender {
   Time requested_at_ = kLongAgo;
   Time hurried_at_ = kLongAgo;
   Time relayed_at_ = kLongAgo;
+  Time runs_sent_at_ = kLongAgo;
 
   std::optional<Address> direct_;
   Epoch epoch_;          ///< Of the latest Grant,

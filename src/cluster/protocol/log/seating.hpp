@@ -60,6 +60,7 @@ class Seating {
   [[nodiscard]] const Member& in_slot(MemberBit slot) const { return members_[places_[slot].index]; }
   /// In seat order, level by level. A level's seats are dealt in turn to those of the level above.
   [[nodiscard]] std::span<const MemberBit> seats_of(std::string_view site) const;
+  [[nodiscard]] std::size_t seat_of(const Member& member) const { return places_[member.slot].seat; }
   /// Whom the member asks to be its parent, best first, without the root. `shape` is that of its site.
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape,
                                                      std::size_t sites_under_root) const;

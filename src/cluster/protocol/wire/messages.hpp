@@ -100,12 +100,14 @@ struct Attach {
   History history;  ///< That of `have`, if it knows.
   /// If not 0, this host asks the root through a proxy: see proxies.hpp.
   Address asker = 0;
+  /// As in ProgressAck. If it is set, batches follow the Welcome without waiting for the first report.
+  std::uint64_t window_end = 0;
 
   [[nodiscard]] bool may_follow(Lineage log) const { return lineage == Lineage{} || lineage == log; }
   static void fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.link, self.name, self.incarnation, self.have, self.wants_ledger, self.insist,
           self.application, self.cached, self.admitted, self.hears_you, self.leaving, self.site, self.lineage,
-          self.history, self.asker);
+          self.history, self.asker, self.window_end);
   }
 };
 
@@ -125,6 +127,8 @@ struct ProgressAck {
   std::vector<Claim> ahead;   ///< Higher claims of fewer members, highest first: see straggler_report.hpp.
 
   [[nodiscard]] const Claim& healthy_claim() const { return lag.healthy ? *lag.healthy : claim; }
+  /// The claim of the members that are on time.
+  [[nodiscard]] const Claim& front() const { return ahead.empty() ? healthy_claim() : ahead.front(); }
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
           self.stored_files, self.progress, self.lag, self.sent_at, self.ahead);
@@ -186,8 +190,11 @@ struct HeadRequest {
 
 struct HeadNews {
   LogPoint head;
+  /// Nobody asked for it. The sender's child has fallen silent, and this member was somewhere below that
+  /// child.
+  bool beckons = false;
 
-  static void fields(auto& self, auto& visit) { visit(self.head); }
+  static void fields(auto& self, auto& visit) { visit(self.head, self.beckons); }
 };
 
 /// The root's office is vacant: see vacancy_watch.hpp.
