@@ -202,6 +202,7 @@ int main(int argc, char** argv) {
           },
           "How far the later ones are from the first, one way")
       ->delimiter(',');
+  tuning.add_flag("--handshakes", setup.weather.handshakes, "A new link first takes two round trips");
   tuning.add_flag("--root-apart", options.root_apart, "For measure: move the store's leader off the root");
   add_duration(tuning, "--jitter-us", setup.weather.jitter, "");
   add_duration(tuning, "--commit-us", setup.commit_time, "");

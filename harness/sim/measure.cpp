@@ -1,5 +1,6 @@
 #include "harness/sim/measure.hpp"
 
+#include <numeric>
 #include <ostream>
 
 #include "harness/sim/machine.hpp"
@@ -7,6 +8,10 @@
 
 namespace gracetree::sim {
 namespace {
+
+Duration mean_of(const std::vector<Duration>& times) {
+  return std::accumulate(times.begin(), times.end(), Duration(0)) / std::ssize(times);
+}
 
 /// For each writer, in order.
 std::vector<Duration> least_times(World& world) {
@@ -48,7 +53,7 @@ Measurement measure(World& world, Duration span, bool root_apart) {
   world.start();
   result.joined = world.now().time_since_epoch();
   if (root_apart && world.store().leader() == world.root()->address()) world.store().move_leader();
-  world.run_for(span);
+  world.run_for(world.setup.sites == 0 ? span : std::max(span, kSeatingTime));
   world.retire_to_free.clear();
   for (Address address = 0; address < world.size(); ++address) world.machine(address).frames = 0;
   const std::uint64_t batches_before = world.oracle.head().batches;
@@ -64,6 +69,8 @@ Measurement measure(World& world, Duration span, bool root_apart) {
   const std::vector<Duration> least = least_times(world);
   result.least_p50 = least[least.size() / 2];
   result.least_p99 = least[least.size() * 99 / 100];
+  result.mean = mean_of(samples);
+  result.least_mean = mean_of(least);
   result.freed_per_second = static_cast<double>(samples.size()) / seconds;
   result.batches_per_second = batches / seconds;
   for (Address address = 0; address < world.size(); ++address) {
@@ -119,7 +126,8 @@ std::ostream& operator<<(std::ostream& out, const Measurement& measurement) {
              << " least_p50_ms " << milliseconds(measurement.least_p50) << " least_p99_ms "
              << milliseconds(measurement.least_p99) << " freed_per_s " << measurement.freed_per_second
              << " batches_per_s " << measurement.batches_per_second << " busiest_frames_per_batch "
-             << measurement.busiest_frames_per_batch << " alerts " << measurement.alerts;
+             << measurement.busiest_frames_per_batch << " alerts " << measurement.alerts << " mean_ms "
+             << milliseconds(measurement.mean) << " least_mean_ms " << milliseconds(measurement.least_mean);
 }
 
 }  // namespace gracetree::sim

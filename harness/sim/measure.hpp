@@ -7,6 +7,9 @@
 
 namespace gracetree::sim {
 
+/// In this time the root has surveyed the sites, and their gateways have moved.
+inline constexpr Duration kSeatingTime = 6s;
+
 struct Measurement {
   Duration joined{};
   Duration p50{};
@@ -15,6 +18,9 @@ struct Measurement {
   /// root's to a majority, and the root's to the farthest host.
   Duration least_p50{};
   Duration least_p99{};
+  /// The middle of a few writers is a coarse measure, so the means are compared too.
+  Duration mean{};
+  Duration least_mean{};
   double freed_per_second = 0;
   double batches_per_second = 0;
   double busiest_frames_per_batch = 0;

@@ -1,4 +1,4 @@
-# With five sites, three of the simulator's overload tests miss their targets (open)
+# With five sites, three of the simulator's overload tests miss their targets
 
 **Found by** Those tests, when [the tree's shape was chosen](../tree-shape-and-pacing.md#four-to-six-wide).
 
@@ -14,6 +14,7 @@
 Each child also reports on each batch, which exceeds the third target, and only under the light load before and after the flood.
 No record is sent twice: see `ProtocolOverload.FiveSitesAndAThousandHostsSendNoRecordTwice`.
 
-**Fix** None. Fewer children would add a distant round trip to every change, or leave a site with one way in. `root_fanout = 6` chooses the former.
+**Fix** The root [seats the sites by distance](../seating-by-distance.md), and takes only three of them unless five make the longest way clearly shorter. Here two sites hang from the
+coordinators' own, which adds no distance.
 
-**Test** The variants `WidestInFiveSites`. Those three are expected to fail by about that much, and any other failure in them counts.
+**Test** The variants `WidestInFiveSites`, with their targets unchanged.

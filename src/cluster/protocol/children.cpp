@@ -98,6 +98,8 @@ void Children::receive(Address from, ProgressAck report, Time now) {
     child->sent_offset = report.offset;
   }
   report.claim.made_at = report.claim.passed > child->report.claim.passed ? now : child->report.claim.made_at;
+  child->round_trip = network_.round_trip(from);
+  report.progress.way_us = static_cast<std::uint64_t>((report.progress.way() + child->round_trip).count());
   child->throttle.note_reported(report.offset, now);
   child->report = std::move(report);
   child->reported_at = now;

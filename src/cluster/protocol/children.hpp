@@ -34,7 +34,8 @@ struct Child {
   std::uint64_t sent_offset = 0;
   Throttle throttle;
   std::deque<std::shared_ptr<const Batch>>
-      held;  ///< Read from the store for it, and waiting for the throttle.
+      held;               ///< Read from the store for it, and waiting for the throttle.
+  Duration round_trip{};  ///< As in Network.
   Depth told_depth = 0;
   bool told_log_lost = false;
   bool awaits_rerouted = false;

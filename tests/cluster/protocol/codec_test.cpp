@@ -39,7 +39,8 @@ TEST(ProtocolCodec, EveryMessageSurvivesEncodingAndNoPrefixOfOneIsTaken) {
     EXPECT_EQ(*to_frame(message), frame);
     EXPECT_EQ(is_for_coordinator(frame),
               message.index() < Message(Welcome{}).index() || std::holds_alternative<Recall>(message) ||
-                  std::holds_alternative<Tunnel>(message) || std::holds_alternative<Farewell>(message));
+                  std::holds_alternative<Tunnel>(message) || std::holds_alternative<Farewell>(message) ||
+                  std::holds_alternative<Echo>(message));
     for (std::size_t size = 0; size < frame.size(); ++size)
       EXPECT_FALSE(fuzz::try_frame(frame.substr(0, size)));
     EXPECT_FALSE(fuzz::try_frame(frame + '\0'));

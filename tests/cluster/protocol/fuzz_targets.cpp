@@ -32,7 +32,7 @@ BatchBody sample_batch(const LogPoint& previous) {
           {run},
           {Join{identity(1)}, Join{identity(2)}, Join{identity(3), {}, "app"}, Remove{{2}}, Handled{{{1}}},
            Trim{}, Begin{{7}}, Stage{{4}, {1}, {1}, 0, {{1, 2}, 3}, {"header"}}, Publish{},
-           Breach{{2}, "host"}, Abort{{4}, "cause"}}};
+           Breach{{2}, "host"}, Abort{{4}, "cause"}, Routes{{{"near", ""}, {"far", "near"}}}}};
 }
 
 void exercise(Ledger ledger, const Batch& batch) {
@@ -123,7 +123,9 @@ std::vector<std::string> sample_frames() {
                                       Tunnel{0, 3, {*to_frame(Heartbeat{{5}, 0, 3, {40}})}},
                                       Farewell{{1}, {1}},
                                       HeadRequest{6, 3},
-                                      HeadNews{point}};
+                                      HeadNews{point, true},
+                                      Sounding{0, {4, 5}},
+                                      Echo{3, 1}};
   insist(messages.size() == std::variant_size_v<Message>);
   std::vector<std::string> frames;
   frames.reserve(messages.size());

@@ -3,7 +3,6 @@
 #include "harness/sim/overload.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/protocol/wire/messages.hpp"
 #include "harness/sim/machine.hpp"
@@ -75,49 +74,18 @@ class ProtocolOverload : public testing::Test {
 struct Tree {
   const char* name;
   Setup (*make)();
-  /// The tests that are expected to fail, each with a regular expression for its symptom.
-  std::map<std::string, std::string> known_failures;
 
   friend std::ostream& operator<<(std::ostream& out, const Tree& tree) { return out << tree.name; }
 };
 
 /// What depends on how many children the root and the relays have.
-class ProtocolOverloadedTree : public ProtocolOverload, public testing::WithParamInterface<Tree> {
-  void SetUp() override {
-    const std::string test = testing::UnitTest::GetInstance()->current_test_info()->name();
-    const auto known = GetParam().known_failures.find(test.substr(0, test.find('/')));
-    if (known == GetParam().known_failures.end()) return;
-    symptom_ = known->second;
-    catcher_.emplace(&failures_);
-  }
-
-  void TearDown() override {
-    catcher_.reset();
-    for (int i = 0; i < failures_.size(); ++i) {
-      std::cout << "expected to fail: " << failures_.GetTestPartResult(i).message() << '\n';
-      EXPECT_THAT(failures_.GetTestPartResult(i).message(), testing::ContainsRegex(symptom_));
-    }
-  }
-
-  std::string symptom_;
-  testing::TestPartResultArray failures_;
-  std::optional<testing::ScopedFakeTestPartResultReporter> catcher_;
-};
-
-/// See journal/bugs/five-site-overload-tests-fail.md.
-Tree five_sites() {
-  return {"WidestInFiveSites",
-          [] { return widest_fleet(5); },
-          {{"StarvedCoordinatorsSetTheRate", "actual: 1[.][34][0-9]* vs 1[.]3"},
-           {"LargeRecordsAreBoundByBytes", "actual: (19[0-9][0-9]|2000)[.0-9]* vs 2000"},
-           {"WritersThatGoThroughTheTreeAreServedToo", "actual: 3[7-9][0-9]{3}[.0-9]* vs 40000"}}};
-}
+class ProtocolOverloadedTree : public ProtocolOverload, public testing::WithParamInterface<Tree> {};
 
 INSTANTIATE_TEST_SUITE_P(Shapes, ProtocolOverloadedTree,
                          testing::Values(Tree{"Small", [] { return coarse_fleet(); }},
                                          Tree{"Widest", [] { return widest_fleet(0); }},
                                          Tree{"WidestInThreeSites", [] { return widest_fleet(3); }},
-                                         five_sites()),
+                                         Tree{"WidestInFiveSites", [] { return widest_fleet(5); }}),
                          testing::PrintToStringParamName());
 
 TEST_F(ProtocolOverload, AFloodIsServedAtTheBestRateAndEndsWithTheLoad) {

@@ -38,3 +38,7 @@ remove_guard(hides_a_move_from_its_children host/links.cpp "if (heartbeat.rerout
   ProtocolBackups.RecordsThatWereInASilentRelayAreSentAgainAtOnce)
 remove_guard(stays_under_a_lagging_relay host/backups.cpp "parent_ == Parent::kLacksIt ||" ""
   ProtocolBackups.TheHostsBelowALaggingRelayMoveThoughItIsNeverSilent)
+remove_guard(ignores_the_routes log/ledger.cpp "seating_.follow(routes);" ""
+  ProtocolSurvey.ThirtySitesTakeLittleLongerThanTheirDistancesAllow)
+remove_guard(gives_no_credit_for_distance host/links.cpp "outbox_.note_round_trip(driver_.round_trip(from));" ""
+  ProtocolLongWays.DoNotHoldTheRateDown)

@@ -65,6 +65,8 @@ void Root::receive(Address from, Message message, Time now) {
     children.receive(from, *detach, now);
   } else if (const auto* farewell = std::get_if<Farewell>(&message)) {
     stragglers_.receive(*farewell, now);
+  } else if (const auto* echo = std::get_if<Echo>(&message)) {
+    survey_.receive(from, *echo);
   } else if (auto* answer = std::get_if<Lead>(&message);
              answer != nullptr && config.coordinators.lists(from)) {
     reach_.note_answer(from, std::move(answer->seekers), now);
@@ -178,6 +180,7 @@ void Root::poll_claims(PollClock& clock) {
   const Claim& awaited = config.reclaims_by_host ? lag_.claim() : all;
   const Position answered = std::max({awaited.passed, lag_.current(), stragglers_.answered()});
   unanswered_ = awaited.cover.empty() ? 0 : waves_.count_after(answered, config.max_waves);
+  pacer_.note_way(progress.way());
   pacer_.note_applied(paced_by(), clock.now());
   const std::optional<Time> oldest = unanswered_ == 0 ? std::nullopt : waves_.first_commit_after(answered);
   unanswered_for_ = clock.now() - oldest.value_or(clock.now());
@@ -199,6 +202,7 @@ std::optional<std::uint64_t> Root::paced_by() const {
 void Root::poll_members(PollClock& clock, const MemberSet& cover) {
   watch_.note_cover(cover, clock.now());
   losses_.poll();
+  if (std::optional<Routes> routes = survey_.poll(cover, clock)) propose(*std::move(routes));
   reach_.poll(cover, losses_.losses().copies, clock.now());
   if (watch_.any_missing() && clock.every(invited_at_, config.heartbeat / 2)) {
     const Frame invite = to_frame(Invite{store.head().epoch});

@@ -11,6 +11,7 @@
 #include "cluster/protocol/coordinator/pipeline.hpp"
 #include "cluster/protocol/coordinator/reach_watch.hpp"
 #include "cluster/protocol/coordinator/straggler_watch.hpp"
+#include "cluster/protocol/coordinator/survey.hpp"
 #include "cluster/protocol/coordinator/trimmer.hpp"
 #include "cluster/protocol/flow/intake.hpp"
 #include "cluster/protocol/flow/load_turns.hpp"
@@ -89,6 +90,7 @@ class Root : private RootState {
   MemberWatch watch_;
   LagWatch lag_;
   StragglerWatch stragglers_{*this};
+  Survey survey_{*this};
   LossWatch losses_;
   ReachWatch reach_;
   Reception reception_;

@@ -83,11 +83,13 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
     lag.lagging.merge(below.lag.lagging);
     lag.trailing.merge(below.lag.trailing);
     lag.losing.merge(below.lag.losing);
-    if (below.batches < recent.batches) lag.trailing.insert(member->slot);
+    const bool trails = below.batches < recent.batches &&
+                        below.batches < head_before(now - kKeepingUp - child.round_trip).batches;
+    if (trails) lag.trailing.insert(member->slot);
     if (below.batches < overdue.batches) lag.late.insert(member->slot);
     // A child whose link lags has yet to hear that it is named, and so cannot leave itself out.
     const Standing standing = ledger.standing(child.incarnation);
-    const bool lags = standing.named() && still_lags(*member, below.batches < recent.batches, now, lag);
+    const bool lags = standing.named() && still_lags(*member, trails, now, lag);
     const std::uint64_t unreceived = head.offset - std::min(head.offset, below.offset);
     if (standing.behind && lags && is_level && loses_ground(*member, unreceived, child.is_throttled(), now))
       lag.losing.insert(member->slot);

@@ -39,6 +39,7 @@ class Outbox {
   /// The caller has checked that it is for this session.
   void receive(const Grant& grant, Time now);
   void note_complete(Position through);
+  void note_round_trip(Duration to_root) { round_trip_ = to_root; }
   /// The host skips part of the log, which may hold its records. It withdraws the rest, and once a ledger
   /// shows that, find_track() has the driver submit them all again.
   void lose_track() { lost_track_ = !runs_.empty(); }
@@ -90,7 +91,15 @@ class Outbox {
   [[nodiscard]] const Large* first_uncommitted_large() const;
   /// Whether the uncommitted work, less its first large run, leaves room in the window.
   [[nodiscard]] bool window_is_open() const;
-  [[nodiscard]] std::uint64_t window() const { return std::max(kLeastCredit, std::min(credit_, ramp_)); }
+  /// The credit is worth about `queue_time`. A host that is farther away than that needs more for the same
+  /// rate.
+  [[nodiscard]] std::uint64_t window() const {
+    const double stretch = std::max(1.0, std::chrono::duration<double>(round_trip_) / config_.queue_time);
+    return std::max(kLeastCredit,
+                    std::min(static_cast<std::uint64_t>(
+                                 static_cast<double>(std::min(credit_, config_.pending_limit)) * stretch),
+                             ramp_));
+  }
   [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger, bool emergency = false) const;
   Sequence append(const Record& record);
   void note_committed(Sequence through, Time now);
@@ -117,6 +126,7 @@ class Outbox {
   /// A host that has been idle starts small, since all may start at once.
   std::uint64_t ramp_ = 0;
 
+  Duration round_trip_{};
   SendGap send_gap_;
   std::optional<std::pair<Sequence, Time>> timed_;  ///< One record that is on its way, and when it was sent.
   Time progress_at_ = kLongAgo;

@@ -26,6 +26,8 @@ class Pacer {
 
   /// `applied` is the offset that every responsive member has reached, if there is one.
   void note_applied(std::optional<std::uint64_t> applied, Time now);
+  /// The round trip to the farthest member. What is on its way there is in no queue.
+  void note_way(Duration way) { way_ = way; }
   void note_batch(const Batch& batch, Duration commit_time);
   /// Until the next call, batches and the window have room to catch up with so many bytes for each commit.
   /// `least_commit_time` is what a batch of any size is known to take just now.
@@ -56,14 +58,17 @@ class Pacer {
   }
   void fit_batch_size(const Batch& batch, Duration commit_time);
   /// The window holds the batch in the tree and the next, so it grows only if it spans more than two commits.
+  /// It must also span the way to the farthest member, or it could never grow.
   [[nodiscard]] Duration lag() const {
-    return std::clamp(7 * commit_time_ / 2, config_.apply_lag, 3 * config_.apply_lag);
+    return std::max(std::clamp(7 * commit_time_ / 2, config_.apply_lag, 3 * config_.apply_lag),
+                    way_ + config_.apply_lag / 2);
   }
 
   const Config& config_;
   std::uint64_t batch_bytes_;  ///< See fit_batch_size().
   bool is_starting_;           ///< It is still growing from a successor's small start.
   Duration commit_time_{};     ///< Smoothed.
+  Duration way_{};
   Duration small_commit_time_{};
   Duration last_small_commit_time_{};
   unsigned slow_commits_ = 0;  ///< In a row.

@@ -84,8 +84,7 @@ Time HostMachine::poll(Time now) {
     take_seat(*ledger_, now);
   }
   if (member() != nullptr)
-    backups_.poll(clock, log_.head(), sender_.runs_sent_at(),
-                  in_step() && !clogged() && !ledger_->standing(self_.incarnation).named());
+    backups_.poll(clock, log_.head(), sender_.runs_sent_at(), in_step() && !clogged() && !is_named());
   finder_.poll(clock, {.have = log_.head(),
                        .wants_ledger = lacks_ledger(),
                        .cached = feed_.doubts_cache(),
@@ -93,7 +92,7 @@ Time HostMachine::poll(Time now) {
                        .leaving = is_leaving(),
                        .lineage = lineage_,
                        .history = history(),
-                       .window_end = window_end()});
+                       .window_end = is_named() ? 0 : window_end()});
   children_.dismiss_if(
       [this](const Child& child) { return child.sent_batches < log_.base().batches || clogged(); });
   if (ledger_) children_.note_standings(*ledger_);

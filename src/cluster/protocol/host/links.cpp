@@ -70,6 +70,15 @@ void HostMachine::handle(Address from, const HeadRequest& request, Time now) {
   if (!is_checkpointer()) subscribers_.receive(from, request, log_.head(), now);
 }
 
+void HostMachine::handle(Address from, Sounding sounding, Time /*now*/) {
+  if (!config_.coordinators.is_one(sounding.root)) return;
+  driver_.send(sounding.root,
+               to_frame(Echo{from, static_cast<std::uint64_t>(driver_.round_trip(from).count())}));
+  const std::vector<Address> onward = std::exchange(sounding.onward, {});
+  const Frame frame = to_frame(std::move(sounding));
+  for (const Address host : onward) driver_.send(host, frame);
+}
+
 void HostMachine::note_rerouted(Time now) {
   if (!sender_.direct_route()) outbox_.rewind();
   retried_at_ = kLongAgo;
@@ -193,6 +202,7 @@ void HostMachine::handle(Address from, const Grant& grant, Time now) {
   const LogPoint& complete = grant.complete;
   if (has(complete) && complete.position <= feed_.passed()) note_complete(complete.position);
   if (grant.epoch < epoch_) return;
+  outbox_.note_round_trip(driver_.round_trip(from));
   outbox_.receive(grant, now);
   // A new root has nothing that was sent before, however old the probe that it answers.
   if (grant.probed && !sender_.has_grant_of(grant.epoch)) outbox_.rewind();

@@ -78,6 +78,7 @@ class HostMachine final : public Host {
   }
   /// Whether it can take no more of the log until its replica moves, and so has none to pass on.
   [[nodiscard]] bool clogged() const { return log_.head().offset >= feed_.room_end(); }
+  [[nodiscard]] bool is_named() const { return ledger_ && ledger_->standing(self_.incarnation).named(); }
   [[nodiscard]] std::uint64_t window_end() const {
     return std::min(log_.head().offset + config_.window_bytes, feed_.room_end());
   }
@@ -103,6 +104,8 @@ class HostMachine final : public Host {
   void handle(Address /*from*/, Requests requests, Time now) { sender_.relay(std::move(requests), now); }
   void handle(Address from, const Farewell& farewell, Time now);
   void handle(Address from, const HeadRequest& request, Time now);
+  void handle(Address from, Sounding sounding, Time now);
+  void handle(Address /*from*/, const Echo& /*echo*/, Time /*now*/) {}
   void handle(Address /*from*/, const Lead& /*lead*/, Time /*now*/) {}
   void handle(Address /*from*/, const Recall& /*recall*/, Time /*now*/) {}
   void handle(Address /*from*/, const BatchBody& /*body*/, Time /*now*/) {}

@@ -314,7 +314,8 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     drop(clock.now());
   }
   if (std::exchange(asks_preferred_, false) && preferred_) ask(*preferred_, attach);
-  attach.window_end = 0;  // Of the others that are asked, several may answer.
+  // Of the others that are asked, several may answer. Only the proper parent is sure to be taken.
+  const std::uint64_t window_end = std::exchange(attach.window_end, 0);
   if (const std::optional<Address> detour = next_detour(clock)) {
     note_unanswered(*detour, clock.now());
     ask(*detour, attach);
@@ -323,6 +324,7 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     note_unanswered(peer, clock.now());
     const auto refused = refused_at_.find(peer);
     attach.hears_you = refused != refused_at_.end() && clock.now() - refused->second < config_.link_timeout;
+    attach.window_end = rooted() && !ancestors_.empty() && peer == ancestors_.front() ? window_end : 0;
     ask(peer, attach);
     if (config_.coordinators.is_one(peer) && !parent_) proxies_.note_root_asked(clock.now());
   }

@@ -5,6 +5,7 @@
 #include "cluster/protocol/log/client_table.hpp"
 #include "cluster/protocol/log/record.hpp"
 #include "cluster/protocol/log/roster.hpp"
+#include "cluster/protocol/log/routes.hpp"
 #include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
@@ -236,7 +237,7 @@ struct Raise {
 /// The order is part of the format.
 using Control =
     std::variant<Join, Remove, Handled, Trim, Begin, Stage, Abort, Publish, Breach, Cloned, Withdraw, Enlist,
-                 Unlist, Resize, Set, Standing, SkipIds, Raise, Readdress, Relist>;
+                 Unlist, Resize, Set, Standing, SkipIds, Raise, Readdress, Relist, Routes>;
 
 /// Every member that had joined by `through` has passed it, except perhaps those that are left out. They are
 /// fewer than half. It ends the healthy wait and decides nothing else: see straggler_watch.hpp.

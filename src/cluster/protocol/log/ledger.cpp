@@ -268,6 +268,11 @@ void Ledger::enact(const Unlist& unlist) {
   std::erase(powered_off_, unlist.name);
 }
 
+void Ledger::enact(const Routes& routes) {
+  seating_.follow(routes);
+  members_changed_at_ = point_.position;
+}
+
 Incarnation Ledger::choose_owner(std::uint32_t kind, Incarnation preferred) const {
   if (const Member* member = find(preferred); member != nullptr && runs_kind(*member, kind)) return preferred;
   const auto able = std::find_if(members().rbegin(), members().rend(),
@@ -292,13 +297,12 @@ void Ledger::reassign_handlers(Incarnation lost) {
 }
 
 std::pair<TreeShape, std::size_t> Ledger::layout(const Member& member, const Config& config) const {
-  constexpr std::size_t kSitesUnderRoot = 5;
   const std::string& site = member.identity.site;
   const std::size_t hosts = roster_.count_in(site);
   TreeShape shape = config.fanout_grows
                         ? shape_for(hosts, site)
                         : TreeShape{site.empty() ? config.fanout : Seating::kGateways, config.fanout};
-  if (config.root_fanout == 0) return {shape, kSitesUnderRoot};
+  if (config.root_fanout == 0) return {shape, Seating::kSitesUnderRoot};
   if (site.empty()) shape.top = config.root_fanout;
   return {shape, std::max(1U, config.root_fanout / Seating::kGateways)};
 }

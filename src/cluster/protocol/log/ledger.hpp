@@ -126,7 +126,7 @@ class Ledger {
       visit(self.lineage_, self.roster_, self.settings_, self.sets_, self.standings_,
             self.standings_changed_at_, self.healthy_through_, self.reclaimed_by_host_);
     }
-    visit_vital(visit, self.feature_level_);
+    visit_vital(visit, self.feature_level_, Seating::stored_routes(self.seating_));
   }
   void after_decode();
 
@@ -172,6 +172,9 @@ class Ledger {
   [[nodiscard]] bool changes(const Relist& change) const {
     return feature_level_ >= FeatureLevel::k0_8 && roster_.accepts(change);
   }
+  [[nodiscard]] bool changes(const Routes& routes) const {
+    return feature_level_ >= FeatureLevel::k0_8 && routes.sites != seating_.routes() && routes.form_a_tree();
+  }
   [[nodiscard]] bool changes(const Unlist& unlist) const;
   [[nodiscard]] bool changes(const Resize& resize) const { return roster_.accepts(resize); }
   [[nodiscard]] bool changes(const Set& set) const { return set.sets_before == sets_; }
@@ -208,6 +211,7 @@ class Ledger {
   void enact(const Readdress& change) { roster_.readdress(change, point_.position); }
   void enact(const Relist& change) { roster_.relist(change.list); }
   void enact(const Unlist& unlist);
+  void enact(const Routes& routes);
   void enact(const Resize& resize) { roster_.resize(resize); }
   [[nodiscard]] Incarnation choose_owner(std::uint32_t kind, Incarnation preferred) const;
   void reassign_handlers(Incarnation lost);

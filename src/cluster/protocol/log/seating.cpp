@@ -1,11 +1,11 @@
 #include "cluster/protocol/log/seating.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace gracetree::protocol {
 namespace {
 
-constexpr std::size_t kSitesUnderSite = 4;
 constexpr std::uint32_t kLeastFanout = 4;
 constexpr std::uint32_t kMostFanout = 6;
 constexpr unsigned kUsualLevels = 3;
@@ -61,8 +61,10 @@ TreeShape shape_for(std::size_t hosts, std::string_view site) {
 }
 
 void Seating::seat(Member member) {
+  const bool opens_a_site = seats_of(member.identity.site).empty();
   members_.push_back(std::move(member));
   take_last_seat(members_.size() - 1);
+  if (opens_a_site) link_sites();
   const Identity& identity = members_.back().identity;
   if (!identity.near_root) return;
   Site& site = sites_[find_site(identity.site)];
@@ -76,7 +78,10 @@ void Seating::unseat(Incarnation incarnation) {
   const auto site = sites_.begin() + static_cast<std::ptrdiff_t>(find_site(in_slot(slot).identity.site));
   swap_seats(*site, places_[slot].seat, site->seats.size() - 1);
   site->seats.pop_back();
-  if (site->seats.empty()) sites_.erase(site);
+  if (site->seats.empty()) {
+    sites_.erase(site);
+    link_sites();
+  }
   count_out(in_slot(slot));
   slots_.erase(slot);
   slot_of_incarnation_.erase(incarnation.value);
@@ -95,6 +100,44 @@ void Seating::set_identity(const Identity& identity) {
   moved.identity = identity;
   unseat(identity.incarnation);
   seat(std::move(moved));
+}
+
+void Seating::follow(const Routes& routes) {
+  routes_ = routes.sites;
+  for (Site& site : sites_) site.above.reset();
+  link_sites();
+}
+
+// The routes may name a site that has lost its last member, and lack one that is new.
+void Seating::link_sites() {
+  if (routes_.empty()) return;
+  std::map<std::string_view, std::optional<std::size_t>> serving{{"", std::nullopt}};
+  std::vector<std::size_t> linked;
+  for (const Route& route : routes_) {
+    std::optional<std::size_t> site = serving.at(route.above);
+    if (!seats_of(route.site).empty()) {
+      linked.push_back(find_site(route.site));
+      sites_[linked.back()].above = std::exchange(site, linked.back());
+    }
+    serving.emplace(route.site, site);
+  }
+  std::size_t unrouted = 0;
+  for (std::size_t site = 0; site < sites_.size(); ++site) {
+    if (serving.contains(sites_[site].name)) continue;
+    sites_[site].above = linked.empty() ? std::nullopt : std::optional(linked[unrouted++ / kSitesUnderSite]);
+    linked.push_back(site);
+  }
+}
+
+std::vector<std::size_t> Seating::sites_above(std::size_t site, std::size_t sites_under_root) const {
+  std::vector<std::size_t> above;
+  if (routes_.empty()) {
+    const std::size_t first_named = sites_.front().name.empty() ? 1 : 0;
+    above = seats_above(site - first_named, sites_under_root, kSitesUnderSite);
+    for (std::size_t& each : above) each += first_named;
+  }
+  for (auto next = sites_[site].above; next; next = sites_[*next].above) above.push_back(*next);
+  return above;
 }
 
 const Member* Seating::find(Incarnation incarnation) const {
@@ -132,9 +175,8 @@ std::vector<const Member*> Seating::ancestors(const Member& member, TreeShape sh
   if (site.name.empty()) return result;
   if (!result.empty()) result.push_back(&in_slot(site.seats[(top + 1) % kGateways]));
 
-  const std::size_t first_named = sites_.front().name.empty() ? 1 : 0;
-  for (const std::size_t above : seats_above(own - first_named, sites_under_root, kSitesUnderSite)) {
-    const std::vector<MemberBit>& seats = sites_[first_named + above].seats;
+  for (const std::size_t above : sites_above(own, sites_under_root)) {
+    const std::vector<MemberBit>& seats = sites_[above].seats;
     result.push_back(&in_slot(seats[top % seats.size()]));
   }
   return result;
@@ -191,6 +233,8 @@ void Seating::index() {
     require(member.joined_at != Position{}, "a member never joined");
     take_last_seat(index);
   }
+  require(Routes{routes_}.form_a_tree(), "the routes between sites form no tree");
+  link_sites();
 }
 
 std::size_t Seating::find_site(std::string_view name) const {

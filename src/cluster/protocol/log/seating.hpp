@@ -2,16 +2,19 @@
 //
 // Hosts with no site form one tree under the root. Each site has a tree of its own, whose top level is two
 // gateways, so a batch enters the site twice. Those below a gateway fall back on the other before they look
-// outside. The first few sites hang from the root, and the rest from earlier sites' gateways.
+// outside. A few sites hang from the root, and the rest from other sites' gateways. The logged Routes say
+// which. Until there are any, the sites go by their names.
 // - The order of `members_` within a site is the order of its seats, so the stored list gives the whole tree.
 // - A site's last member takes a seat that falls empty, so only that seat's children move.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <unordered_map>
 
+#include "cluster/protocol/log/routes.hpp"
 #include "cluster/protocol/member_set.hpp"
 
 namespace gracetree::protocol {
@@ -45,6 +48,15 @@ TreeShape shape_for(std::size_t hosts, std::string_view site = {});
 class Seating {
  public:
   static constexpr std::uint32_t kGateways = 2;
+  /// The most that hang from the root, unless `root_fanout` is set, and from one site.
+  static constexpr std::size_t kSitesUnderRoot = 5;
+  static constexpr std::size_t kSitesUnderSite = 4;
+
+  struct Site {
+    std::string name;
+    std::vector<MemberBit> seats;
+    std::optional<std::size_t> above;  ///< Its place in sites(), by the routes. None for the root.
+  };
 
   /// Its slot must be free.
   void seat(Member member);
@@ -53,7 +65,10 @@ class Seating {
   Member& at(Incarnation incarnation) { return members_[places_[find(incarnation)->slot].index]; }
   /// The member keeps its seat, unless it has changed its site.
   void set_identity(const Identity& identity);
+  void follow(const Routes& routes);
 
+  [[nodiscard]] const std::vector<Route>& routes() const { return routes_; }
+  [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
   [[nodiscard]] const MemberSet& slots() const { return slots_; }
   [[nodiscard]] const Member* find(Incarnation incarnation) const;
@@ -77,14 +92,11 @@ class Seating {
 
   /// What a ledger stores. After decoding into it, call index().
   static auto& stored(auto& self) { return self.members_; }
+  static auto& stored_routes(auto& self) { return self.routes_; }
   /// Throws Malformed.
   void index();
 
  private:
-  struct Site {
-    std::string name;
-    std::vector<MemberBit> seats;
-  };
   struct Place {
     std::uint32_t index = 0;  ///< In members_.
     std::uint32_t seat = 0;   ///< In its site.
@@ -93,12 +105,16 @@ class Seating {
   /// Where that site is in sites_, or would be.
   [[nodiscard]] std::size_t find_site(std::string_view name) const;
   [[nodiscard]] std::size_t serving_seat(const Member& member) const;
+  /// The sites on the way from that one to the root, nearest first.
+  [[nodiscard]] std::vector<std::size_t> sites_above(std::size_t site, std::size_t sites_under_root) const;
+  void link_sites();
   void take_last_seat(std::size_t index);
   void swap_seats(Site& site, std::size_t a, std::size_t b);
   void count_in(const Member& member);
   void count_out(const Member& member);
 
   std::vector<Member> members_;
+  std::vector<Route> routes_;
 
   // Derived from the above.
   MemberSet slots_;

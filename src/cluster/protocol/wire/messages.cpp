@@ -13,6 +13,8 @@ constexpr std::uint8_t kTunnel = 14;
 static_assert(std::is_same_v<std::variant_alternative_t<kTunnel, Message>, Tunnel>);
 constexpr std::uint8_t kFarewell = 15;
 static_assert(std::is_same_v<std::variant_alternative_t<kFarewell, Message>, Farewell>);
+constexpr std::uint8_t kEcho = 19;
+static_assert(std::is_same_v<std::variant_alternative_t<kEcho, Message>, Echo>);
 constexpr std::uint8_t kBatch = 10;
 static_assert(std::is_same_v<std::variant_alternative_t<kBatch, Message>, BatchBody>);
 
@@ -65,6 +67,7 @@ void Progress::merge(const Progress& other) {
     pacesetter = other.pacesetter;
   }
   lead = std::max(lead, other.lead);
+  way_us = std::max(way_us, other.way_us);
   strained += other.strained;
   applying_us = std::max(applying_us, other.applying_us);
   grace_us = std::max(grace_us, other.grace_us);
@@ -81,7 +84,8 @@ bool is_of_unknown_kind(std::string_view frame) { return kind_of(frame) >= std::
 
 bool is_for_coordinator(std::string_view frame) {
   const std::optional<std::size_t> kind = kind_of(frame);
-  return kind && (*kind < kFirstDownward || *kind == kRecall || *kind == kTunnel || *kind == kFarewell);
+  return kind && (*kind < kFirstDownward || *kind == kRecall || *kind == kTunnel || *kind == kFarewell ||
+                  *kind == kEcho);
 }
 
 std::shared_ptr<const Batch> encode_batch(BatchBody body) {

@@ -41,11 +41,13 @@ struct Progress {
   MemberBit pacesetter = 0;           ///< The member whose replica or link accounts for most of that lag.
   std::uint32_t strained = 0;         ///< Members whose replicas have lately been busy most of the time.
   std::optional<std::uint64_t> lead;  ///< The most that any member has applied.
+  std::uint64_t way_us = 0;           ///< The longest round trip to a member, as far as distance makes it so.
 
   void merge(const Progress& other);
+  [[nodiscard]] Duration way() const { return Duration(std::min<std::uint64_t>(way_us, 2'000'000)); }
   static void fields(auto& self, auto& visit) {
-    visit(self.applied, self.applying_us, self.grace_us, self.pace, self.pacesetter, self.strained,
-          self.lead);
+    visit(self.applied, self.applying_us, self.grace_us, self.pace, self.pacesetter, self.strained, self.lead,
+          self.way_us);
   }
 };
 
@@ -195,6 +197,25 @@ struct HeadNews {
   bool beckons = false;
 
   static void fields(auto& self, auto& visit) { visit(self.head, self.beckons); }
+};
+
+/// The root asks how far the sites are apart: see survey.hpp. A host answers with an Echo, and passes this
+/// on.
+struct Sounding {
+  Address root = 0;
+  std::vector<Address> onward;
+
+  static void fields(auto& self, auto& visit) { visit(self.root, self.onward); }
+  void after_decode() const {
+    require(onward.size() <= Routes::kMostSites, "a sounding goes to too many hosts");
+  }
+};
+
+struct Echo {
+  Address peer = 0;                 ///< Who sent the Sounding,
+  std::uint64_t round_trip_us = 0;  ///< and how far away that is.
+
+  static void fields(auto& self, auto& visit) { visit(self.peer, self.round_trip_us); }
 };
 
 /// The root's office is vacant: see vacancy_watch.hpp.
@@ -384,11 +405,11 @@ struct Tunnel {
   static void fields(auto& self, auto& visit) { visit(self.root, self.child, self.frame); }
 };
 
-/// The order is part of the format. A Coordinator takes those before Welcome, and Recall, Tunnel and
-/// Farewell.
+/// The order is part of the format. A Coordinator takes those before Welcome, and Recall, Tunnel,
+/// Farewell and Echo.
 using Message =
     std::variant<Attach, ProgressAck, Findings, Requests, Detach, Lead, Welcome, Refuse, Heartbeat, Dismiss,
-                 BatchBody, Invite, Grant, Recall, Tunnel, Farewell, HeadRequest, HeadNews>;
+                 BatchBody, Invite, Grant, Recall, Tunnel, Farewell, HeadRequest, HeadNews, Sounding, Echo>;
 
 Frame to_frame(const Message& message);
 /// Throws Malformed.

@@ -1,0 +1,1 @@
+# Seating sites by distance
