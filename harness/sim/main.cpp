@@ -4,6 +4,7 @@
 
 #include "harness/sim/age.hpp"
 #include "harness/sim/campaigns.hpp"
+#include "harness/sim/fleet_day.hpp"
 #include "harness/sim/measure.hpp"
 #include "harness/sim/overload.hpp"
 #include "harness/sim/setbacks.hpp"
@@ -70,6 +71,10 @@ int run(const Options& options) {
         run_drills(world, options.drills, worst);
       } else if (options.mode == "setbacks") {
         run_setbacks(world, std::cout);
+      } else if (options.mode == "day") {
+        const FleetDay day = run_fleet_day(world, std::chrono::seconds(options.seconds));
+        std::cout << day << std::endl;
+        check(day);
       } else if (options.mode == "age") {
         std::cout << run_ageing(world, options.clients) << '\n';
       } else if (options.mode == "steps") {
@@ -123,8 +128,8 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates a cluster that runs the real protocol code");
   app.add_option("mode", options.mode)
       ->required()
-      ->check(CLI::IsMember({"chaos", "drills", "setbacks", "blackout", "measure", "steps", "slowdowns",
-                             "growth", "age", "upgrade"}));
+      ->check(CLI::IsMember({"chaos", "drills", "setbacks", "day", "blackout", "measure", "steps",
+                             "slowdowns", "growth", "age", "upgrade"}));
   app.add_flag_callback(
       "--fleet", [&setup] { setup = modelled_fleet(997); },
       "Start from the model of 1,000 one-core machines");
@@ -134,6 +139,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--shared", [&setup] { setup = shared_fleet(107); },
       "The same at 50,000 records a second, reclaimed by host");
+  app.add_flag_callback(
+      "--distant", [&setup] { setup = distant_fleet(10'000); },
+      "Start from 10,000 such machines in 30 sites, up to 250 ms apart, at 5,000 records a second");
   app.add_option("--stolen", options.tenants.usual_share, "For slowdowns: the share that every host loses")
       ->check(CLI::Range(0.0, 0.9));
   add_duration(app, "--stolen-slice-us", options.tenants.usual_slice, "The mean length of such a loss");

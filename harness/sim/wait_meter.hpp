@@ -8,7 +8,7 @@
 namespace gracetree::sim {
 
 struct Waits {
-  Duration p50{}, p99{}, longest{};
+  Duration p50{}, p99{}, p999{}, longest{};
 
   friend std::ostream& operator<<(std::ostream& out, const Waits& waits) {
     return out << waits.p50 / 1ms << '/' << waits.p99 / 1ms << '/' << waits.longest / 1ms;
@@ -29,7 +29,8 @@ class WaitMeter {
     reach(Position{UINT64_MAX}, now);
     expect(!waits_.empty(), "stuck: nothing was accepted");
     std::ranges::sort(waits_);
-    return {waits_[waits_.size() / 2], waits_[waits_.size() * 99 / 100], waits_.back()};
+    return {waits_[waits_.size() / 2], waits_[waits_.size() * 99 / 100], waits_[waits_.size() * 999 / 1000],
+            waits_.back()};
   }
 
  private:
