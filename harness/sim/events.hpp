@@ -19,19 +19,26 @@ class Events {
 
   [[nodiscard]] Time now() const { return now_; }
   void at(Time time, std::function<void()> action) {
-    heap_.push_back({std::max(time, now_), order_++, std::move(action)});
-    std::push_heap(heap_.begin(), heap_.end(), later);
+    if (unused_.empty()) {
+      unused_.push_back(actions_.size());
+      actions_.emplace_back();
+    }
+    actions_[unused_.back()] = std::move(action);
+    heap_.push_back({std::max(time, now_), order_++, unused_.back()});
+    unused_.pop_back();
+    std::push_heap(heap_.begin(), heap_.end(), kLater);
   }
   void after(Duration delay, std::function<void()> action) { at(now_ + delay, std::move(action)); }
 
   void run_for(Duration span) {
     const Time end = now_ + span;
     while (!heap_.empty() && heap_.front().time <= end) {
-      std::pop_heap(heap_.begin(), heap_.end(), later);
-      const Event event = std::move(heap_.back());
+      std::pop_heap(heap_.begin(), heap_.end(), kLater);
+      const Event event = heap_.back();
       heap_.pop_back();
       now_ = event.time;
-      event.action();
+      unused_.push_back(event.action);
+      std::exchange(actions_[event.action], nullptr)();
     }
     now_ = end;
   }
@@ -47,15 +54,17 @@ class Events {
   struct Event {
     Time time;
     std::uint64_t order;
-    std::function<void()> action;
+    std::size_t action;  ///< In actions_, so that the heap moves little.
   };
-  static bool later(const Event& a, const Event& b) {
-    return std::tie(a.time, a.order) > std::tie(b.time, b.order);
-  }
+  static constexpr auto kLater = [](const Event& a, const Event& b) {
+    return a.time != b.time ? a.time > b.time : a.order > b.order;
+  };
 
   Time now_{};
   std::uint64_t order_ = 0;
   std::vector<Event> heap_;
+  std::vector<std::function<void()>> actions_;
+  std::vector<std::size_t> unused_;
   std::mt19937_64 random_;
 };
 

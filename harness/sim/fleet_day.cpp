@@ -138,7 +138,7 @@ FleetDay Day::run(Duration span) {
   const std::uint32_t hosts = world_.setup.hosts;
   day_ = {.away = hosts / 100, .failures = (hosts * 75 + 9999) / 10'000, .reboots = hosts * 350 / 10'000};
   expect(day_.away + day_.failures + day_.reboots + world_.setup.writers < hosts, "there are too few hosts");
-  const double rate = std::exchange(world_.setup.records_per_second, 20);
+  const double rate = std::exchange(world_.setup.records_per_second, 4);
   world_.start();
   day_.joined = world_.now().time_since_epoch();
   for (unsigned number = 0; number < day_.away; ++number) choose(false).crash();

@@ -25,6 +25,7 @@ World::World(const Setup& chosen)
     setup.config.hosts.push_back(host);
   cut_off_.resize(count);
   last_arrival_.resize(count);
+  connected_at_.resize(count);
   for (Address address = 0; address < count; ++address)
     machines_.push_back(std::make_unique<Machine>(*this, address));
   for (const auto& each : machines_) each->boot(Disk::kKept);
@@ -123,7 +124,7 @@ Duration World::store_trip(Address from, Address leader) const {
 }
 
 Time World::connect(Address from, Address to, Time departure, Duration one_way) {
-  const auto [link, is_new] = connected_at_.try_emplace(std::minmax(from, to));
+  const auto [link, is_new] = connected_at_[std::min(from, to)].try_emplace(std::max(from, to));
   const auto back = last_arrival_[to].find(from);
   const Time used_at =
       std::max(last_arrival_[from][to], back == last_arrival_[to].end() ? Time{} : back->second);

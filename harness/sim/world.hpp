@@ -107,7 +107,7 @@ class World {
   void drain(Duration limit);
 
   void transmit(Address from, Address to, Frame frame, Time departure);
-  void reset_link(Address a, Address b) { connected_at_.erase(std::minmax(a, b)); }
+  void reset_link(Address a, Address b) { connected_at_.at(std::min(a, b)).erase(std::max(a, b)); }
   /// How long until all that is on its way to this machine has arrived.
   [[nodiscard]] Duration queue_to(Address address) const;
   /// Tells `peer`'s connections that its process has gone.
@@ -149,7 +149,7 @@ class World {
   Cut cut_ = Cut::kBothWays;
   std::map<std::pair<Address, Address>, bool> cut_links_;  ///< Whether for the store too.
   std::vector<std::map<Address, Time>> last_arrival_;      ///< By sender; keeps each link in order.
-  std::map<std::pair<Address, Address>, Time> connected_at_;
+  std::vector<std::map<Address, Time>> connected_at_;      ///< By the lower address.
 };
 
 }  // namespace gracetree::sim

@@ -5,8 +5,10 @@
 namespace gracetree::protocol {
 namespace {
 
-/// Each may cost a handshake. They are the highest in their sites, and the rest hang from them.
-constexpr std::size_t kMostBeckoned = 48;
+/// Each member that is beckoned may cost a handshake. So the highest few go first, and then only those which
+/// these have not brought along.
+constexpr std::array<std::size_t, 2> kMostBeckoned{6, 48};
+constexpr Duration kBetweenBeckonings = std::chrono::milliseconds(25);
 
 void note_heard(Child& child, Time now) {
   child.heard_at = now;
@@ -232,6 +234,7 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
     child.is_quiet =
         child.report.batches < child.sent_batches &&
         clock.due(child.heard_at + 5 * config_.heartbeat / 4 + network_.allowance(child.address));
+    child.is_mute = is_mute(child, clock);
     keep_alive(child, clock, depth, head);
     if (const Time next = next_send(child); next > clock.now() || can_stream(child))
       clock.wake_by(std::max(next, clock.now() + Duration(1)));
@@ -243,7 +246,7 @@ void Children::poll(PollClock& clock, Depth depth, Position head) {
 }
 
 std::vector<const Member*> Children::stranded_below(const Child& silent, const Ledger& ledger) const {
-  MemberSet elsewhere;
+  MemberSet elsewhere = silent.beckoned;
   for (const Child& child : children_) {
     if (&child != &silent && child.reported_at > silent.reported_at)
       elsewhere.merge(child.report.claim.cover);
@@ -256,25 +259,45 @@ std::vector<const Member*> Children::stranded_below(const Child& silent, const L
   });
   std::ranges::stable_sort(members, {},
                            [&](const Member* member) { return ledger.seating().seat_of(*member); });
-  members.resize(std::min(members.size(), kMostBeckoned));
   return members;
+}
+
+bool Children::is_mute(const Child& child, PollClock& clock) const {
+  const std::uint64_t bytes = child.sent_offset - std::min(child.sent_offset, child.report.offset);
+  return child.owes_since && child.has_claim() &&
+         clock.due(*child.owes_since + 2 * kLongestAcknowledgement +
+                   answer_time(network_, child.address, bytes));
 }
 
 void Children::beckon(const Ledger& ledger, PollClock& clock) {
   for (Child& child : children_) {
-    if (!child.owes_since || child.beckoned_at >= child.heard_at || !child.has_claim() ||
-        child.report.claim.cover.count_not_in({}) == 1)
+    if (!child.is_mute) continue;
+    if (child.beckoned_at < child.heard_at) {
+      // A child on a slow link is mute again and again.
+      if (!clock.due(child.beckoned_at + config_.link_timeout)) continue;
+      child.beckoned = {};
+      child.beckonings = 0;
+    } else if (child.beckonings == kMostBeckoned.size() ||
+               !clock.due(child.beckoned_at + kBetweenBeckonings)) {
       continue;
-    const Duration patience =
-        2 * kLongestAcknowledgement +
-        answer_time(network_, child.address,
-                    child.sent_offset - std::min(child.sent_offset, child.report.offset));
-    if (!clock.due(std::max(*child.owes_since + patience, child.beckoned_at + config_.link_timeout)))
-      continue;
+    }
+    std::vector<const Member*> members = stranded_below(child, ledger);
+    members.resize(std::min(members.size(), kMostBeckoned.at(child.beckonings++)));
     child.beckoned_at = clock.now();
+    clock.wake_by(clock.now() + kBetweenBeckonings);
     const Frame news = to_frame(HeadNews{.head = log_.head(), .beckons = true});
-    for (const Member* member : stranded_below(child, ledger)) network_.send(member->identity.address, news);
+    for (const Member* member : members) {
+      child.beckoned.insert(member->slot);
+      network_.send(member->identity.address, news);
+    }
   }
+}
+
+MemberSet Children::mute() const {
+  MemberSet slots;
+  for (const Child& child : children_)
+    slots.merge(child.is_mute ? child.report.claim.cover : child.report.mute);
+  return slots;
 }
 
 Claim Children::claim() const {

@@ -43,7 +43,10 @@ struct Child {
   bool is_quiet = false;
   /// Since when it has said nothing, though it has not acknowledged all that it was sent.
   std::optional<Time> owes_since;
-  Time beckoned_at = kLongAgo;  ///< When the members below it were last offered a way round it.
+  bool is_mute = false;  ///< That has lasted far longer than an acknowledgement takes.
+  MemberSet beckoned;    ///< The members below it that have since been offered a way round it,
+  std::size_t beckonings = 0;
+  Time beckoned_at = kLongAgo;  ///< in so many rounds, of which this was the last.
   Time adopted_at, heard_at, spoke_at, heartbeat_at, findings_at, reported_at;
 
   [[nodiscard]] bool has_room() const { return sent_offset < report.window_end && !is_throttled(); }
@@ -53,7 +56,7 @@ struct Child {
 
 class Children {
  public:
-  /// A relay reports within this time of a batch, even if the wave below it has not returned.
+  /// A member reports within this time of a batch, even if it has yet to pass it.
   static constexpr Duration kLongestAcknowledgement = std::chrono::milliseconds(15);
 
   /// The root gives its own address, for tunnels.
@@ -98,6 +101,8 @@ class Children {
   [[nodiscard]] Claim claim() const;
   /// Every claim in the children's reports, and `own` if there is one, highest first.
   [[nodiscard]] std::vector<const Claim*> claims_in_order(const Claim* own = nullptr) const;
+  /// The members that are mute, or were last heard of through one that is.
+  [[nodiscard]] MemberSet mute() const;
   [[nodiscard]] Readiness readiness() const;
   [[nodiscard]] Progress progress() const;
   /// Whether it is neither a member nor a checkpointer.
@@ -122,6 +127,7 @@ class Children {
   [[nodiscard]] std::optional<Current> current_for(const Child& child) const;
   void keep_alive(Child& child, PollClock& clock, Depth depth, Position head);
   [[nodiscard]] std::vector<const Member*> stranded_below(const Child& silent, const Ledger& ledger) const;
+  bool is_mute(const Child& child, PollClock& clock) const;
   void erase_if(const std::function<bool(const Child&)>& gone);
 
   const Config& config_;

@@ -3,6 +3,7 @@
 
 #include "harness/sim/age.hpp"
 #include "harness/sim/campaigns.hpp"
+#include "harness/sim/fleet_day.hpp"
 #include "harness/sim/machine.hpp"
 #include "harness/sim/measure.hpp"
 
@@ -90,6 +91,13 @@ TEST(ProtocolScale, ATreeThatWidensAsHostsJoinNamesNobody) {
   world.run_for(5s);
   EXPECT_TRUE(world.alerts.empty());
   EXPECT_EQ(world.root()->cluster_status().children, 6U + 3U) << "with the three checkpointers";
+}
+
+TEST(ProtocolScale, AFleetInThirtySitesKeepsItsHealthyHostsWithinASecondThroughADaysFaults) {
+  World world(distant_fleet(400));
+  FleetDay day;
+  ASSERT_NO_THROW(day = run_fleet_day(world, 4s));
+  EXPECT_NO_THROW(check(day)) << day;
 }
 
 TEST(ProtocolAge, ACrowdOfClientsAndManyRestartsLeaveNoMark) {

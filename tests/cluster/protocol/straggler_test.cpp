@@ -259,7 +259,8 @@ TEST(ProtocolStragglers, AreLeftOutOnlyWhileTheyAreTheFewerAndNothingComesInForc
     world.run_for(20ms);
   };
   stall_more(8);
-  EXPECT_LT(healthy_wait(world), 120ms);
+  EXPECT_THAT(healthy_wait(world), testing::AllOf(testing::Gt(150ms), testing::Lt(250ms)))
+      << "they still answer";
   EXPECT_EQ(world.host(0).left_out().size(), 9U);
   stall_more(1);
   EXPECT_GE(healthy_wait(world), 5s);

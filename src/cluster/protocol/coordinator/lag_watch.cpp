@@ -126,9 +126,15 @@ std::vector<Standing> LagWatch::poll(Pacing pacing, Time now) {
 }
 
 std::size_t LagWatch::count_answering(bool Standing::*name) const {
-  return static_cast<std::size_t>(std::ranges::count_if(root_.ledger.members(), [&](const Member& member) {
-    return report_.claim.cover.contains(member.slot) && standing(member).*name;
-  }));
+  const auto answers = [this](Incarnation incarnation) {
+    const Member* member = root_.ledger.find(incarnation);
+    return member != nullptr && report_.claim.cover.contains(member->slot);
+  };
+  std::size_t count = 0;
+  for (const auto& [incarnation, next] : proposed_) count += next.*name && answers(incarnation) ? 1 : 0;
+  for (const auto& [incarnation, logged] : root_.ledger.standings())
+    count += logged.*name && !proposed_.contains(incarnation) && answers(incarnation) ? 1 : 0;
+  return count;
 }
 
 void LagWatch::name_silent(Time now) {

@@ -53,8 +53,9 @@ std::optional<Refuse> Reception::objection(Address from, const Attach& attach, T
 // Two machines at one address would take each other's place at their parent, and hold every free. A claim
 // outlasts its member for a moment, so a quick restart is only asked to wait.
 std::optional<Refuse> Reception::check_name(Address from, const Attach& attach, Time now) {
-  for (const Member& member : root_.ledger.members()) {
-    if (member.identity.name != attach.name || !watch_.cover().contains(member.slot)) continue;
+  for (const Identity& namesake : root_.ledger.namesakes(attach.name, {})) {
+    const Member& member = *root_.ledger.find(namesake.incarnation);
+    if (!watch_.cover().contains(member.slot)) continue;
     Rival& rival = rivals_[from];
     if (rival.member != member.identity.incarnation) rival = {member.identity.incarnation, now};
     if (root_.store.confirmed_at() < rival.since + root_.config.unavailable_after)

@@ -9,10 +9,11 @@ using namespace std::chrono_literals;
 
 /// These are added to the usual time of a wave. The first is for a few members that stand still.
 constexpr Duration kMargin = 45ms;
-/// This outlasts the way of a failed rack's children to other relays, so that they are not left out with it.
-constexpr Duration kMarginOfMany = 85ms;
-/// A member that still moves is probably working off a backlog, as all are.
-constexpr Duration kMarginOfMoving = WaveTimer::kWidestMargin;
+/// For any number that do not answer. It outlasts the way of a failed rack's children to other relays, so
+/// that they are not left out with it.
+constexpr Duration kMarginOfMute = 85ms;
+/// Members that still move, or many that still answer, are probably only busy.
+constexpr Duration kMarginOfBusy = WaveTimer::kWidestMargin;
 /// A wave that is slow everywhere, as after a load, must not end without whichever host happens to be last.
 /// So a straggler gets one and a half times as long as half of the members took over that very wave, and this
 /// much more.
@@ -133,6 +134,15 @@ bool StragglerWatch::hangs_from(MemberBit slot, const MemberSet& relays) const {
                              [&](const Member* above) { return relays.contains(above->slot); });
 }
 
+MemberSet StragglerWatch::answering() const {
+  MemberSet slots = excused_;
+  root_.children.claim().cover.for_each_not_in(root_.children.mute(), [&slots](MemberBit slot) {
+    slots.insert(slot);
+    return true;
+  });
+  return slots;
+}
+
 void StragglerWatch::find_absent(PollClock& clock) {
   const Time now = clock.now();
   const MemberSet late = short_of(overdue(kMargin, now), excused_);
@@ -150,11 +160,11 @@ void StragglerWatch::find_absent(PollClock& clock) {
     });
   }
   // A new root cannot tell a distant site from a failed one.
-  if (suspects <= few() || (stand_still && most_.knows_usual_time())) {
-    MemberSet more = short_of(overdue(stand_still ? kMarginOfMany : kMarginOfMoving, now), excused_);
-    more.merge(absent_);
-    if (2 * more.count_not_in({}) < root_.ledger.members().size()) absent_ = std::move(more);
-  }
+  if (suspects > few() && !most_.knows_usual_time()) return;
+  MemberSet more = absent_;
+  if (stand_still || suspects <= few()) more.merge(short_of(overdue(kMarginOfBusy, now), excused_));
+  if (stand_still) more.merge(short_of(overdue(kMarginOfMute, now), answering()));
+  if (2 * more.count_not_in({}) < root_.ledger.members().size()) absent_ = std::move(more);
   raise_floor();
 }
 
@@ -178,7 +188,7 @@ void StragglerWatch::measure(Position current, Position healthy, PollClock& cloc
   if (!leads_.empty()) clock.wake_by(leads_.front().first);
   for (const WaveTimer* timer : {&all_, &most_}) {
     timer->wake_when_overdue(std::max(current, overdue(kMargin, now)), kMargin, clock);
-    for (const Duration margin : {kMarginOfMany, kMarginOfMoving})
+    for (const Duration margin : {kMarginOfMute, kMarginOfBusy})
       timer->wake_when_overdue(floor_.passed, margin, clock);
   }
   const Position through =

@@ -50,6 +50,8 @@ class StragglerWatch {
   [[nodiscard]] Position passed_but_for(MemberSet spared, std::size_t others) const;
   /// The excused and the absent.
   [[nodiscard]] MemberSet unawaited() const;
+  /// The members whose agents answer, and the excused.
+  [[nodiscard]] MemberSet answering() const;
   /// So many may fail at one moment by chance.
   [[nodiscard]] std::size_t few() const;
   void list_claims();

@@ -91,15 +91,15 @@ bool Intake::has_next(Origin& origin) {
 
 void Intake::find_namesakes() {
   successors_.clear();
-  std::map<std::string_view, std::vector<const Member*>> by_name;
-  for (const Member& member : ledger_.members()) {
-    auto& namesakes = by_name[member.identity.name];
-    for (const Member* other : namesakes) {
-      const auto [earlier, later] =
-          other->joined_at < member.joined_at ? std::pair(other, &member) : std::pair(&member, other);
-      successors_.emplace(earlier->identity.incarnation, later->identity.incarnation);
+  for (const std::string& name : ledger_.seating().shared_names()) {
+    const std::vector<Identity> namesakes = ledger_.namesakes(name, {});
+    for (auto a = namesakes.begin(); a != namesakes.end(); ++a) {
+      for (auto b = namesakes.begin(); b != a; ++b) {
+        const bool is_later =
+            ledger_.find(a->incarnation)->joined_at > ledger_.find(b->incarnation)->joined_at;
+        successors_.emplace((is_later ? b : a)->incarnation, (is_later ? a : b)->incarnation);
+      }
     }
-    namesakes.push_back(&member);
   }
 }
 

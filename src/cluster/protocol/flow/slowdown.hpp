@@ -23,14 +23,19 @@ class Slowdown {
       recent_.bytes += static_cast<double>(run.size());
       recent_.work += static_cast<double>(run.work());
     }
+    const auto bytes = static_cast<double>(batch.point.offset - batch.previous.offset);
     if (now > lasts_until_) {
-      const bool is_sudden = took > kLeastSlowCommit && took > 3 * usual_commit_ && backlog_share_ < 0.25;
+      // The first batch of a flood is slow because it is large, and then the store has not changed.
+      const bool is_larger = bytes > std::max(kLeastLargeBatch, 4 * usual_bytes_);
+      const bool is_sudden =
+          !is_larger && took > kLeastSlowCommit && took > 3 * usual_commit_ && backlog_share_ < 0.25;
       carried_ = is_sudden ? recent_ : Rate{};
       quickest_commit_ = is_sudden ? took : Duration(0);
       if (is_sudden) lasts_until_ = now + kLasts;
     }
     quickest_commit_ = std::min(quickest_commit_, took);
     backlog_share_ += ((backlog ? 1 : 0) - backlog_share_) / 16;
+    usual_bytes_ += (bytes - usual_bytes_) / 16;
     usual_commit_ += (took - usual_commit_) / 16;
     commit_ = took > kLeastSlowCommit ? std::min(took, kLongestCommit) : Duration(0);
   }
@@ -48,6 +53,7 @@ class Slowdown {
   using Seconds = std::chrono::duration<double>;
   static constexpr Duration kLeastSlowCommit = std::chrono::milliseconds(40);
   static constexpr Duration kLongestCommit = std::chrono::milliseconds(150);
+  static constexpr double kLeastLargeBatch = 64 << 10;
   static constexpr Duration kLasts = std::chrono::seconds(2);
 
   /// Sums that fade over a second.
@@ -60,6 +66,7 @@ class Slowdown {
   Rate carried_;
   double backlog_share_ = 0;  ///< Of recent batches.
   Duration usual_commit_{};
+  double usual_bytes_ = 0;
   Duration quickest_commit_{};  ///< Since the store slowed.
   Seconds commit_{};
   Time noted_at_ = kLongAgo;

@@ -385,6 +385,7 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
     lag_meter_.measure(*ledger_, head, children_,
                        LagMeter::Own{*self, own_claim_, own.applied, own.strained > 0, unapplied}, clock,
                        report);
+    report.mute = children_.mute();
     stragglers_.measure(head.position, children_, own_claim_, clock, report);
   }
   // Nobody waits for the only member's claim, so it goes with the next records.

@@ -41,8 +41,8 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
   const bool drained = has_risen(&Progress::applied) || has_risen(&Progress::pace);
   // The root may be holding every writer's records until it hears this.
   const bool confirms = report.readiness.confirmed > reported_.readiness.confirmed;
-  // The parent takes a relay that is silent for longer for one that has failed.
-  if (report.batches > reported_.batches && !unreported_since_ && report.claim.cover.count_not_in({}) > 1)
+  // The parent takes a member that is silent for longer for one that has failed.
+  if (report.batches > reported_.batches && !unreported_since_ && !report.claim.cover.empty())
     unreported_since_ = clock.now();
   const bool acknowledges =
       unreported_since_ && clock.due(*unreported_since_ + Children::kLongestAcknowledgement);
@@ -51,6 +51,7 @@ bool ParentSender::poll_report(PollClock& clock, ProgressAck report, bool prompt
                     (report.ahead != reported_.ahead && clock.due(reported_at_ + kStragglersGap));
   const bool moved = report.claim.cover != reported_.claim.cover || report.readiness != reported_.readiness ||
                      report.stored_files != reported_.stored_files || report.lag.late != reported_.lag.late ||
+                     report.mute != reported_.mute ||
                      report.healthy_claim().cover != reported_.healthy_claim().cover;
   const bool is_due = news || (moved ? clock.due(reported_at_ + config_.heartbeat / 10)
                                      : clock.due(reported_at_ + config_.heartbeat, config_.child_slack()));

@@ -58,7 +58,7 @@ class ParentSender {
   ProgressAck reported_;
   Time reported_at_ = kLongAgo;
   std::optional<Time> answer_due_at_;
-  std::optional<Time> unreported_since_;  ///< When a relay got the first batch that no report has covered.
+  std::optional<Time> unreported_since_;  ///< When it got the first batch that no report has covered.
   bool resend_ = false;
   std::uint64_t missed_after_ = 0;
   Time missed_at_ = kLongAgo;

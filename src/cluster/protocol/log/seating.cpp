@@ -265,12 +265,15 @@ void Seating::swap_seats(Site& site, std::size_t a, std::size_t b) {
 }
 
 void Seating::count_in(const Member& member) {
+  if (!namesakes(member.identity.name, member.identity.incarnation).empty())
+    shared_names_.insert(member.identity.name);
   names_.emplace(member.identity.name, member.slot);
   if (member.identity.heap_bytes != 0) ++heaps_[member.identity.heap_bytes];
 }
 
 void Seating::count_out(const Member& member) {
   names_.erase({member.identity.name, member.slot});
+  if (namesakes(member.identity.name, {}).size() < 2) shared_names_.erase(member.identity.name);
   const auto heap = heaps_.find(member.identity.heap_bytes);
   if (heap == heaps_.end()) return;
   --heap->second;

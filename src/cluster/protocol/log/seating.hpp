@@ -87,6 +87,8 @@ class Seating {
   /// rest.
   [[nodiscard]] std::vector<Address> detours(const Member& member) const;
   [[nodiscard]] std::vector<Identity> namesakes(std::string_view name, Incarnation except) const;
+  /// The names that several members have.
+  [[nodiscard]] const std::set<std::string>& shared_names() const { return shared_names_; }
   /// Zero if no member has told its heap.
   [[nodiscard]] std::uint64_t smallest_heap() const { return heaps_.empty() ? 0 : heaps_.begin()->first; }
 
@@ -122,6 +124,7 @@ class Seating {
   std::vector<Site> sites_;    ///< By name. None is empty.
   std::unordered_map<std::uint64_t, MemberBit> slot_of_incarnation_;
   std::set<std::pair<std::string, MemberBit>> names_;
+  std::set<std::string> shared_names_;
   std::map<std::uint64_t, std::size_t> heaps_;  ///< How many members have each size.
 };
 

@@ -127,13 +127,14 @@ struct ProgressAck {
   Lag lag;
   std::uint64_t sent_at = 0;  ///< In microseconds, on the child's clock.
   std::vector<Claim> ahead;   ///< Higher claims of fewer members, highest first: see straggler_report.hpp.
+  MemberSet mute;             ///< As Children::mute().
 
   [[nodiscard]] const Claim& healthy_claim() const { return lag.healthy ? *lag.healthy : claim; }
   /// The claim of the members that are on time.
   [[nodiscard]] const Claim& front() const { return ahead.empty() ? healthy_claim() : ahead.front(); }
   static void fields(auto& self, auto& visit) {
     visit(self.link, self.batches, self.offset, self.window_end, self.resend, self.claim, self.readiness,
-          self.stored_files, self.progress, self.lag, self.sent_at, self.ahead);
+          self.stored_files, self.progress, self.lag, self.sent_at, self.ahead, self.mute);
   }
 };
 
