@@ -1,6 +1,7 @@
 """A cluster of real agents on this machine, each in a network of its own, with its readers and writers."""
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -11,6 +12,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+from day_distance import distances
 
 RECORDS = Path("/dev/shm/day")
 PATIENCE_S = 120
@@ -49,6 +52,14 @@ def choose_writers(parents: dict[str, str | None], count: int) -> list[str]:
     """Leaves, under as many different relays as there are."""
     leaves = [host for host in parents if host not in parents.values()]
     return sorted(leaves, key=lambda leaf: [each for each in parents if parents[each] == parents[leaf]].index(leaf))[:count]
+
+
+def name_sites(file: Path, sites: dict[str, str]) -> None:
+    """Adds those hosts' sites to a cluster file."""
+    text = file.read_text()
+    for host, site in sites.items():
+        text = text.replace(f'name = "{host}"\n', f'name = "{host}"\nsite = "{site}"\n')
+    file.write_text(text)
 
 
 def use_release(prefix: Path) -> None:
@@ -108,6 +119,7 @@ class Cluster:
         self.writers: dict[str, subprocess.Popen[str]] = {}
         self.crowd: dict[str, subprocess.Popen[str]] = {}
         self.afterwards: list[Callable[[], None]] = []  # Work that would disturb the day.
+        self.routing_tables = itertools.count(1000)
         self.digests: set[str] = set()
         self.flushes: list[tuple[int, int]] = []
         self.faults: list[tuple[str, int, int]] = []
@@ -116,8 +128,10 @@ class Cluster:
         RECORDS.mkdir()
         self._make_networks()
         if self.options.apart_ms:
-            self._part_coordinators()
+            self._part(round(500 * self.options.apart_ms), self.coordinators, self.coordinators)
         self._write_file()
+        if self.options.sites:
+            self._spread_over_sites()
         for name in self.members:
             self.start(name)
         self.await_ready(*self.members)
@@ -144,7 +158,8 @@ class Cluster:
         return reads, wrong
 
     def start_writers(self) -> None:
-        chosen = choose_writers(self.parents(), self.options.writers)
+        # With sites, they are those of the simulator.
+        chosen = self.hosts[:self.options.writers] if self.options.sites else choose_writers(self.parents(), self.options.writers)
         for host in chosen:
             self.start_writer(host, chosen)
         self._await_clients(self.writers)
@@ -269,14 +284,24 @@ class Cluster:
             run("ip", "-netns", name, "-batch", "-", stdin=f"link set lo up\naddress add {address}/24 dev uplink\n"
                                                            f"link set uplink up\nroute add default via {router}\n")
 
-    def _part_coordinators(self) -> None:
-        """The router passes their packets to each other through a process that holds them for a while."""
-        delay = self._spawn("delay", *self.client, "delay", *self.shape, "far", round(500 * self.options.apart_ms))
+    def _part(self, one_way_us: int, these: list[str], those: list[str]) -> None:
+        """The router passes packets between the two groups through a process that holds them for a while."""
+        table = next(self.routing_tables)
+        tunnel = f"far{table}"
+        delay = self._spawn("delay", *self.client, "delay", *self.shape, tunnel, one_way_us)
         self._await_clients({"the router": delay})
-        for device in "all", "far":
+        for device in "all", tunnel:
             Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-        run("ip", "-batch", "-", stdin="link set far txqueuelen 30000 up\nroute add default dev far table 9\n" + "".join(
-            f"rule add iif {one} to {self.addresses[other]} table 9\n" for one in self.coordinators for other in self.coordinators))
+        ways = {way for one in these for other in those for way in ((one, other), (other, one))}
+        run("ip", "-batch", "-", stdin=f"link set {tunnel} txqueuelen 30000 up\nroute add default dev {tunnel} table {table}\n" + "".join(
+            f"rule add iif {one} to {self.addresses[other]} table {table}\n" for one, other in ways))
+
+    def _spread_over_sites(self) -> None:
+        sites = [self.hosts[site::self.options.sites] for site in range(self.options.sites)]
+        name_sites(Path("cluster.toml"), {host: f"site{site}" for site, hosts in enumerate(sites) for host in hosts})
+        sites[0] += self.coordinators
+        for (one, other), share in distances(len(sites)).items():
+            self._part(round(500 * self.options.farthest_ms * share), sites[one], sites[other])
 
     def _write_file(self) -> None:
         run("gracetree", "init", ".", "--coordinators", ",".join(self.addresses[name] for name in self.coordinators),
