@@ -265,8 +265,8 @@ std::vector<const Member*> Children::stranded_below(const Child& silent, const L
 bool Children::is_mute(const Child& child, PollClock& clock) const {
   const std::uint64_t bytes = child.sent_offset - std::min(child.sent_offset, child.report.offset);
   return child.owes_since && child.has_claim() &&
-         clock.due(*child.owes_since + 2 * kLongestAcknowledgement +
-                   answer_time(network_, child.address, bytes));
+         clock.due(*child.owes_since + 2 * kLongestAcknowledgement + child.round_trip +
+                   time_to_send(network_, child.address, bytes));
 }
 
 void Children::beckon(const Ledger& ledger, PollClock& clock) {

@@ -12,12 +12,12 @@
 
 namespace gracetree::protocol {
 
-/// What its distance, a lack of cores and so many bytes on their way add to the wait for a peer's answer.
-inline Duration answer_time(const Network& network, Address peer, std::uint64_t bytes) {
+/// What a lack of cores, and so many bytes on their way, add to the wait for a peer.
+inline Duration time_to_send(const Network& network, Address peer, std::uint64_t bytes) {
   constexpr std::uint64_t kBytesInAMicrosecond = 25;  // A modest link.
   // A starved peer gets only a part of what its timeout grows by, since a needless second try costs little.
   constexpr int kShareOfAllowance = 8;
-  return network.round_trip(peer) + network.allowance(peer) / kShareOfAllowance +
+  return network.allowance(peer) / kShareOfAllowance +
          Duration(std::min<std::uint64_t>(bytes, kMaxFrameBytes) / kBytesInAMicrosecond);
 }
 

@@ -13,7 +13,7 @@ plant_bug(reports_a_straggler_as_on_time host/straggler_report.cpp "list.back().
   "list.back().cover.merge(added.cover);" "a healthy position left out" ${chaos})
 plant_bug(leaves_out_its_own_host host/host.cpp "punctual_.through.position, feed_.passed()," "punctual_.through.position,"
   "a healthy position left out" ${chaos})
-plant_bug(never_turns_to_a_backup host/backups.cpp "finder_.prefer(tried_);" ""
+plant_bug(never_turns_to_a_backup host/backups.cpp "finder_.prefer(relay);" ""
   "late: a healthy host waited" ${setbacks})
 plant_bug(reports_only_with_its_stragglers host/straggler_report.cpp "if (least >= on_time) return" "return"
   "late: the healthy wait" ${setbacks})

@@ -148,6 +148,28 @@ TEST(ProtocolSurvey, NeitherANewRootNorANewSiteMovesTheOthers) {
   EXPECT_EQ(after, before);
 }
 
+TEST(ProtocolLongWays, TheSitesBelowAFailedGatewayDoNotWaitForADistantOne) {
+  for (const std::uint32_t failed : {1, 2}) {
+    World world(spread(modelled_fleet(20), 10));
+    settle(world);
+    const Ledger& ledger = world.host(0).ledger();
+    const std::span<const MemberBit> hub = ledger.seating().seats_of(ledger.seating().routes().back().above);
+    for (const MemberBit slot : hub.first(failed))
+      world.machine(ledger.in_slot(slot).identity.address).pause();
+    world.run_for(20ms);
+    const Position head = world.oracle.head().position;
+    const auto have_it = [&] {
+      for (Address address = world.host(0).address(); address < world.size(); ++address) {
+        if (world.machine(address).running() && world.machine(address).replica().point.position <= head)
+          return false;
+      }
+      return true;
+    };
+    // With both gateways gone, a new link must be made over the distance.
+    EXPECT_TRUE(world.run_until(have_it, failed == 1 ? 350ms : 1500ms)) << failed;
+  }
+}
+
 TEST(ProtocolSurvey, WaitsForTheFeatureLevel) {
   sim::Setup setup = spread(modelled_fleet(10), 10);
   setup.config.first_feature_level = FeatureLevel::k0_7;

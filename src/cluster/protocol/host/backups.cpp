@@ -27,7 +27,7 @@ void Backups::resign() {
 }
 
 void Backups::note_arrival(Duration took) {
-  if (took <= usual_.allowance(kMargin)) tried_.reset();
+  if (took <= usual_.allowance(kMargin)) tried_.clear();
   usual_.note(took);
 }
 
@@ -77,7 +77,7 @@ void Backups::subscribe(PollClock& clock) {
 
 Duration Backups::patience(std::uint64_t lacking_bytes) const {
   return std::min(usual_.allowance(kMargin) * (1 << recent_tries_), 3 * config_.heartbeat) +
-         answer_time(network_, finder_.parent().value_or(newest_.by), lacking_bytes);
+         time_to_send(network_, finder_.parent().value_or(newest_.by), lacking_bytes);
 }
 
 bool Backups::blames_parent(PollClock& clock, Duration patience) {
@@ -89,8 +89,9 @@ bool Backups::blames_parent(PollClock& clock, Duration patience) {
 }
 
 void Backups::turn_to(Address relay, Time now) {
-  tried_ = relay;
-  finder_.prefer(tried_);
+  if (!finder_.prefers_any()) tried_.clear();
+  tried_.insert(relay);
+  finder_.prefer(relay);
   parent_ = Parent::kUnasked;
   recent_tries_ = std::min(recent_tries_ + 1, kMostDoublings);
   tried_at_ = eased_at_ = now;
@@ -106,14 +107,16 @@ void Backups::poll_doubt(PollClock& clock, Time runs_sent_at) {
   doubted_at_ = clock.now();
   const bool is_answered = doubt_->asked_at && heard_at > *doubt_->asked_at;
   if (is_answered || (parent && (parent != doubt_->parent || config_.coordinators.is_one(*parent)))) {
-    if (!awaited_) finder_.prefer(std::nullopt);
+    if (!awaited_) finder_.keep_parent();
     return doubt_.reset();
   }
   if (parent && !doubt_->asked_at) {
     network_.send(*parent, to_frame(HeadRequest{}));
     doubt_->asked_at = clock.now();
   }
-  if (!clock.due(std::max(doubt_->asked_at.value_or(kLongAgo), tried_at_) + patience(0))) return;
+  const Time answer_due_at =
+      doubt_->asked_at.value_or(kLongAgo) + (parent ? network_.round_trip(*parent) : 0ms);
+  if (!clock.due(std::max(answer_due_at, tried_at_) + patience(0))) return;
   if (doubt_->beckoner) {
     turn_to(*std::exchange(doubt_->beckoner, std::nullopt), clock.now());
   } else if (doubt_->sources_tried < sources_.size()) {
@@ -133,7 +136,7 @@ void Backups::poll(PollClock& clock, const LogPoint& head, Time runs_sent_at, bo
     if (may_move) note_arrival(now - awaited_->at);
     awaited_.reset();
     parent_ = Parent::kUnasked;
-    finder_.prefer(std::nullopt);
+    finder_.keep_parent();
   }
   if (!may_move) newest_ = {};
   if (!awaited_ && newest_.head.batches > head.batches) awaited_ = newest_;

@@ -55,7 +55,7 @@ class Backups {
 
   void subscribe(PollClock& clock);
   void note_arrival(Duration took);
-  [[nodiscard]] bool has_moved() const { return tried_ && tried_ == finder_.parent(); }
+  [[nodiscard]] bool has_moved() const { return finder_.parent() && tried_.contains(*finder_.parent()); }
   [[nodiscard]] Duration patience(std::uint64_t lacking_bytes) const;
   /// Whether the parent is to blame for the batch that has not come.
   bool blames_parent(PollClock& clock, Duration patience);
@@ -79,8 +79,8 @@ class Backups {
   Time doubted_at_ = kLongAgo;
   Time answered_at_ = kLongAgo;  ///< When a parent last answered a question.
   UsualTime usual_;
-  std::optional<Address> tried_;  ///< The last relay that it has asked, unless it has been on time since.
-  unsigned recent_tries_ = 0;     ///< Each doubles the patience for a while.
+  std::set<Address> tried_;  ///< The relays that it asked in its last try, unless it has been on time since.
+  unsigned recent_tries_ = 0;  ///< Each doubles the patience for a while.
   Time tried_at_ = kLongAgo;
   Time eased_at_ = kLongAgo;
 };

@@ -84,10 +84,10 @@ bool ParentFinder::weigh_detour(Address from, Time now) {
 bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
-  const bool succeeds = from == successor_ || from == preferred_ ||
+  const bool succeeds = from == successor_ || prefers(from) ||
                         (is_under_root() && config_.coordinators.is_one(from) && now > doubted_at());
   const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
-  const bool is_detour = seated_ && is_stranger(from) && from != preferred_;
+  const bool is_detour = seated_ && is_stranger(from) && !prefers(from);
   const bool is_early = better && is_detour && !weigh_detour(from, now);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better || is_early) {
     network_.send(from, to_frame(Detach{welcome.link}));
@@ -100,7 +100,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   parent_head_ = welcome.head;
   heard_at_ = now;
   successor_.reset();
-  preferred_.reset();
+  keep_parent();
   redirect_.reset();
   failed_redirects_ = 0;
   detours_asked_ = 0;
@@ -313,7 +313,7 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     network_.reset(*parent_);
     drop(clock.now());
   }
-  if (std::exchange(asks_preferred_, false) && preferred_) ask(*preferred_, attach);
+  if (const std::optional<Address> relay = std::exchange(to_ask_, std::nullopt)) ask(*relay, attach);
   // Of the others that are asked, several may answer. Only the proper parent is sure to be taken.
   const std::uint64_t window_end = std::exchange(attach.window_end, 0);
   if (const std::optional<Address> detour = next_detour(clock)) {

@@ -12,6 +12,8 @@
 // handshakes are then over, and the request is waiting, by the time one of them takes over.
 #pragma once
 
+#include <set>
+
 #include "cluster/protocol/config.hpp"
 #include "cluster/protocol/host/proxies.hpp"
 #include "cluster/protocol/poll_clock.hpp"
@@ -26,14 +28,19 @@ class ParentFinder {
   /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
   void seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours = {},
             std::vector<Address> backups = {});
-  /// Asks this relay, once, to take the place of a parent that is late. An empty one withdraws the wish.
-  void prefer(std::optional<Address> relay) {
-    preferred_ = relay;
-    asks_preferred_ = relay.has_value();
+  /// Asks this relay, once, to take the place of a parent that is late. Of several, the first to answer does.
+  void prefer(Address relay) {
+    preferred_.insert(relay);
+    to_ask_ = relay;
+  }
+  void keep_parent() {
+    preferred_.clear();
+    to_ask_.reset();
   }
   /// While set, a member under a backup or its grandparent does not go back to its proper parent.
   void stay(bool stays) { stays_ = stays; }
-  [[nodiscard]] bool prefers(Address relay) const { return preferred_ == relay; }
+  [[nodiscard]] bool prefers_any() const { return !preferred_.empty(); }
+  [[nodiscard]] bool prefers(Address relay) const { return preferred_.contains(relay); }
   /// Leaves the parent, if any, and starts a new search.
   void drop(Time now);
 
@@ -134,8 +141,8 @@ class ParentFinder {
   unsigned announcements_ = 0;  ///< Calls of ask_coordinators().
   bool invited_ = false;
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
-  std::optional<Address> preferred_;
-  bool asks_preferred_ = false;
+  std::set<Address> preferred_;
+  std::optional<Address> to_ask_;  ///< The last of them, until it has been asked.
   bool stays_ = false;
   std::map<Address, Time> unanswered_since_;
   std::map<Address, Time> refused_at_;

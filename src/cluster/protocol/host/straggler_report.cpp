@@ -3,6 +3,8 @@
 namespace gracetree::protocol {
 namespace {
 
+constexpr Duration kNewFor = std::chrono::milliseconds(300);
+
 /// Adds the members of `claim` that are not `listed` to the last claim of the list, or else as a further one.
 bool list_claim(const Claim& claim, bool joins_last, MemberSet& listed, std::vector<Claim>& list) {
   Claim added{.passed = claim.passed};
@@ -31,7 +33,9 @@ void StragglerReport::measure(Position head, const Children& children, const Cla
   const Position least = report.healthy_claim().passed;
   Position least_front = own.passed;
   for (const Child& child : children.all()) {
-    if (child.has_claim()) least_front = std::min(least_front, child.report.front().passed);
+    // A newcomer may be catching up, and the others' report does not wait for it.
+    const bool is_new = clock.now() - child.adopted_at < kNewFor;
+    if (child.has_claim() && !is_new) least_front = std::min(least_front, child.report.front().passed);
   }
   least_front = std::max(least_front, least);
   timer_.note(head, least_front, clock.now());

@@ -191,7 +191,9 @@ std::vector<const Member*> Seating::backups(const Member& member, TreeShape shap
     for (const std::size_t seat : seats_beside_parent(own, shape)) result.push_back(&in_slot(seats[seat]));
   } else if (const std::vector<const Member*> above = ancestors(member, shape, sites_under_root);
              !above.empty()) {
-    // A gateway hangs from a gateway of another site, and falls back on that one's partner.
+    // A gateway hangs from a gateway of another site. It falls back on its own partner, and on that one's.
+    const std::span<const MemberBit> near = seats_of(member.identity.site);
+    if (near.size() >= kGateways) result.push_back(&in_slot(near[(own + 1) % kGateways]));
     const std::span<const MemberBit> seats = seats_of(above.front()->identity.site);
     if (seats.size() >= kGateways) result.push_back(&in_slot(seats[(own + 1) % kGateways]));
   }

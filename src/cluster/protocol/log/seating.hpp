@@ -80,7 +80,9 @@ class Seating {
   [[nodiscard]] std::vector<const Member*> ancestors(const Member& member, TreeShape shape,
                                                      std::size_t sites_under_root) const;
   /// A few relays beside the member's proper parent, in other branches of the tree. Siblings get different
-  /// ones. They sit as high as that parent does, so taking one for a parent makes no cycle.
+  /// ones. They sit as high as that parent does, so taking one for a parent makes no cycle. The exception is
+  /// a gateway's partner. If two partners take each other at the same moment, their depths count up and they
+  /// part again.
   [[nodiscard]] std::vector<const Member*> backups(const Member& member, TreeShape shape,
                                                    std::size_t sites_under_root) const;
   /// A few others that may reach a root which the member cannot: the top seats of its own site and of the
