@@ -89,7 +89,7 @@ TEST(ProtocolSiteTree, KeepsItsWidthAndIsNearlyAsShortAsTheDirectWaysOnAnyMap) {
   for (const std::size_t sites : {4, 9, 30, 64}) {
     std::vector<Geography::Point> points(sites + 1);
     for (auto& point : points) point = {double(random() % 100'000), double(random() % 100'000)};
-    Distances distances(sites);
+    SiteMap distances(sites);
     Duration farthest{};
     for (std::size_t a = 0; a < sites; ++a) {
       for (std::size_t b = a; b <= sites; ++b) distances.set(a, b, Geography::between(points[a], points[b]));

@@ -18,7 +18,7 @@ constexpr std::size_t kNoPlace = SIZE_MAX;
 
 }  // namespace
 
-SiteTree::SiteTree(const Distances& distances, std::size_t sites_under_root,
+SiteTree::SiteTree(const SiteMap& distances, std::size_t sites_under_root,
                    const std::vector<std::optional<std::size_t>>& above)
     : distances_(&distances), sites_under_root_(sites_under_root), above_(distances.sites(), kNoPlace) {
   for (std::size_t site = 0; site < above.size(); ++site) above_[site] = above[site].value_or(kNoPlace);

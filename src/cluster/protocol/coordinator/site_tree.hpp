@@ -12,12 +12,12 @@
 namespace gracetree::protocol {
 
 /// The times one way between some sites and the root. Sites are numbered from 0, and the root comes last.
-class Distances {
+class SiteMap {
  public:
   /// Of a way that was not measured, as when the two sites cannot reach each other.
   static constexpr Duration kNoWay = std::chrono::seconds(10);
 
-  explicit Distances(std::size_t sites) : sites_(sites), times_((sites + 1) * (sites + 1), kNoWay) {}
+  explicit SiteMap(std::size_t sites) : sites_(sites), times_((sites + 1) * (sites + 1), kNoWay) {}
 
   void set(std::size_t a, std::size_t b, Duration time) {
     times_[a * (sites_ + 1) + b] = times_[b * (sites_ + 1) + a] = time;
@@ -35,12 +35,12 @@ class SiteTree {
  public:
   /// `above` has the place of each site that has one, and must be free of cycles. The others get the best
   /// that is left. The distances must outlast this.
-  SiteTree(const Distances& distances, std::size_t sites_under_root,
+  SiteTree(const SiteMap& distances, std::size_t sites_under_root,
            const std::vector<std::optional<std::size_t>>& above = {});
 
   void improve();
 
-  /// A site, or Distances::root().
+  /// A site, or SiteMap::root().
   [[nodiscard]] std::size_t above(std::size_t site) const { return above_[site]; }
   [[nodiscard]] std::size_t count_below(std::size_t site) const;
   /// The time from the root to each site. Each is longer than that of the site above.
@@ -55,7 +55,7 @@ class SiteTree {
   [[nodiscard]] Duration way_to(std::size_t site) const;
   void exchange_places(std::size_t a, std::size_t b);
 
-  const Distances* distances_;
+  const SiteMap* distances_;
   std::size_t sites_under_root_;
   std::vector<std::size_t> above_;
 };

@@ -85,7 +85,7 @@ void Survey::receive(Address from, const Echo& echo) {
   const std::optional<std::size_t> first = echo.peer == root_.store.head().owner ? last : post_of(echo.peer);
   if (first && last && *first <= *last)
     ways_[{*first, *last}] =
-        Duration(std::min<std::uint64_t>(echo.round_trip_us / 2, Distances::kNoWay.count()));
+        Duration(std::min<std::uint64_t>(echo.round_trip_us / 2, SiteMap::kNoWay.count()));
 }
 
 std::optional<Routes> Survey::poll(const MemberSet& cover, PollClock& clock) {
@@ -118,7 +118,7 @@ std::vector<std::optional<std::size_t>> Survey::logged_places(const std::vector<
 
 // Each further site under the root costs its one loop two more copies of the log, which lowers the highest
 // rate.
-SiteTree Survey::choose_tree(const Distances& distances, const std::vector<std::string>& sites) const {
+SiteTree Survey::choose_tree(const SiteMap& distances, const std::vector<std::string>& sites) const {
   const std::size_t most = root_.config.root_fanout == 0 ? Seating::kSitesUnderRoot : fewest_under_root();
   SiteTree best(distances, fewest_under_root());
   best.improve();
@@ -141,7 +141,7 @@ std::optional<Routes> Survey::conclude() const {
     sites.push_back(posts_[post].site);
   }
   if (2 * sites.size() <= posts_.size()) return std::nullopt;
-  Distances distances(sites.size());
+  SiteMap distances(sites.size());
   for (std::size_t a = 0; a < sites.size(); ++a) {
     for (std::size_t b = a; b < sites.size(); ++b) {
       if (const auto way = ways_.find({answered[a], answered[b]}); way != ways_.end())

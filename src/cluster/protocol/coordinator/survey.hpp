@@ -38,7 +38,7 @@ class Survey {
   /// The place that the logged routes give each of these sites, if any.
   [[nodiscard]] std::vector<std::optional<std::size_t>> logged_places(
       const std::vector<std::string>& sites) const;
-  [[nodiscard]] SiteTree choose_tree(const Distances& distances, const std::vector<std::string>& sites) const;
+  [[nodiscard]] SiteTree choose_tree(const SiteMap& distances, const std::vector<std::string>& sites) const;
   [[nodiscard]] std::optional<Routes> conclude() const;
 
   const RootState& root_;
