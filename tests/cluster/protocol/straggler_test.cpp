@@ -318,6 +318,8 @@ TEST(ProtocolStragglers, AHostThatIsAlwaysLateIsWaitedFor) {
 TEST(ProtocolStragglers, NobodyIsLeftOutOfAWaveThatIsSlowEverywhere) {
   World world(busy(6));
   settle(world);
+  // A wave that some hosts had already passed would not be slow everywhere.
+  while (world.host(0).healthy_wait_ends_at() < world.oracle.head().position) world.run_for(100us);
   for (std::uint32_t index = 0; index < 6; ++index) world.host(index).section = 200ms + index * 2ms;
   EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
 }

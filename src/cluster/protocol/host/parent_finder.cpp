@@ -243,8 +243,10 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   for (std::size_t i = 0; i < std::min(end, top); ++i) {
     if (ancestors_[i] != parent_) candidates.push_back(ancestors_[i]);
   }
-  // Under a relay further up, a member takes a place that is meant for a whole branch.
-  if (parent_ && rooted() && rank(*parent_) > 1 && !backups_.empty())
+  // Under a relay further up, a member takes a place that is meant for a whole branch. Its
+  // proper parent gets the first chance.
+  if (parent_ && rooted() && clock.now() > widened_at_ + config_.heartbeat && rank(*parent_) > 1 &&
+      !backups_.empty())
     candidates.push_back(backups_[backups_asked_++ % backups_.size()]);
   if (end > top) std::ranges::copy(config_.coordinators.all(), std::back_inserter(candidates));
   return candidates;
