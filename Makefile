@@ -71,7 +71,7 @@ bench: build ## Compare gracetree with its peers, and with the last release (the
 	bench/scripts/run $(BUILD) --baseline $(LAST)/build/release
 	bench/day/run $(LAST)/build/release
 	bench/day/run $(BUILD)
-	$(BUILD)/gracetree-sim day --distant --seconds 10
+	$(BUILD)/gracetree-sim day --worldwide --seconds 10
 
 install: product ## Install programs, libraries, headers, CMake and pkg-config files under PREFIX
 	$(call copy_to_prefix,$(BUILD))

@@ -140,7 +140,7 @@ int main(int argc, char** argv) {
       "--shared", [&setup] { setup = shared_fleet(107); },
       "The same at 50,000 records a second, reclaimed by host");
   app.add_flag_callback(
-      "--distant", [&setup] { setup = distant_fleet(10'000); },
+      "--worldwide", [&setup] { setup = distant_fleet(10'000); },
       "Start from 10,000 such machines in 30 sites, up to 250 ms apart, at 5,000 records a second");
   app.add_option("--stolen", options.tenants.usual_share, "For slowdowns: the share that every host loses")
       ->check(CLI::Range(0.0, 0.9));

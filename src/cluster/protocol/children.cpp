@@ -160,7 +160,7 @@ bool Children::can_stream(const Child& child) const {
 
 // No wave waits for a guest, so its backlog goes in slices, between which this machine passes the waves on.
 void Children::stream(Time now) {
-  constexpr std::uint64_t kSliceBatches = 2;
+  constexpr std::uint64_t kSliceBatches = 4;
   for (Child& child : children_) {
     send_held(child, now);
     if (now < next_send(child)) continue;

@@ -226,7 +226,7 @@ void LagWatch::blame_pacesetter(std::uint64_t window, Duration elapsed, Time now
   const Progress& progress = report_.progress;
   const std::uint64_t pace = progress.pace.value_or(ledger.point().offset);
   const bool lags = pace + window / 2 <= ledger.point().offset &&
-                    pace < meter_.head_before(now - root_.config.heartbeat).offset;
+                    pace < meter_.head_before(now - root_.config.heartbeat - progress.way()).offset;
   if (!lags || !ledger.slots().contains(progress.pacesetter)) {
     // A replica that stops for a moment drops out of the pace, so blame only fades.
     for (auto& [incarnation, time] : blamed_for_) time -= elapsed;

@@ -29,6 +29,7 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
       if (!ledger.standing(backup->identity.incarnation).slow) backups.push_back(backup->identity.address);
     }
     finder_.seat(std::move(addresses), now, ledger.seating().detours(*self), std::move(backups));
+    finder_.note_sound_backups(sources);
     backups_.choose_among(
         std::move(sources),
         !ancestors.empty() && ledger.standing(ancestors.front()->identity.incarnation).behind);

@@ -246,8 +246,8 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
   // Under a relay further up, a member takes a place that is meant for a whole branch. Its
   // proper parent gets the first chance.
   if (parent_ && rooted() && clock.now() > widened_at_ + config_.heartbeat && rank(*parent_) > 1 &&
-      !backups_.empty())
-    candidates.push_back(backups_[backups_asked_++ % backups_.size()]);
+      !sound_backups_.empty())
+    candidates.push_back(sound_backups_[backups_asked_++ % sound_backups_.size()]);
   if (end > top) std::ranges::copy(config_.coordinators.all(), std::back_inserter(candidates));
   return candidates;
 }

@@ -28,6 +28,8 @@ class ParentFinder {
   /// Makes this a member's or checkpointer's link, with these ancestors, nearest first.
   void seat(std::vector<Address> ancestors, Time now, std::vector<Address> detours = {},
             std::vector<Address> backups = {});
+  /// Those that the root has not named. Under any other, the member would drop out of the healthy claims.
+  void note_sound_backups(std::vector<Address> backups) { sound_backups_ = std::move(backups); }
   /// Asks this relay, once, to take the place of a parent that is late. Of several, the first to answer does.
   void prefer(Address relay) {
     preferred_.insert(relay);
@@ -118,6 +120,7 @@ class ParentFinder {
   std::vector<Address> ancestors_;
   std::vector<Address> detours_;
   std::vector<Address> backups_;
+  std::vector<Address> sound_backups_;
   Link link_;
   std::optional<Address> parent_;
   Address proxy_ = 0;  ///< As in the parent's Welcome.
