@@ -89,7 +89,11 @@ void LagMeter::measure(const Ledger& ledger, const LogPoint& head, const Childre
     if (below.batches < overdue.batches) lag.late.insert(member->slot);
     // A child whose link lags has yet to hear that it is named, and so cannot leave itself out.
     const Standing standing = ledger.standing(child.incarnation);
-    const bool lags = standing.named() && still_lags(*member, trails, now, lag);
+    // Nor can one that has skipped to a fresh checkpoint, since every batch that it has is new to it.
+    const bool is_stale =
+        standing.behind &&
+        below.front().passed < head_before(now - kPassingInTime - child.round_trip).position;
+    const bool lags = standing.named() && still_lags(*member, trails || is_stale, now, lag);
     const std::uint64_t unreceived = head.offset - std::min(head.offset, below.offset);
     if (standing.behind && lags && is_level && loses_ground(*member, unreceived, child.is_throttled(), now))
       lag.losing.insert(member->slot);
