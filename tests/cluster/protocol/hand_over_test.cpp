@@ -95,6 +95,7 @@ TEST_F(ProtocolHandOver, ARootWhoseRequestsOnlyFailForAMomentStays) {
   world.run_for(300ms);
   world.store().mute.clear();
   world.run_for(1s);
+  ASSERT_NE(world.root(), nullptr);
   EXPECT_EQ(epoch(), before);
 }
 

@@ -1,5 +1,7 @@
 #include "cluster/protocol/flow/pacer.hpp"
 
+#include <utility>
+
 namespace gracetree::protocol {
 
 void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
@@ -19,8 +21,10 @@ void Pacer::note_applied(std::optional<std::uint64_t> applied, Time now) {
 void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   const std::uint64_t bytes = batch.point.offset - batch.previous.offset;
   const std::uint64_t small = small_batch_bytes();
-  if (bytes <= 2 * small) {
-    small_commit_time_ += (commit_time - small_commit_time_) / 4;
+  // A small batch may have waited for the root's other work, above all behind a large one.
+  const bool follows_large = std::exchange(last_bytes_, bytes) > 2 * small;
+  if (bytes <= 2 * small && (!follows_large || commit_time < small_commit_time_)) {
+    small_commit_time_ = std::min(commit_time, small_commit_time_ + (commit_time - small_commit_time_) / 4);
     last_small_commit_time_ = commit_time;
   }
   // Under load no batch is small. If one of half the size took as long, the store is slow whatever it writes.
@@ -38,11 +42,12 @@ void Pacer::fit_batch_size(const Batch& batch, Duration commit_time) {
   is_starting_ = is_starting_ && batch_bytes_ < config_.batch_bytes;
   if (is_starting_ && commit_time > config_.queue_time / 3) {
     batch_bytes_ = config_.batch_bytes;
-  } else if (slow_commits_ >= 3) {
+  } else if (slow_commits_ >= 2) {
     batch_bytes_ = std::max(small, batch_bytes_ / 4 * 3);
   } else if (!tree_has_room && large_.empty() && !batch.runs.empty() && batch_bytes_ > config_.batch_bytes) {
     batch_bytes_ = std::max(config_.batch_bytes, batch_bytes_ / 4 * 3);
-  } else if (!slow && (batch_bytes_ < config_.batch_bytes || (tree_has_room && bytes >= batch_bytes_))) {
+  } else if (!slow && (batch_bytes_ < config_.batch_bytes ||
+                       (tree_has_room && !fills_the_store_ && bytes >= batch_bytes_))) {
     batch_bytes_ = std::min(most_batch_bytes(), batch_bytes_ + batch_bytes_ / 4 + 1);
   }
 }

@@ -71,6 +71,7 @@ class Pacer {
   Duration way_{};
   Duration small_commit_time_{};
   Duration last_small_commit_time_{};
+  std::uint64_t last_bytes_ = 0;
   unsigned slow_commits_ = 0;  ///< In a row.
   Commit largest_slow_;        ///< Of those.
   bool fills_the_store_ = false;

@@ -57,8 +57,12 @@ std::uint64_t Writers::next_credit(bool backlog, Time now) {
   // With no backlog, the credit must not be what holds the rate down.
   if (now - backlog_at_ > 2 * horizon()) {
     const std::uint64_t slack = 2 * credit_ * root_.config.queue_time.count() / horizon().count();
-    credit_ = std::max(credit_ + slack, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
+    credit_ += slack;
   }
+  // A lull in a flood gets no room for a burst, which would stand behind the records that wait at their
+  // origins.
+  if (now - backlog_at_ > std::max(2 * horizon(), root_.config.link_timeout))
+    credit_ = std::max(credit_, root_.config.burst_work / std::max<std::size_t>(1, writers_.size()));
   credit_ = std::max(credit_, least_total_credit_ / std::max<std::size_t>(1, writers_.size()));
   return credit_;
 }
