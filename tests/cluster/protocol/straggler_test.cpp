@@ -324,6 +324,15 @@ TEST(ProtocolStragglers, NobodyIsLeftOutOfAWaveThatIsSlowEverywhere) {
   EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
 }
 
+TEST(ProtocolStragglers, ASlowdownThatBeginsInsideAWaveLeavesNobodyOutOfLaterOnes) {
+  World world(busy(6));
+  settle(world);
+  for (std::uint32_t index = 0; index < 6; ++index) world.host(index).section = 200ms + index * 2ms;
+  const Position begun = world.oracle.head().position;
+  ASSERT_TRUE(world.run_until([&] { return world.oracle.freed_through() >= begun; }, 1s));
+  EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
+}
+
 TEST(ProtocolStragglers, ARestartedAgentIsWaitedForAgainOnceItIsLevel) {
   World world(busy(6));
   settle(world);
