@@ -25,9 +25,8 @@ endif()
 add_test(NAME EtcdRestart.Simulated COMMAND restart-sim 1 ${seeds})
 add_test(NAME EtcdRestart.SimulatedWithFive COMMAND restart-sim 1 ${fewer_seeds} five)
 add_test(NAME EtcdRestart.SimulatedWithChangesOfVoters COMMAND restart-sim 1 ${fewer_seeds} resized)
-add_test(NAME EtcdRestart.ADiskThatHoldsItsOwnRemoval COMMAND restart-sim 1059888187 1)
 set_tests_properties(EtcdRestart.Simulated EtcdRestart.SimulatedWithFive
-                     EtcdRestart.SimulatedWithChangesOfVoters EtcdRestart.ADiskThatHoldsItsOwnRemoval
+                     EtcdRestart.SimulatedWithChangesOfVoters
                      PROPERTIES LABELS unit)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${decisions})

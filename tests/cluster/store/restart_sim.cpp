@@ -35,9 +35,11 @@ class Scenarios : public World {
       lose_a_site();
       reboot_while_one_is_gone();
     }
-    require(!abandoned_whole_disk_, "a whole disk was set aside");
-    vouch_for_whole_disks();
     restart_with_slow_learners();
+    for (auto& machine : machines_) machine.catches_up_in = {};
+    answers_all_ = shows_progress_ = copies_crowd_ = false;
+    vouch_for_whole_disks();
+    require(!abandoned_whole_disk_, "a whole disk was set aside");
   }
 
  private:
@@ -245,11 +247,13 @@ class Scenarios : public World {
       for (auto reboots = draw(3); reboots > 0; --reboots) kill(any());
       start_all();
       run_for(kTick * draw(100));
+      const bool was_calm = is_whole();
       while (gone_.size() < size() / 2) take_away(any_present());
       for (auto reboots = 1 + draw(3); reboots > 0; --reboots) kill(any_present());
       for (Coordinator each = 0; each < size(); ++each) heal(each);
       operator_vouches_ = true;
-      await([&] { return is_whole(); }, 40s, "stuck though the operator vouches");
+      await([&] { return is_whole(); }, was_calm && size() == 3 ? 20s : 40s,
+            "stuck though the operator vouches");
       run_for(1s);
       bring_back("after the operator vouched");
     }

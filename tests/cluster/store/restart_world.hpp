@@ -92,6 +92,11 @@ class World {
   std::uint64_t draw(std::uint64_t below) { return random_() % below; }
   [[nodiscard]] Coordinator size() const { return static_cast<Coordinator>(machines_.size()); }
   Coordinator any() { return std::next(list_.names.begin(), std::int64_t(draw(list_.names.size())))->first; }
+  Coordinator any_but(Coordinator at) {
+    for (;;) {
+      if (const Coordinator other = any(); other != at) return other;
+    }
+  }
   /// How many disks may be lost or old at once.
   [[nodiscard]] std::size_t spare_disks() const { return is_resizing_ ? 1 : list_.least_voters() / 2; }
   /// A founder's cluster file has the first list, unless the operator has changed it since.
@@ -183,7 +188,7 @@ class World {
         return;
       case 7:
       case 8:
-        for (auto links = 1 + draw(size() - 2); links > 0; --links) raft_.toggle_link(at, any());
+        for (auto links = 1 + draw(size() - 2); links > 0; --links) raft_.toggle_link(at, any_but(at));
         return;
       case 9:
         machine.full = true;
@@ -220,7 +225,7 @@ class World {
 
   void inject_faults() {
     const auto calm = 20 + draw(600);
-    for (int fault = 0; fault < 40; ++fault) {
+    for (int fault = 0; fault < 46; ++fault) {
       inject(any());
       run_for(kTick * draw(draw(3) == 0 ? calm : calm / 10));
     }
@@ -288,8 +293,7 @@ class World {
       }
       auto& agent = machines_[at].agent;
       if (!agent || agent->paused) continue;
-      if (operator_vouches_ && !spoiled_.contains(at) && draw(10) == 0)
-        has_vouched_ |= agent->machine.take_operators_word() == Vouching::kTaken;
+      if (operator_vouches_ && !spoiled_.contains(at) && draw(10) == 0) agent->machine.take_operators_word();
       write(at, *agent);
       for (auto steps = draw(8); steps > 0 && now_ >= agent->wakes; --steps) step(at, *agent);
     }
@@ -482,15 +486,18 @@ class World {
         disk.agreed = action.ancestry;
         break;
       case Kind::kAbandon:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_vouched_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
         agent.held = nullptr;
         disk = {.list = disk.list};
         break;
       case Kind::kGiveUp:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_vouched_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
         if (agent.held != nullptr) agent.held->is_given_up = true;
         break;
       case Kind::kStartAlone:
+        has_left_out_a_disk_ |= operator_vouches_ && std::ranges::any_of(machines_, [&](const Machine& each) {
+                                  return each.disk.agreed != action.ancestry;
+                                });
         if (agent.held == nullptr) {
           const auto id = ++ids_;
           agent.held = &disk.folders.emplace_back(Folder{
@@ -565,8 +572,8 @@ class World {
   std::set<Coordinator> spoiled_;  // Their disks have been lost or old since all last served.
   std::set<Coordinator> gone_;     // They are not started again.
   bool is_resizing_ = false;
-  bool has_vouched_ = false;  // A restart on the operator's word leaves out whole disks, which may be ahead.
-  bool disk_replaced_ = false;  // Since the last write began.
+  bool has_left_out_a_disk_ = false;  // A restart on the operator's word has, and that disk may be ahead.
+  bool disk_replaced_ = false;        // Since the last write began.
   bool abandoned_whole_disk_ = false;
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.
