@@ -19,3 +19,15 @@ Now the member leaves etcd before it stops, and the next change waits until ever
 | Stop, convert the log, and start | Writers would wait for as long as the log is large |
 | Switch stores at the entry that makes the learners voters | After a kill between that entry and its copy, the learners would claim a log that lacks its end |
 | **Copy the log into etcd beside the root, switch by a mark on the one disk, and log the voters afterwards** | Chosen. etcd gets the very same head, so the root keeps its epoch |
+
+**Found by the first runs.** A newcomer read its empty disk before it had heard the list, and so refused to help found etcd. And a coordinator that had lost its disk knew
+only of coordinators that were gone, and refused the links of those that were left. It now accepts any certificate that etcd would accept.
+
+**First figures.** These are the longest times of a whole `rules insert --wait` command, one at a time, on four cores of a crowded machine. They include starting the
+command, and say nothing about a heavy load.
+
+| Step | First run | Second run |
+|---|---|---|
+| One to three | 75 ms | 58 ms |
+| Three to five | 96 ms | 118 ms |
+| Five to three, with the root removed | 67 ms | 81 ms |
