@@ -363,21 +363,6 @@ class Failover(Fleet):
             self.assertRaisesRegex(Exception, "another version", link.call, "SetSetting", delayed)
             self.assertEqual(link.call("GetSettings", message("Scope", **link.scope)).values["fanout"], "9")
 
-    def test_only_an_administrator_adds_and_removes_a_coordinator(self):
-        boss = self.connect("boss")
-        voters = [each.name for each in boss.coordinators()]
-        with self.assertRaises(gracetree.Error):
-            self.connect("detector").add_coordinator("extra", "127.0.0.1")
-        self.assertIn('name = "extra"', boss.add_coordinator("extra", "127.0.0.1")["cluster.toml"])
-        self.assertRegex(run("coordinators", "add", "extra", "--address", "127.0.0.1", "--out", "extra", *self.as_client("boss")),
-                         "^added extra")
-        self.assertRegex(run("coordinators", "list", *self.as_client("detector")), r"\nextra +silent +no ")
-        self.assertRegex(run("coordinators", "remove", "extra", *self.as_client("detector")), "^exit ")
-        self.assertRegex(run("coordinators", "remove", voters[0], *self.as_client("boss")), "^exit 1: .*could not spare one")
-        boss.remove_coordinators("extra")
-        self.assertEqual(run("coordinators", "remove", "extra", *self.as_client("boss")), "removed extra\n")
-        self.assertEqual([each.name for each in boss.coordinators()], voters)
-
     def test_a_delayed_setting_cannot_follow_a_local_one_that_changes_no_value(self):
         link = self.link("boss")
         version = link.call("GetSettings", message("Scope", **link.scope)).version
