@@ -58,6 +58,17 @@ The 4.5 ms now divide into 0.9 on the way to the root and back to the client, 0.
 
 Here a commit is mostly travel, so the root proposes the next batch without waiting. Each write is conditional on the exact head that the one before it proposes. Nothing in the store or on the wire changes, so a root of 0.7.0 can take over at any moment.
 
+`bench/day/run calm --hosts 4 --calm-s 3 --apart-ms N` ran in turn with 0.7.0. Cells are the healthy wait of each run.
+
+| Round trip | 0.7.0 | 4d906bac | The coordinators' cores: 0.7.0; now |
+|---|---|---|---|
+| 20 ms | 43 / 66, 42 / 68, 42 / 66 | 27 / 65, 26 / 45, 27 / 52 | 1.0; 3.1 |
+| 60 ms | 115 / 161, 114 / 154, 113 / 155 | 70 / 82, 69 / 79, 70 / 80 | 0.8; 2.0 |
+
+The least is the round trip and the 4.5 ms above, so the medians are within a tenth of that. At 20 ms the p99 is about one more round trip. We suppose that those changes follow an overtaken write, or one that was over 2.5 round trips old, but did not trace them.
+
+Overlapping costs no throughput in the simulator's model of one-core machines, in one seed. Offered 1.5 million a second, it took 430,000 to 450,000 at 20 ms, against 410,000 to 450,000 with one commit at a time. At 60 ms it took 510,000 to 640,000, against 400,000 to 440,000.
+
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | What is the next batch made from? | A second ledger, which applies proposed batches. Only the intake reads it | Letting every part of the root see proposals, since frees and answers must rest on commits alone |
@@ -70,8 +81,30 @@ Here a commit is mostly travel, so the root proposes the next batch without wait
 The simulator runs its whole chaos with the coordinators up to 60 ms apart and one write in twenty open to overtaking (`gracetree-sim chaos --distant`), and `planted_pipeline.cmake` has the planted bugs.
 The case `history/distant-coordinators` checks a recorded history on real processes.
 
+## Beside 0.7.0
+
+These runs of 4d906bac had a million rules, four hosts and 16 busy readers, and took turns with 0.7.0. They include all else that changed since that release, such as the history's writes.
+The hypervisor held the new code's runs up far more. Those runs were also longer, and had a day with 100 hosts, so we cannot say how much of the delay fell on these rows. They neither confirm nor refute the gain of 1 ms above.
+
+| | 0.7.0 | 4d906bac |
+|---|---|---|
+| The hypervisor's delay, s | 1.3, 0.3, 0.8 | 27, 6.7, 12 |
+| Three coordinators, 50,000 a second | 6.2 / 11.3, 6.0 / 10.4, 6.0 / 10.9 | 8.7 / 20, 4.6 / 8.7, 5.7 / 11.8 |
+| Five coordinators | | 6.5 / 13.5, 5.3 / 10.0, 6.1 / 12.7 |
+| The floor, with three | | 1.08 / 1.6, 0.94 / 1.4, 1.05 / 1.5 |
+| Three coordinators, 200 a second | 4.6 / 9.1, 4.4 / 7.4, 4.6 / 8.2 | 5.6 / 11.3, 3.8 / 8.4, 4.1 / 9.8 |
+| Thousands taken of 1,500 a second | 1,004, 1,125, 1,079 | 826, 1,074, 992 |
+| The root's etcd is killed, 6 hosts: the worst healthy wait | 766, 466, 760 | 73, 74, 68 |
+| The same with 100 hosts | | 77, 86, 79 |
+| The root is paused, 100 hosts | | 500, 530, 507 |
+| Hosts restart in turn, 100 hosts | | 115, 148, 119 |
+
+The days had faults of 1.2 s, and with 100 hosts tables of 5,000 rules. A paused root stayed within its 600 ms, but nothing here was aimed at it, and its wait varies by 100 ms with the phase of the last heartbeat.
+Restarting hosts still misses its 50 ms with 100 hosts, and 0.3 to 1.3% of those waits left out a healthy host.
+
 ## What we got wrong
 
+- We believed that etcd replaces a socket that it finds at its start. It refuses to listen, so a killed coordinator's next etcd died once. The agent now removes the socket first.
 - We expected the gain from etcd's settings, and from commits in flight. A crowded machine agreed: there `GOMAXPROCS=2` took a third off a commit. On quiet cores neither gained anything.
 - The first measure of distance was the quickest of six round trips. A flooded root that had just taken over measured its own queue, 7 to 26 ms, and overlapped its commits for that. The round trips must now agree with each other.
 - The intake at first forgot an idle writer when a batch was proposed, and not when it was committed. That forgave a busy writer its share, and two of the simulator's floods missed their deadlines.
