@@ -75,3 +75,68 @@ A coordinator may die after `upgrade finish` has raised the level, and before it
   The next one then sees an empty peer, so it keeps its copy and waits. Under 0.8.0 the cluster starts again unaided. Until then, that counts as the one disk that may be lost.
 
 The case `earlier-release-meets-the-level-unmarked` runs all three. It takes the marks off by hand, and does not kill a coordinator at the very moment.
+
+
+## The later changes, from `548cc037` to `ff95f66f`
+
+A second reader, who had written none of these changes, went through `git diff --diff-filter=MDR 548cc037 ff95f66f -- tests harness models`. The verdicts come from reading, and nothing was run.
+No model in `models` changed. Tests that only gained checks, or followed a new name or a moved page, are not listed.
+
+A killed coordinator can now prove its disk, so a kill no longer stands for a power loss. The reader therefore also searched the unchanged cases for kills that were meant as one.
+
+### Looser, and made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| `stuck-learner-keeps-the-cluster-down` | The killed coordinators would have resumed in place, so there would have been no learner to stall. | They lose their marks, as in a reboot. |
+| `restart-in-etcd-upgrade-stops-cluster`, `only-upgraded-etcd-has-the-log`, `readdressed-coordinator-never-rejoins` | For the same reason, they would not have reached the cold restart or the rejoin. | They lose their marks too. |
+| `EtcdRestart.Simulated`, after the operator vouches | Every round had 40 s, in place of 20. | A calm cluster of three has 20 s again. Only the new rounds, with five coordinators or a rejoin under way, have 40 s. |
+| `EtcdRestart.Simulated`, with slow learners and while the operator vouches | Nothing checked there that no whole disk is set aside. | The check comes last again. It is waived only after a restart on the operator's word has left a disk out. |
+| `EtcdRestart.Simulated`, in its random faults | New kinds of fault displaced old ones, and a third of the faults of links cut nothing. | It injects 46 faults in place of 40, and each fault of a link has two ends. |
+| `ProtocolStragglers.NobodyIsLeftOutOfAWaveThatIsSlowEverywhere` | After a failure, its slowdown was moved to between two waves. A wave that some hosts have passed is indeed not slow everywhere, but nothing tested that moment any more. | `ASlowdownThatBeginsInsideAWaveLeavesNobodyOutOfLaterOnes` keeps the old moment, and excuses only the waves that had begun. |
+| `returning-host-revives-a-deleted-rules-count`, `Mitigation.TheWatchCommandResumesOrSaysWhyItCannot` | A watch had 60 s to fail, in place of 2. Nothing required exit 1 of a local watch whose revision is too old. | The case requires exit 1. It allows 10 s, because the watch now asks the history first, whose timeout is 3 s. |
+
+### Looser by design
+
+| Test | What is no longer required, and what still is |
+|---|---|
+| `ProtocolStragglers.AreLeftOutOnlyWhileTheyAreTheFewerAndNothingComesInForceWithoutThem` | A second straggler need no longer hold a healthy wait. Half of the hosts must still hold it, and nothing may be freed without them. |
+| `killed-second-coordinator-waits-for-third`, `status-names-the-command` | A coordinator that was only killed need no longer wait. One that has rebooted must still wait for the operator's word. |
+| `EtcdDecisions.ADiskThatHasAgreedToARestartOfAllNeverResumesOnTheOperatorsWord` | The word is no longer refused. That folder must still not resume. |
+| `ClusterFile.RefusalsNameTheirCause`, `Commands.InitWritesAClusterThatRunsOverTls` | One coordinator may now have several hosts. Two coordinators must still be refused. |
+
+### Removed
+
+| Test | Where its outcome is tested now |
+|---|---|
+| `EtcdRestart.ADiskThatHoldsItsOwnRemoval` | Its seed gives another run in the new simulator, so it no longer reached its fault. `Etcd.TheMostAdvancedDiskIsPassedOverIfItRemovesItsOwnMember` tests the fix with real etcd. No fixed seed replays the whole sequence. |
+| `QueueDeadline.*`, `ProtocolLargeRecords.*` | Their rules are gone. `ProtocolQueueDeadline.*` requires that a wait and its answer fit in a second, behind large records too. No overload target changed. |
+| The planted bug `sends_no_empty_batch` | The empty batches are gone. `beckons_nobody` must fail the same test. |
+
+### As strict as before, or stricter
+
+| Tests | The change |
+|---|---|
+| `ProtocolOverloadedTree.*` in five sites, `vouch-fails-after-a-kill-in-the-rejoin` | They are stricter, since they were expected failures and must now pass. |
+| `killed-restore-of-256-tables-looks-whole`, `killed-backup-and-restore-run-again` | They are stricter. The mark of an unfinished restore must also be gone afterwards, and the first is no longer an expected failure. |
+| `ProtocolSetback.*` and the simulator's setbacks | They are stricter. A paused relay with its backup may cost 100 ms, where it had 150 ms, 2 s or no limit. Two faults are new. |
+| `EtcdRestart.Simulated`, with one of three away | It is stricter, since both of the others may now restart or be killed. Its seeds give other runs, and there are as many. |
+| The planted bugs of the protocol and of etcd's restart | They follow the new code, and must give the same violations. A bug of the restart that changes no text now fails the build. |
+| `early-damage-gets-etcds-folder-deleted`, `etcd-hung-in-cold-start-never-restarted`, `slow-links-never-restart-the-cluster` | They are as strict. Their kills also take the marks, so that the old checks still run. |
+| The audit's restarts of all coordinators | Their checks are the same. The coordinators now lose their memory too, as in a reboot. |
+| `python-watch-spins-when-too-old`, `remote-watch-ends-at-a-server-that-forgot` | They are as strict. Their set-up prevents a history, so that a revision is still too old. |
+| The scenarios that resend records past a relay | They are as strict. The network closes a new way round the relay, so that the records are still stuck. |
+| `ProtocolClientWindow.AnOnlyWriterHasALongerQueueThatIsStillBounded` | Its bounds are the same, and the code must now find out by itself that the writer is alone. |
+| The simulator's store | It keeps a write behind the one whose head it expects. Late writes are as late as before, and the new distant runs let writes overtake. |
+| `Distances.NoRecordIsFreedSoonerThanTheyAllow` | It is as strict. A measurement with sites now begins after 6 s, which cannot help a lower bound. |
+| The recorded history | It is as strict. Only a run that names a module leaves that module's own tables to its judges. |
+| `tests/packaging/clean-system` | It types the rewritten guide, and expects that guide's 4 rules. `guide-as-printed` types the edit that has moved to another page. |
+| `Crash.AKilledHostHasAllOfAPlacedTableOrNone`, which is new | It waits up to 30 s for an exact count of blocks, where it allowed 6 more at once. A leak of one block now fails it. |
+| `AtEachPinStep.*`, which is new | It is as strict. Its dead process now always holds pins, so every step is reached. |
+| `ProtocolQueueDeadline.*` and the model of placed tables, which are new | Their exact values followed changes of the product, and are still exact. |
+
+### The promises
+
+`docs/promises.md` is no weaker. It gains promises about pins, rollouts, placed tables, address sets and five coordinators, and a killed coordinator that can prove its disk counts again at once.
+"The other two" became "enough others", and the linked rule is unchanged for three coordinators with no proof. The other changes are of wording.
+The README has a new known issue that breaks the promise about a disk that is put back, which is `paused-agent-with-no-keeper-trusts-old-files`.
