@@ -45,6 +45,8 @@ These are only from four cores of a busy machine:
 | Membership, over the time of `rte_lpm`, on generated IPv4 prefixes; of `rte_lpm6` | 0.32 to 0.78; 0.08 to 0.54 | 2 |
 | The same for 243,000 prefixes of the registries' country lists, when none, half and all of the addresses are members | 0.77; 1.32; 2.52 | 2: **missed** for all members |
 
+Two published feeds, IPsum and the registries' country lists, passed `sets-follow-a-feed`.
+
 ## What is left
 
 - The trees cannot cut on a set's bit, so a rule with a set looks to them like one with any address. That is the likely cause of the missed ratio.

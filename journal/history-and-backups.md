@@ -57,6 +57,13 @@ such proof. So a history that meets a gap starts again, and readers ask the coor
 **Flushes.** The history is flushed every 2 s, and not with each batch, since it would compete with the log's own flushes. After a kill, the batches that were only written are
 taken in again by their hashes.
 
+## Watches and servers
+
+A watch that finds a gap in its host's ring replays the history in a thread, for up to 32 MiB of changes, and then frees the replay. So a slow watcher holds no copy of the tables.
+Meanwhile a server sends no empty message, since clients take one as a sign that the server has the next change. With those messages, a watch that was too old was retried for ever.
+
+A backup through a server is made in the host's folder, and then sent file by file. The client renames its folder into place at the end. It cannot follow the log.
+
 ## Figures
 
 These come from one run of `bench/backups/run build/release --rules 5000000` at 848fad86, on four cores of a busy machine, with the cluster that `gracetree up` makes.

@@ -61,5 +61,9 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Protocol | A root whose etcd alone dies does not hand over. With 100 hosts and a slow disk at the root, up to 9% of healthy waits left out a healthy host |
 | Commands | `rules diff` exits with 1 both for a difference and when there is no root. The revert of an expiry succeeds, and its rules expire again at once |
 | Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |
+| Backups | `backup create --follow` does not say when it has bridged a gap with a checkpoint. Beside coordinators of 0.7.0, backups and the history say only "End of file" |
+| History | A coordinator that has missed part of the log starts its history again, and does not fill the gap from another. A watch's two replays are not counted in a server's memory budget |
+| Sets | A rollback that is refused for a deleted set does not name it. `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
+| Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes`. Sets on a small heap, or across an upgrade |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
