@@ -60,3 +60,11 @@ The wide root is withdrawn, a takeover is quicker in the simulator, and a slowin
 | How far is it from the floor at that size? | 1,000 | The floor, in turn |
 
 Again no more than 500 machines could be had. The takeovers of the two builds were compared with no distance, and only the new one ran with it.
+
+## Distant sites, a failed rack and an empty fleet
+
+On one machine, 100 agents share 32 cores, and their delayed links are processes on those cores too. So these need separate machines, of which about 100 in five sites are enough:
+
+- With real round trips of up to 250 ms, does the survey find the short tree, and is a calm change within 1.25 times the least time?
+- With a host away, do the healthy hosts stay within 1 s through a paused relay, a rack that fails at once and a killed root?
+- Does a whole fleet of empty hosts serve a million rules again within 2 minutes?
