@@ -119,6 +119,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A crowd of newcomers](newcomers.md)
 - [Pacing files by the link's queue](paced-files.md)
 - [A roster in the log, and seats by site](roster.md)
+- [Seating sites by distance, and 10,000 hosts](seating-by-distance.md)
 - [Settings in the log](settings-in-the-log.md)
 
 ## Logs, files and etcd

@@ -93,3 +93,61 @@ A relay paused together with its children's first backup gave 105 ms.
 - A cluster of under 100 hosts leaves out one straggler. Two that fail together hold the wait until the root names them, though the readers of the other hosts are not delayed.
 - A relay whose own uplink is slow looks to its children like their own slow link, so they may stay.
 - In an idle cluster, a first record that is sent up through a silent relay waits for the link's timeout, since no batch reveals the silence.
+
+## The second design: several stragglers, racks and idle clusters
+
+The first and last items of that list were then taken up, together with a rack that fails at once. The rules above on one straggler, on 20 ms behind the others and on empty batches no longer hold.
+
+### The decisions
+
+**The parent of a silent child beckons those below it.** Hosts that join together get neighbouring seats, so a rack may hold a relay and all of its children's backups. Three ways round that were considered.
+
+| Option | Why or why not |
+|---|---|
+| Seats by a hash of the name | It only makes the case rarer, moves hosts at each join, and differs from 0.7.0's tree |
+| The root calls every overdue host | It cannot tell a wave that is slow everywhere from a failure, and it pays for every handshake, over any distance |
+| **Each parent calls the hosts that its silent child last covered** | It is local, and it needs no news of a batch. So it also replaces the empty batches |
+
+A host that is called asks its own parent first, and moves only if that is silent. The first version called a whole branch at once. With 100 real hosts and the top fifth of the tree cut off, the readers then waited 300 ms,
+which I put down to 100 handshakes on the root's loop, though I did not profile it. Now six are called first, and the rest only if they have not turned up.
+
+**A host whose records bring no batch asks its parent too.** Each relay on the way does the same. In the simulator, an idle cluster's first record passes a silent relay within 60 ms, where it waited for the link's timeout.
+
+**How long a straggler gets depends on what is known of it.** A fixed count of one, or 2%, made the second fault cost 1.4 s. The margin is now 45 ms for a few that stand still, 85 ms for any number that do not answer,
+and 200 ms for those that still move or answer. A host below a late relay never gets the shortest margin, so the wait no longer needs 20 ms after the last child has moved.
+At first any number that stood still got 85 ms. On 100 crowded hosts, 1.05% of calm waits then left somebody out, so reports now say who is mute.
+
+**Failures do not count toward the usual time.** Among 10,000 hosts some failure is always waiting to be named, so every timed wave would take 1.4 s. The root drops a sample when the names change, and also times all but the last few hosts.
+A relay takes its children's verdicts as they are. If each level judged again, the allowances would multiply.
+
+**The root remembers the last claim of all the others.** A host that moves is in no report for a moment. It was then left out of a wait for a position that it had passed, for 1% of the time after a rack's failure.
+
+### What each rule gains by itself
+
+| Without | What fails in the simulator |
+|---|---|
+| Beckoning | A lone record waits for the link's timeout |
+| The question after sending records | An idle cluster's first record waits for it |
+| The longer margin for a host that moves | A host that falls 150 ms behind and recovers is left out |
+| Dropping samples | With a new failure every 0.5 s, the healthy wait passes 100 ms |
+
+In the model of 107 one-core machines, before commits overlapped, a relay paused with its backup went from 105 to 84 ms. Two leaves cost 82 ms. A rack of 21 at the top of the tree cost 123 ms, and 96 ms for the readers.
+Restarts in turn cost 47 ms before, and 50 and 52 ms in two runs after, so `setbacks --shared` missed its bound of 50 ms. A relay now reports without a child that it has just adopted, but that run was not repeated.
+
+### Faults that other seeds showed
+
+Any change to the messages gives the simulator's fixed seeds other runs. Each test that then failed was followed to its cause, mostly by running a dozen seeds.
+
+- Two roots in quick succession each sent a convoy's leader three followers. That was so for 3 seeds of 40 before. A leader now passes further ones on.
+- A new root fed the checkpointers in proportion to the backlog of the takeover.
+- A relay's slices of backlog for guests doubled the p99 once commits overlapped. Slices of 8 batches gave 25 to 79 ms over five seeds, and slices of 2 gave 24 to 26. With 2, a host on a link of 6 kB/s was not named as slow within 10 s,
+  for a reason that I did not find. Slices are now 4.
+- A host that returned to a fresh checkpoint seemed to keep up for 300 ms, and the healthy position waited for it.
+- Under a flood, a root that shares its core with the store answered in over 1 s for one to three seeds of twelve. Four causes were removed: the flood's first batch passed for a store that had slowed, small batches that had only waited
+  did too, batches grew while they filled the store, and each lull gave the writers room for a burst. No single one of these was enough. Together, and with batches shrinking after two slow commits and not three, the twelve seeds gave 0.68 to 0.98 s.
+  The combination was chosen on those same seeds, and the margin is thin.
+
+### What is still not hidden
+
+- A relay whose own uplink is slow.
+- Both gateways of a distant site. See [seating by distance](seating-by-distance.md#on-separate-machines).

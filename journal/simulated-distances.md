@@ -14,7 +14,7 @@ seats, since every seat is equally bad. The coordinators had no distance at all,
 - **The least time** is the writer's round trip to the root, plus the root's to a majority, plus the root's to the farthest host. It assumes that one root orders the log and decides what is in force.
   Hosts that reported straight to the writer could beat it.
 
-A refused connection is still noticed without the distance. The model has not been checked against real processes behind delayed links.
+A refused connection is still noticed without the distance. [A later entry](seating-by-distance.md#the-simulator-beside-real-processes) checks the model against real processes.
 
 ## Release 0.7.0
 
