@@ -41,6 +41,22 @@ An index at the front would need every section's size first, and so a copy of th
 
 Such a host stores nothing, so it cannot serve others, and asks a coordinator directly. That is a cost in a large cluster whose hosts all start anew at once. Reading the common start through the tree of sources would remove it.
 
+## Figures
+
+These are from `bench/placement/run BUILD 100 100000` at 3979aa3a, with one coordinator and two hosts on a quiet machine of 32 cores. It ran once. The times include the command's start.
+
+| Work | Result | Aim |
+|---|---|---|
+| Memory of a host that holds 1 of 100 tables of 100,000 rules, and of one that holds all | 81 MB and 1,913 MB, or 4.3% | 3%: **missed** |
+| What they fetch of a checkpoint | 6.3 MB and 197 MB, or 3.2% | 3%: **missed** |
+| Moving one of those tables, there and back | 2.2 s and 1.3 s | |
+| Aborting a rollout of a million rules, until it is in force (ten times, in two runs) | 17 to 26 ms | 1 s |
+
+Both misses come from fixed costs. The two hosts imply about 60 MB for a host with no table, and about 4 MB of chunks that lie at the edges of what it reads. Larger tables should meet both aims, but the run with a million rules in each was stopped unfinished at 380 s.
+
+`skip-bench`, on a crowded machine, took 24 ns to skip a replacement and 430 to 660 ns to apply one. The aim was a fifth.
+`rules apply` of two million replacements in `main` took 2.24 to 2.75 s in four runs, and 2.23 to 2.77 s under release 0.7.0.
+
 ## What is left
 
 - A change with a handler is refused for a placed table, since the host that runs a handler might not know the verdict. The client checks this, so one that is on its way when a table is first placed may lose its handler.
