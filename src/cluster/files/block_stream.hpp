@@ -2,8 +2,8 @@
 // stream's user.
 #pragma once
 
-#include <exception>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <istream>
 #include <ostream>
