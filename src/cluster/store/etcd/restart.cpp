@@ -22,7 +22,7 @@ void RestartMachine::follow(const VoterList& list) {
   others_.clear();
   if (list_.names.contains(self_)) {
     for (const auto& [each, name] : list_.names) others_.push_back(each);
-    std::ranges::rotate(others_, std::ranges::find(others_, self_));
+    std::rotate(others_.begin(), std::ranges::find(others_, self_), others_.end());
     others_.erase(others_.begin());
   }
   const auto is_gone = [this](Coordinator each) { return std::ranges::count(others_, each) == 0; };
