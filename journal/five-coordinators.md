@@ -38,3 +38,5 @@ restart which left it out must keep its folder until it has joined, since the ne
 
 `restart-sim` runs three voters, five, and changes between three and six. It requires each write on two disks of three, or three of five, and in every later
 leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late.
+
+**The restart on the operator's word was taken out again,** because [it could lose a confirmed write](bugs/vouch-fails-after-a-kill-in-the-rejoin.md).

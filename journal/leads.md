@@ -71,3 +71,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes`. Sets on a small heap, or across an upgrade |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
+| Coordinators | A founder whose disk and cluster file are put back to before its growth takes itself for the only coordinator, until a peer tells it. One attempt to have it confirm a change was refused, for a reason that was not traced |
+| Coordinators | A removed coordinator's certificate stays valid until the authority is replaced. A kill just after a restart, before the keeper is ready, loses the proof of that disk |
+| Pins | A pin inside a structure does not count against the cap. An export just after a kill and a close was sometimes refused as "in use" |

@@ -80,9 +80,6 @@ plant_restart_bug(patience_stays_short "joins_timed_out_ += seen.running ? 1 : 0
 plant_restart_bug(overlooks_the_copy "advanced_at_ = quorum_seen_ = seen.now;" "{}" ${slow})
 plant_restart_bug(bears_no_silence "silent_learners_ += has_left && !state ? 1 : 0;" "" ${slow})
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})
-plant_restart_bug(restarts_with_any_majority "(state->whole || !only_whole)" "(only_whole || true)" ${lost})
-plant_restart_bug(never_restarts_on_a_word "disks.size() >= list_.majority() &&" "false &&"
-                  "stuck though the operator vouches")
 plant_restart_bug(forgets_its_tokens "inherited_[peer] = {.token = token};" "{}" "stuck with two whole disks")
 set(kind five)
 plant_restart_bug(leaves_too_few "former.learner || standing_ != list_.least_voters()" "true"

@@ -7,7 +7,7 @@
 // or both, a killed agent, or a crash of etcd. Five must keep serving when two are away, and when one is gone
 // and another reboots or loses its disk. When the authority changes they must restart one at a time, though
 // answers come late, and must also do so while one is away. A true word of the operator must lose nothing at
-// any moment, and must let a majority serve, whenever the others were killed. Once all disks have been put
+// any moment, and must let a majority of a calm cluster serve. Once all disks have been put
 // back, a backup of the history that was given up counts as an old disk. After a power loss, enough must
 // serve soon though one never catches up, and all must serve though each is slow to. Voters are added and
 // removed amid the same faults.
@@ -236,24 +236,18 @@ class Scenarios : public World {
     starved_ = false;
   }
 
-  /// A minority goes for good, at any moment of the others' rejoins.
+  /// A minority of a calm cluster goes for good, and others reboot.
   void vouch_for_whole_disks() {
     operator_vouches_ = true;
     inject_faults();
     for (int round = 0; round < 3; ++round) {
       operator_vouches_ = false;
       run_for(2s);
-      if (draw(4) == 0) lose_power();
-      for (auto reboots = draw(3); reboots > 0; --reboots) kill(any());
-      start_all();
-      run_for(kTick * draw(100));
-      const bool was_calm = is_whole();
       while (gone_.size() < size() / 2) take_away(any_present());
       for (auto reboots = 1 + draw(3); reboots > 0; --reboots) kill(any_present());
       for (Coordinator each = 0; each < size(); ++each) heal(each);
       operator_vouches_ = true;
-      await([&] { return is_whole(); }, was_calm && size() == 3 ? 20s : 40s,
-            "stuck though the operator vouches");
+      await([&] { return is_whole(); }, size() == 3 ? 20s : 40s, "stuck though the operator vouches");
       run_for(1s);
       bring_back("after the operator vouched");
     }

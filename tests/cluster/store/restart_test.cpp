@@ -41,7 +41,7 @@ TEST_F(EtcdDecisions, ALoneMemberStopsAtOnceIfTheLearnerThatItPromotedHasRestart
   EXPECT_EQ(step(), Kind::kInspect);
 }
 
-TEST_F(EtcdDecisions, ADiskThatHasAgreedToARestartOfAllNeverResumesOnTheOperatorsWord) {
+TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll) {
   EXPECT_EQ(machine_.take_operators_word(), Vouching::kNotYet);
   ASSERT_EQ(step(), Kind::kInspect);
   let_peers_wait();
@@ -51,7 +51,7 @@ TEST_F(EtcdDecisions, ADiskThatHasAgreedToARestartOfAllNeverResumesOnTheOperator
   machine_.finish(record, {}, seen_.now);
   seen_.peers = {};
   EXPECT_EQ(step(), Kind::kNothing);
-  EXPECT_EQ(machine_.take_operators_word(), Vouching::kTaken);
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kOutdated);
   EXPECT_EQ(step(), Kind::kNothing);
 }
 

@@ -486,18 +486,15 @@ class World {
         disk.agreed = action.ancestry;
         break;
       case Kind::kAbandon:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at);
         agent.held = nullptr;
         disk = {.list = disk.list};
         break;
       case Kind::kGiveUp:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at);
         if (agent.held != nullptr) agent.held->is_given_up = true;
         break;
       case Kind::kStartAlone:
-        has_left_out_a_disk_ |= operator_vouches_ && std::ranges::any_of(machines_, [&](const Machine& each) {
-                                  return each.disk.agreed != action.ancestry;
-                                });
         if (agent.held == nullptr) {
           const auto id = ++ids_;
           agent.held = &disk.folders.emplace_back(Folder{
@@ -572,8 +569,7 @@ class World {
   std::set<Coordinator> spoiled_;  // Their disks have been lost or old since all last served.
   std::set<Coordinator> gone_;     // They are not started again.
   bool is_resizing_ = false;
-  bool has_left_out_a_disk_ = false;  // A restart on the operator's word has, and that disk may be ahead.
-  bool disk_replaced_ = false;        // Since the last write began.
+  bool disk_replaced_ = false;  // Since the last write began.
   bool abandoned_whole_disk_ = false;
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.

@@ -84,10 +84,6 @@ std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks) {
   return std::ranges::max(candidates, {}, [&](std::size_t each) { return rank_of(disks[each]); });
 }
 
-std::size_t choose_whole_disk(const std::vector<PeerState>& disks) {
-  return static_cast<std::size_t>(std::ranges::max_element(disks, {}, rank_of) - disks.begin());
-}
-
 std::string encode_ancestry(const Ancestry& ancestry) {
   std::string out = pack(static_cast<std::uint8_t>(ancestry.size()));
   for (const Ancestor& each : ancestry)

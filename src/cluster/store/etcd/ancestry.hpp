@@ -33,8 +33,6 @@ bool ignores(const Ancestry& ancestry, const DiskSummary& disk);
 /// Of every coordinator's disk, the place of one that has every acknowledged write. Empty if the disks have
 /// forked, and do not show which side is in use.
 std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks);
-/// The same for a majority of disks that are all whole, whose generations are therefore in their true order.
-std::size_t choose_whole_disk(const std::vector<PeerState>& disks);
 
 /// With a checksum.
 std::string encode_ancestry(const Ancestry& ancestry);

@@ -85,6 +85,7 @@ Vouching RestartMachine::take_operators_word() {
   if (state_.phase == Phase::kBusy) return Vouching::kNotYet;
   if (state_.phase == Phase::kJoining || state_.quorum) return Vouching::kNotNeeded;
   if (state_.phase == Phase::kWaiting && disk_.end == LogEnd{}) return Vouching::kNoCopy;
+  if (state_.phase == Phase::kWaiting && is_outdated()) return Vouching::kOutdated;
   state_.whole = state_.has_word = true;
   return Vouching::kTaken;
 }
@@ -222,8 +223,7 @@ void RestartMachine::take_disk(const ActionResult& result) {
   reading_ = random_();
   state_.generation = std::max(disk_.generation, generation_of(disk_.end));
   state_.whole = state_.whole && disk_.was_held;
-  state_.has_word = state_.has_word && state_.whole;
-  resumes_on_word_ = !state_.has_word;
+  state_.has_word = false;
   for (const auto& [peer, token] : disk_.witnessed) inherited_[peer] = {.token = token};
   disk_.seal || disk_.is_marked ? enter(Stage::kPresentSeal, Phase::kBusy) : start_waiting();
 }
@@ -272,7 +272,6 @@ Action RestartMachine::vote(const Observation& seen) {
 
   mute_from_.reset();
   stuck_since_.reset();
-  word_heard_since_.reset();
   detail_ = serving_          ? ""
             : voters_.empty() ? "etcd waits for a second member"
                               : "etcd waits for more members";
@@ -299,10 +298,6 @@ Action RestartMachine::vote_without_quorum(const Observation& seen) {
   if (is_stranded(seen.peers)) return stop("stopping etcd, whose quorum needs a member that has stopped");
   if (seen.stale_trust && has_lasted(no_quorum_since_, seen.now))
     return resume("restarting etcd in place, to trust the authorities now in ca.crt");
-  if (stops_for_word(seen)) {
-    state_.has_word = true;
-    return stop("stopping etcd, to restart with the disks for which the operator vouches");
-  }
 
   // A member answers clients only once it has applied its own first proposal. A newcomer often gets that
   // inside the leader's snapshot, misses it, and tries again after 6 s. Starting it again is quicker, but is
@@ -338,22 +333,6 @@ Action RestartMachine::vote_without_quorum(const Observation& seen) {
     return stop("stopping etcd, which stays out of any quorum though enough coordinators are here");
   if (hangs) answered_at_.reset();
   return {};
-}
-
-// Whole disks may be unable to make a quorum in place, as when one was removed from etcd as it began to
-// rejoin.
-bool RestartMachine::stops_for_word(const Observation& seen) {
-  if (count(seen.peers, &PeerState::quorum) > 0) {
-    word_heard_since_.reset();
-    return false;
-  }
-  if (!state_.whole || count(seen.peers, &PeerState::whole) + 1 < list_.majority() ||
-      (!state_.has_word && count(seen.peers, &PeerState::has_word) == 0))
-    return false;
-  if (!word_heard_since_) word_heard_since_ = seen.now;
-  const auto has_given_up = [](const PeerState& state) { return state.has_word && is_waiting(state); };
-  const auto patience = count(seen.peers, has_given_up) > 0 ? kResumePatience : kWordPatience;
-  return seen.now - *word_heard_since_ >= patience;
 }
 
 bool RestartMachine::may_be_mute(Time now) const { return mute_from_ && now >= *mute_from_; }
@@ -433,7 +412,7 @@ void RestartMachine::enter(Stage stage, Phase phase) {
   tokens_ = {};
   sponsorship_ = {};
   mute_from_ = stuck_since_ = answered_at_ = no_quorum_since_ = std::nullopt;
-  word_heard_since_ = lacks_seat_since_ = std::nullopt;
+  lacks_seat_since_.reset();
   away_since_ = out_since_ = {};
   failed_runs_ = 0;
 }

@@ -20,8 +20,6 @@
 //    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
 //    forked are not compared by their ends: see ancestry.hpp.
 //    Empty disks begin a log only if each may: see config/founding.hpp.
-//  - On the operator's word, a majority of whole disks restarts in the same way. It shares a disk with every
-//    write and every quorum. A disk that has recorded a generation helps no earlier one to begin serving.
 //  - Otherwise it waits.
 // A member serves only among VoterList::least_voters() or more. Members leave by way of Doomed, so that so
 // many remain. An absent coordinator that has no member is given a vacant seat: a voter that never runs.
@@ -125,7 +123,7 @@ enum class Vouching : std::uint8_t {
   kNotNeeded,  ///< The member votes, or is joining a quorum.
   kNotYet,     ///< It has yet to read its disk.
   kNoCopy,     ///< No folder of the disk has voted.
-  kOutdated,   ///< Only release 0.7.0 says it: the disk has since agreed to a restart of all coordinators.
+  kOutdated,   ///< The disk has since agreed to a restart of all coordinators.
 };
 
 class RestartMachine {
@@ -234,7 +232,6 @@ class RestartMachine {
   void take_disk(const ActionResult& result);
   Action vote(const Observation& seen);
   Action vote_without_quorum(const Observation& seen);
-  bool stops_for_word(const Observation& seen);
   Action restart_if_wanted(const Observation& seen);
   Action resume(std::string why);
   Action stop(std::string why);
@@ -274,7 +271,6 @@ class RestartMachine {
 
   // While it waits.
   DiskSummary disk_;
-  bool resumes_on_word_ = true;        // False once it has stopped in spite of a word.
   std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
   std::optional<Coordinator> via_;     // The peer that claims a quorum.
   Ancestry ancestry_via_;              // Of that quorum.
@@ -306,8 +302,7 @@ class RestartMachine {
   std::optional<Time> no_quorum_since_;
   std::map<Coordinator, std::optional<Time>> away_since_;  // The peer has not been heard to vote.
   std::map<Coordinator, std::optional<Time>> out_since_;   // Nor to have a quorum.
-  std::optional<Time> word_heard_since_;  // While a majority is whole, and yet has no quorum.
-  bool has_counted_ = false;              // It has seen enough voters, and nobody has doomed one since.
+  bool has_counted_ = false;  // It has seen enough voters, and nobody has doomed one since.
   Time looked_at_;
   Time shrink_after_;
   int failed_runs_ = 0;  // Since it last served.

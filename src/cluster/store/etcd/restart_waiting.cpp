@@ -22,7 +22,7 @@ Action RestartMachine::wait(const Observation& seen) {
   if (disk_.is_marked && !disk_.seal) return resume_with_proof("this machine has kept its folder");
   if (is_vouched_for(seen.peers)) return resume_with_proof("a peer vouches for this disk");
   // A folder that receives its own removal can no longer restart alone.
-  if (state_.has_word && resumes_on_word_ && !disk_.has_left && !is_outdated() && !can_join)
+  if (state_.has_word && !disk_.has_left && !is_outdated() && !can_join)
     return resume_with_proof("the operator vouches for this disk");
   if (stage_ == Stage::kPresentSeal) start_waiting();
   if (via_ && seen.probe.result == Result::kQuorum) return begin_to_join(seen);
@@ -54,7 +54,7 @@ Action RestartMachine::begin_to_join(const Observation& seen) {
   inherited_.clear();
   state_.whole = state_.has_word = false;
   if (!supersedes(ancestry_via_, disk_) && !disk_.is_given_up) {
-    // A restart on the operator's word may have left this disk out, which may then be needed for the next.
+    // This disk took no part in that restart, and stays a copy until its member has joined.
     if (state_.generation < joined) return {Kind::kGiveUp};
     enter(Stage::kInspect, Phase::kBusy);
     return {Kind::kAbandon};
@@ -133,15 +133,11 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
   const bool all_wait = count(seen.peers, takes_part) == others_.size();
   std::vector<PeerState> disks;
   std::size_t own_place = 0;
-  const auto gather = [&](bool only_whole) {
-    disks.clear();
-    for (const auto& [each, name] : list_.names) {
-      const auto state = each == self_ ? std::optional(full_state()) : seen.peers[each];
-      if (each == self_) own_place = disks.size();
-      if (state && takes_part(*state) && (state->whole || !only_whole)) disks.push_back(*state);
-    }
-  };
-  gather(false);
+  for (const auto& [each, name] : list_.names) {
+    const auto state = each == self_ ? std::optional(full_state()) : seen.peers[each];
+    if (each == self_) own_place = disks.size();
+    if (state && takes_part(*state)) disks.push_back(*state);
+  }
   const bool may_found = !disk_.why_not_found_log || list_.awaits_lone_log;
   if (all_wait && !may_found && std::ranges::count(disks, LogEnd{}, &PeerState::end) == std::ssize(disks)) {
     state_.proposes = false;
@@ -150,12 +146,7 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
     return {};
   }
   constexpr std::size_t kNone = SIZE_MAX;
-  std::size_t chosen = all_wait ? choose_disk(disks).value_or(kNone) : kNone;
-  if (chosen == kNone && state_.whole && count(seen.peers, &PeerState::quorum) == 0) {
-    gather(true);
-    if (disks.size() >= list_.majority() && std::ranges::any_of(disks, &PeerState::has_word))
-      chosen = choose_whole_disk(disks);
-  }
+  const std::size_t chosen = all_wait ? choose_disk(disks).value_or(kNone) : kNone;
   std::vector<std::uint64_t> spells(disks.size());
   std::ranges::transform(disks, spells.begin(), &PeerState::spell);
   if (std::exchange(spells_, spells) != spells) state_.proposes = false;

@@ -159,7 +159,7 @@ struct PeerState {
   Ancestry agreed;           ///< As in DiskSummary.
   std::uint64_t list = 0;    ///< The version of its VoterList.
   bool whole = false;        ///< Its disk is known to hold every write that it has ever acknowledged.
-  bool has_word = false;     ///< The operator has vouched for it, or for a member for whose sake it stopped.
+  bool has_word = false;     ///< The operator has vouched for it.
   bool operator==(const PeerState&) const = default;
 };
 
