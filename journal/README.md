@@ -130,7 +130,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Shorter commits, and several in flight](shorter-commits.md)
 - [A replicated log without etcd](own-log.md)
 - [Restarting etcd in place, and simulating it](etcd-in-place.md)
-- [Five coordinators, and a word that always works](five-coordinators.md)
+- [Five coordinators, and the operator's word](five-coordinators.md)
 - [Proving a killed agent's disk](keeper.md)
 - [Changing the coordinators of a running cluster](changing-voters.md)
 - [Restarting etcd without trusting its disk](etcd-restart.md)

@@ -1,4 +1,4 @@
-# Five coordinators, and a word that always works
+# Five coordinators, and the operator's word
 
 ## The problem
 
@@ -20,8 +20,8 @@ later removes it as its own former member. The same seat lets three of five serv
 
 ## The operator's word
 
-`vouch` restarted a folder in place, which gives no quorum if that member had been removed. Now a majority of whole disks may restart as all three
-used to: they record a generation, and the most advanced starts alone. A majority shares a disk with every write and every quorum.
+`vouch` restarted a folder in place, which gives no quorum if that member had been removed. We tried letting a majority of whole disks restart as all three
+do, and later took that out: they recorded a generation, and the most advanced started alone. A majority shares a disk with every write and every quorum.
 
 The simulator found what we had overlooked:
 

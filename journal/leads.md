@@ -74,3 +74,4 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Coordinators | A founder whose disk and cluster file are put back to before its growth takes itself for the only coordinator, until a peer tells it. One attempt to have it confirm a change was refused, for a reason that was not traced |
 | Coordinators | A removed coordinator's certificate stays valid until the authority is replaced. A kill just after a restart, before the keeper is ready, loses the proof of that disk |
 | Pins | A pin inside a structure does not count against the cap. An export just after a kill and a close was sometimes refused as "in use" |
+| Coordinators | The note that a member of etcd may have left, and the `whole` that peers tell each other, are still written but no longer decide anything |

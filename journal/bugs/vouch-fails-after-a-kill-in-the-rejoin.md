@@ -8,7 +8,7 @@ vouches for it, and writers stay refused while the second is away. No loss was s
 **Cause.** etcd's only voters are then the other two, and the vouched folder is that of a removed member.
 
 **Why it is open.** A fix let [a majority of whole disks restart](../five-coordinators.md) in a new generation, on the operator's word. It was taken out again, because it could lose a confirmed write.
-`restart-sim` showed that once in about 1,900 seeds:
+`restart-sim` showed that once in about 1,900 seeds, with the seed 133085433 at c10db451:
 
 1. Coordinator 0 restarts alone in a new generation, and is cut off from coordinator 1 before anybody has joined it.
 2. Coordinators 1 and 2 restart on the operator's word in a later generation, and confirm writes.

@@ -21,8 +21,7 @@ Action RestartMachine::wait(const Observation& seen) {
   const bool can_join = via_ || count(seen.peers, &PeerState::quorum) > 0;
   if (disk_.is_marked && !disk_.seal) return resume_with_proof("this machine has kept its folder");
   if (is_vouched_for(seen.peers)) return resume_with_proof("a peer vouches for this disk");
-  // A folder that receives its own removal can no longer restart alone.
-  if (state_.has_word && !disk_.has_left && !is_outdated() && !can_join)
+  if (state_.has_word && !is_outdated() && !can_join)
     return resume_with_proof("the operator vouches for this disk");
   if (stage_ == Stage::kPresentSeal) start_waiting();
   if (via_ && seen.probe.result == Result::kQuorum) return begin_to_join(seen);
