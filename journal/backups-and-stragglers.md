@@ -134,6 +134,26 @@ A relay takes its children's verdicts as they are. If each level judged again, t
 In the model of 107 one-core machines, before commits overlapped, a relay paused with its backup went from 105 to 84 ms. Two leaves cost 82 ms. A rack of 21 at the top of the tree cost 123 ms, and 96 ms for the readers.
 Restarts in turn cost 47 ms before, and 50 and 52 ms in two runs after, so `setbacks --shared` missed its bound of 50 ms. A relay now reports without a child that it has just adopted, but that run was not repeated.
 
+### On 100 real hosts
+
+This is one run of `bench/day/run --hosts 100 --hosts-in-memory --fault-s 1.8` on 32 quiet virtual cores. It came before the two rounds of beckoning and the rule on mute hosts, which it prompted.
+The final code has not been timed there, and 0.7.0 was not run beside it. Cells are the worst time in ms.
+
+| Event | Readers | Healthy wait | Waits that left out a healthy host |
+|---|---|---|---|
+| None | 141 | 147 | 1.05% |
+| A leaf is paused; two are | 60; 44 | 104; 81 | None |
+| A top relay is paused | 175 | 134 | 2.4% |
+| The top fifth of the tree is cut off | 300 | 204 | 7.0% |
+| A reader stalls | 58 | 79 | None |
+| Hosts restart; coordinators do | 110; 70 | 127; 84 | 0.7%; none |
+| The root's disk is slow | 1,440 | 1,732, with 46,545 refused | 5.4% |
+
+The bare probe's worst calm wait in that sandbox was 9 ms, and 34 ms with a paused relay. With 6 hosts, three slow-disk events left out no healthy host. Two of them listed a `silent-host` report, which I did not trace.
+
+The design's part of a fault's wait is about 70 to 80 ms: the calm 15, and the allowance. The rest comes in spells that a calm period has too. The likely cause is that all hosts renew their cached checkpoint at the same moment,
+every 10 s or so. On three hosts, that took one host about 20 ms of CPU time, which for 100 hosts would fill 32 cores for about 60 ms. A run with a large `early_checkpoint_bytes` would test that.
+
 ### Faults that other seeds showed
 
 Any change to the messages gives the simulator's fixed seeds other runs. Each test that then failed was followed to its cause, mostly by running a dozen seeds.
