@@ -13,7 +13,7 @@ void require(bool holds) {
   if (!holds) std::abort();
 }
 
-// Every thread pins the same block. Each keeps range(0) pins, and replaces them in a random order.
+// Every thread pins the same block. Each keeps range(0) pins, and replaces the oldest, or with range(1) any.
 void take_and_release(benchmark::State& state) {
   static const Domain kDomain = Domain::anonymous({.allow_pins = true});
   Slot& slot = kDomain.root("slot");
@@ -21,8 +21,9 @@ void take_and_release(benchmark::State& state) {
   if (Draft first = self.make<int>(7); !slot.load()) std::ignore = self.replace(slot, {}, first);
   std::vector<Pin> pins(static_cast<std::size_t>(state.range(0)));
   std::vector<Pin*> order;
-  order.reserve(pins.size());
-  for (Pin& pin : pins) order.push_back(&pin);
+  const std::size_t turns = state.range(1) != 0 ? 8 : 1;
+  order.reserve(turns * pins.size());
+  for (Pin& pin : pins) order.insert(order.end(), turns, &pin);
   std::ranges::shuffle(order, std::mt19937(state.thread_index()));
   self.busy();
   for (std::size_t next = 0; [[maybe_unused]] auto round : state) {
@@ -61,7 +62,7 @@ void replace_pinned(benchmark::State& state) {
   require(self.barrier() == Status::ok && domain.census().live_blocks == 1);
 }
 
-BENCHMARK(take_and_release)->Arg(1)->Arg(1000)->Arg(10'000)->Threads(1)->Threads(24);
+BENCHMARK(take_and_release)->Args({1, 0})->ArgsProduct({{1000, 10'000}, {0, 1}})->Threads(1)->Threads(24);
 BENCHMARK(replace_beside_pins)->Arg(-1)->Arg(0)->Arg(100)->Arg(10'000)->Arg(1'000'000)->UseRealTime();
 BENCHMARK(replace_pinned)->Arg(100)->Arg(10'000)->UseRealTime();
 
