@@ -104,7 +104,8 @@ void clear(T& record) noexcept {
 void Segment::export_to(const fs::path& path, const fs::path& target, Options options) {
   options.create = options.housekeeping = false;
   const Segment segment(path, options);
-  if (segment.file_.lock_alone(path) != F_UNLCK || segment.file_.in_use(path))
+  if (!is_soon_alone(
+          [&] { return segment.file_.lock_alone(path) == F_UNLCK && !segment.file_.in_use(path); }))
     throw Error(path.string() + " is in use; stop every process that has it open, then export it");
   require_replaceable(target);
   replace_file(target, [&](const SegmentFile& file) {
@@ -146,7 +147,8 @@ void Segment::fill_from(const fs::path& source, const fs::path& path, bool may_b
     write_fully(file_, path, page);
   };
   if (may_be_copy && input.shape(source)) {
-    if (input.in_use(source)) throw Error(source.string() + " is the segment of a domain that is in use");
+    if (!is_soon_alone([&] { return !input.in_use(source); }))
+      throw Error(source.string() + " is the segment of a domain that is in use");
     const auto length = static_cast<std::size_t>(input.examine(source).st_size);
     file_.resize(round_up(length, kPageBytes));
     for_each_page(input, source, length, store);

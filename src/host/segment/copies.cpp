@@ -124,6 +124,7 @@ bool Segment::admit_original(const std::filesystem::path& path, std::optional<Or
     if (!test_tripwire(path, openings) && !is_suspect(path)) return false;
     if (!is_suspect(path) || file_.in_use(path, Users::admitted)) return true;
   }
+  if (vouched) is_soon_alone([&] { return !file_.in_use(path, Users::admitted); });
   const short rival = file_.lock_alone(path);
   if (rival == F_RDLCK && vouched) throw Error(path.string() + " is in use, so it needs nobody's word");
   if (rival != F_UNLCK) return rival == F_RDLCK;

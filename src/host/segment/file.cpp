@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "host/os/clock.hpp"
 #include "host/os/errors.hpp"
 
 namespace gracetree::host {
@@ -20,6 +21,13 @@ void require_reach(std::size_t length) {
 }
 
 }  // namespace
+
+bool is_soon_alone(const std::function<bool()>& is_alone) {
+  for (const Instant deadline = now() + 2s; !is_alone(); sleep_for(1ms)) {
+    if (now() > deadline) return false;
+  }
+  return true;
+}
 
 std::size_t file_size_limit() {
   rlimit limit{};

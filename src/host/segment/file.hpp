@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "gracetree/identity.hpp"
@@ -20,6 +21,11 @@ inline constexpr off_t kNameLock = (off_t{1} << 62) - 1;
 
 // For a lock that others hold only for a step, unless they are paused.
 inline constexpr Duration kLockPatience = 20s;
+
+// The kernel can keep a process's hold on a file after that process has been reaped: a tool that was reading
+// its files in /proc is then the last user of its mappings, and takes them down. So a step that needs the
+// file to itself asks `is_alone` again and again before it refuses. False if that stays false for 2 s.
+bool is_soon_alone(const std::function<bool()>& is_alone);
 
 // On all of the file that is not the roster's.
 inline struct flock whole_file(short type) {

@@ -104,13 +104,14 @@ Ticket newest_grace_period(const Segment& segment) {
 // takes its lock, so the lock alone cannot keep it out. False, with errno EAGAIN, if no such moment comes
 // soon.
 bool run_as_only_opener(int file, const std::function<void()>& step) {
-  const Instant deadline = now() + 2s;
   // An opener that meets the lease signals its holder. SIGURG is ignored by default, and SIGIO is not.
   if (fcntl(file, F_SETSIG, SIGURG) != 0) return false;
-  while (fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
-    if (errno != EAGAIN || now() > deadline) return false;
-    sleep_for(1ms);
-  }
+  bool leased = false;
+  is_soon_alone([&] {
+    leased = fcntl(file, F_SETLEASE, F_WRLCK) == 0;
+    return leased || errno != EAGAIN;
+  });
+  if (!leased) return false;
   step();
   fcntl(file, F_SETLEASE, F_UNLCK);
   return true;
@@ -149,10 +150,15 @@ std::size_t version_3_tracking_bytes(const Shape& shape) {
 // May leave the file locked against all others, for mark_in_use() to share again. False if another process
 // has it so, and needs this one to close it.
 bool Segment::upgrade(const std::filesystem::path& path, std::optional<Origin> vouched) {
-  const short rival = file_.lock_alone(path);
+  const auto is_current = [&] { return is_upgraded() && shape().version >= kSegmentVersion; };
+  short rival = F_UNLCK;
+  const auto has_no_old_user = [&] {
+    rival = file_.lock_alone(path);
+    return rival != F_RDLCK || is_current();
+  };
+  if (!is_soon_alone(has_no_old_user)) refuse_beside_old_program(path);
   if (rival == F_WRLCK) return false;
-  if (is_upgraded() && shape().version >= kSegmentVersion) return true;
-  if (rival == F_RDLCK) refuse_beside_old_program(path);
+  if (is_current()) return true;
   if (is_upgraded()) {
     switch_version(path);
     return true;

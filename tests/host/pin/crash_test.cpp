@@ -248,9 +248,6 @@ TEST_F(PinScene, AnImportFreesWhatTheDeadHadPinned) {
   end(worker);
   const std::string file = testing::TempDir() + name_.get() + ".export";
   domain_ = Domain::anonymous(quiet());
-  // The kernel may drop a killed process's mappings a little after its death is reported.
-  const auto in_use = [&](const SegmentInfo& each) { return each.name == name_.get() && each.in_use; };
-  ASSERT_TRUE(eventually([&] { return std::ranges::none_of(Domain::list(), in_use); }));
   Domain::export_to(name_.get(), file);
   Domain::remove(name_.get());
   Domain::import_from(file, name_.get());

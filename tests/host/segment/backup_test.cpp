@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <optional>
 #include <random>
+#include <thread>
 
 #include "host/scenarios/support.hpp"
 #include "host/segment/attachment.hpp"
@@ -73,6 +75,19 @@ TEST_F(Backup, ADomainInUseIsNotExported) {
   EXPECT_THAT([&] { Domain::import_copy(directory_ / "gracetree.original", "copy", options_); },
               ThrowsMessage<Error>(HasSubstr("is in use")));
   EXPECT_EQ(exported(), before);
+}
+
+// The kernel can keep a dead program's lock for a moment.
+TEST_F(Backup, ADomainThatIsClosedAMomentLaterIsExported) {
+  store("original", 1);
+  std::optional<Domain> last_user = open_small("original");
+  const std::jthread kernel([&] {
+    std::this_thread::sleep_for(50ms);
+    last_user.reset();
+  });
+  export_original();
+  import_copy();
+  EXPECT_EQ(stored("copy"), 1);
 }
 
 TEST_F(Backup, ReplacesNothingButAnExport) {

@@ -5,8 +5,10 @@
 
 #include <cstring>
 #include <fstream>
+#include <memory>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "host/segment/attachment.hpp"
 #include "host/support.hpp"
@@ -199,6 +201,17 @@ TEST_P(ReleasedSegment, IsRefusedAndUntouchedWhileAnOldProcessHasIt) {
     old.lock();
     expect_refused_and_untouched(old);
   }
+  expect_whole();
+}
+
+// The kernel can keep a dead program's lock for a moment.
+TEST_P(ReleasedSegment, OpensIfAnOldProcessLetsGoAMomentLater) {
+  auto old = std::make_unique<OldProgram>(path);
+  old->lock();
+  const std::jthread kernel([&] {
+    std::this_thread::sleep_for(50ms);
+    old.reset();
+  });
   expect_whole();
 }
 
