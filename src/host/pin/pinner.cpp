@@ -4,6 +4,7 @@
 #include <ctime>
 
 #include "host/os/race_detector.hpp"
+#include "host/os/try_allocating.hpp"
 
 namespace gracetree::host {
 namespace {
@@ -73,6 +74,7 @@ Status Pinner::write(PinWord pin, Word*& record) noexcept {
 }
 
 [[gnu::noinline]] Status Pinner::find_group() noexcept {
+  if (return_to_filled_group()) return Status::ok;
   Pins& pins = tracker_.pins;
   const std::uint32_t used = pins.extent().groups();
   for (std::uint32_t probe = 0; probe < std::min(used, kProbes); ++probe) {
@@ -92,25 +94,45 @@ Status Pinner::write(PinWord pin, Word*& record) noexcept {
 }
 
 [[gnu::noinline]] void Pinner::move_down() noexcept {
+  filled_.clear();
+  oldest_ = 0;
   for (std::uint32_t lower = 0; lower < std::min(index_, kProbes); ++lower) {
     if (try_group(lower)) return;
   }
 }
 
+// Only the oldest is tried, since its pins have had the most time to end. If it is still full, it goes last.
+bool Pinner::return_to_filled_group() noexcept {
+  if (oldest_ > filled_.size() / 2)
+    filled_.erase(filled_.begin(), filled_.begin() + static_cast<std::ptrdiff_t>(std::exchange(oldest_, 0)));
+  if (oldest_ == filled_.size()) return false;
+  const std::uint32_t index = filled_[oldest_++];
+  if (try_group(index)) return true;
+  keep_filled(index);
+  return false;
+}
+
+void Pinner::keep_filled(std::uint32_t index) noexcept {
+  PinGroup& group = tracker_.pins.group(index);
+  if (index == index_ || group.user.load(kRelaxed) != taker_) return;
+  group.filled_in.store(version_, kRelaxed);
+  try_allocating([&] { filled_.push_back(index); });
+}
+
 bool Pinner::try_group(std::uint32_t index) noexcept {
   PinGroup& group = tracker_.pins.group(index);
   const std::uint64_t user = group.user.load(kRelaxed);
-  if ((user != 0 && tracker_.roster.goes_on(user)) || vacant_words(group) < kLeastVacant ||
-      !swap_if(group.user, user, taker_))
-    return false;
+  const bool is_anothers = user != 0 && user != taker_ && group.filled_in.load(kRelaxed) >= version_ &&
+                           tracker_.roster.goes_on(user);
+  if (is_anothers || vacant_words(group) < kLeastVacant || !swap_if(group.user, user, taker_)) return false;
+  group.filled_in.store(PinGroup::kStillUsed, kRelaxed);
   settle_in(index);
   return true;
 }
 
 void Pinner::settle_in(std::uint32_t index) noexcept {
-  if (group_ != nullptr) swap_if(group_->user, taker_, 0);
-  group_ = &tracker_.pins.group(index);
-  index_ = index;
+  const std::uint32_t left = std::exchange(index_, index);
+  if (std::exchange(group_, &tracker_.pins.group(index)) != nullptr) keep_filled(left);
 }
 
 }  // namespace gracetree::host

@@ -34,8 +34,11 @@ struct PinNote {
 };
 
 struct alignas(128) PinGroup {
+  static constexpr std::uint64_t kStillUsed = UINT64_MAX;
+
   std::array<Word, kGroupPins> words;  // set by swap, and cleared by the holder or once it is dead
   Word user;                           // advice: the Life::token() of the processor that takes its pins here
+  Word filled_in;  // advice: the extent's version when the user filled it and moved on, or kStillUsed
   std::array<PinNote, kGroupPins> notes;
 };
 
