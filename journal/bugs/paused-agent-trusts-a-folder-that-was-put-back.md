@@ -7,8 +7,9 @@
 **Cause** An agent that has held etcd's files open restarts etcd in place. Files that were overwritten keep their inodes, so they pass. The only other guard is the last entry
 that the agent saw applied, and etcd acknowledges more while its agent is paused.
 
-**Fix** Whenever etcd has ended, the agent waits for the keeper, and distrusts the folder if the keeper saw another writer or the files have changed since it looked.
+**Fix** The agent has the kernel queue each close by a writer of etcd's newest file, from before etcd starts, as the keeper does. A folder is whole only if that file
+is unchanged, or etcd was its one writer. A first fix asked the keeper instead, and so failed for an agent whose keeper had been killed, or that had none.
 
-**What remains** An agent with no keeper has only the old guards. That is a program's own agent without `gracetree_program`, or one whose keeper was killed too. The open case is `paused-agent-with-no-keeper-trusts-old-files`.
+**Cost** Each coordinator's agent needs an inotify instance. Without one it has no proof, and rejoins.
 
-**Test** The case `paused-agent-trusts-a-folder-that-was-put-back`.
+**Test** The cases `paused-agent-trusts-a-folder-that-was-put-back` and `paused-agent-with-no-keeper-trusts-old-files`.

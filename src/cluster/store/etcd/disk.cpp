@@ -44,6 +44,11 @@ DiskSummary read_record(const fs::path& file) {
   return summary;
 }
 
+/// Of two fingerprints. The older files may have been deleted as spent.
+bool has_same_newest_file(std::string_view one, std::string_view other) {
+  return one.substr(one.rfind('/') + 1) == other.substr(other.rfind('/') + 1);
+}
+
 Ancestry listed_ancestry(const fs::path& folder) {
   if (!fs::exists(folder / kAncestryFile)) return {};
   const std::string bytes = read_file(folder / kAncestryFile);
@@ -92,6 +97,7 @@ DiskSummary Disk::inspect() {
   }
   hold(best);
   wal_ = std::move(best_wal);
+  end_ = summary.end;
   summary.seal = take_seal(summary.end);
   summary.has_left = !best.empty() && fs::exists(best / kLeftFile);
   summary.is_given_up = !best.empty() && fs::exists(best / kGivenUpFile);
@@ -171,16 +177,31 @@ void Disk::set_others_aside() const {
   }
 }
 
-void Disk::follow(std::uint64_t index) {
-  applied_ = std::max(applied_, index);
-  held_.follow();
+void Disk::watch_next_run() {
+  writers_.end();
+  if (!held_.has_log()) return;
+  const bool was_distrusted = std::exchange(is_distrusted_, true);
+  writers_.follow(held_.newest());
+  is_distrusted_ = was_distrusted || !has_same_newest_file(held_.fingerprint(), fingerprint_);
 }
 
+bool Disk::follow() {
+  held_.follow();
+  return held_.has_log() && writers_.follow(held_.newest());
+}
+
+// An etcd that ended before it opened its log has left room for one other writer, which the log's end shows.
 bool Disk::is_whole() {
-  if (is_distrusted_ || !held_.is_in_place()) return false;
+  if (is_distrusted_ || !held_.is_in_place() || !held_.has_log()) return false;
+  std::string found = held_.fingerprint();
+  if (!has_same_newest_file(found, fingerprint_) && !writers_.was_only_etcd(held_.newest())) return false;
   try {
     const auto end = Wal(held_.path()).summary().end;
-    return end != LogEnd{} && end.index >= applied_;
+    if (end == LogEnd{} || end < end_ || end.index < applied_) return false;
+    end_ = end;
+    fingerprint_ = std::move(found);
+    writers_.end();
+    return true;
   } catch (const Malformed& damage) {
     log_.warn("{}", damage.what());
     return false;
@@ -188,8 +209,7 @@ bool Disk::is_whole() {
 }
 
 void Disk::seal(const Seal& seal) const {
-  const auto end = Wal(held_.path()).summary().end;
-  replace_file(held_.path() / "seal", fmt::format("{} {} {} {}\n", end.term, end.index, seal.witness,
+  replace_file(held_.path() / "seal", fmt::format("{} {} {} {}\n", end_.term, end_.index, seal.witness,
                                                   static_cast<std::uint64_t>(seal.token)));
 }
 
@@ -213,7 +233,10 @@ void Disk::hold(const fs::path& folder) {
   wal_.reset();
   applied_ = 0;
   is_distrusted_ = false;
+  writers_.end();
+  end_ = {};
   held_ = HeldFolder(folder);
+  fingerprint_ = folder.empty() ? std::string() : held_.fingerprint();
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -9,6 +9,7 @@
 
 #include "cluster/store/etcd/held_folder.hpp"
 #include "cluster/store/etcd/wal.hpp"
+#include "cluster/store/etcd/writer_watch.hpp"
 
 namespace gracetree::cluster::etcd {
 
@@ -44,12 +45,18 @@ class Disk {
 
   /// Empty if none is held.
   [[nodiscard]] const fs::path& folder() const { return held_.path(); }
-  [[nodiscard]] std::string fingerprint() const { return held_.fingerprint(); }
+  /// As of the last inspect() or is_whole().
+  [[nodiscard]] const std::string& fingerprint() const { return fingerprint_; }
   /// The last entry that etcd is known to have applied from it.
   [[nodiscard]] std::uint64_t applied() const { return applied_; }
-  /// While etcd runs: holds the files that it has made since the last call. It has applied entry `index`.
-  void follow(std::uint64_t index);
-  /// While etcd is stopped: whether the folder is in place, and its log has all that etcd has applied.
+  void note_applied(std::uint64_t index) { applied_ = std::max(applied_, index); }
+  /// Just before etcd starts. If this throws, the folder is no longer whole.
+  void watch_next_run();
+  /// While etcd runs: holds and watches the files that it has made since the last call. Returns whether there
+  /// were any. They count only if etcd still runs afterwards.
+  [[nodiscard]] bool follow();
+  /// While etcd is stopped: whether the folder is in place, nothing but etcd has written to its log since it
+  /// was read, and that log has all that etcd has applied.
   [[nodiscard]] bool is_whole();
   /// The held folder is not whole, whatever it looks like.
   void distrust() { is_distrusted_ = true; }
@@ -74,6 +81,9 @@ class Disk {
   std::optional<Wal> wal_;  // Of that folder, as inspect() found it.
   Ancestry agreed_;         // As last recorded.
   std::uint64_t applied_ = 0;
+  WriterWatch writers_;      // Of etcd's last run, until is_whole() has judged that.
+  std::string fingerprint_;  // Of the held folder, when it was last read or found whole.
+  LogEnd end_;               // Of its log, likewise.
   bool is_distrusted_ = false;
 };
 

@@ -15,7 +15,8 @@ class HeldFolder {
 
   [[nodiscard]] const fs::path& path() const { return folder_; }
   [[nodiscard]] fs::path log() const { return folder_ / "member/wal"; }
-  /// The file to which etcd writes.
+  [[nodiscard]] bool has_log() const { return !held_.empty() && newest().extension() == ".wal"; }
+  /// The file to which etcd writes, if has_log().
   [[nodiscard]] const fs::path& newest() const { return held_.rbegin()->first; }
   /// While etcd runs: holds the files that it has made since the last call. Returns whether there were any.
   bool follow();
@@ -24,7 +25,8 @@ class HeldFolder {
   /// While etcd is stopped: whether the folder's path still leads to the files that are held, with every
   /// write to them on the disk.
   [[nodiscard]] bool is_in_place();
-  /// One word, which changes with any write to the log's files, and if they are copied or put back.
+  /// One word, which changes with any write to the log's files, and if they are copied or put back. The
+  /// part after its last slash is about the newest file.
   [[nodiscard]] std::string fingerprint() const;
 
  private:

@@ -7,7 +7,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/file.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -33,51 +32,6 @@ std::string last_line(bool is_sealed, const std::string& fingerprint) {
   return fmt::format("{} {}\n", is_sealed ? "sealed" : "bare", fingerprint);
 }
 
-/// Tells whether anything but etcd has had the newest file of its log open for writing. The keeper may look
-/// long after etcd's end, but the kernel has queued each such close meanwhile. It lasts as long as the
-/// process.
-class WriterWatch {
- public:
-  explicit WriterWatch(const fs::path& log) : fd_(::inotify_init1(IN_NONBLOCK)) {
-    if (::inotify_add_watch(fd_, log.c_str(), IN_MOVED_TO | IN_CLOSE_WRITE) < 0) throw_errno("watch", log);
-  }
-
-  [[nodiscard]] int fd() const { return fd_; }
-
-  /// The kernel merges two like events in a row. With the file watched as well as its folder, there are none.
-  void watch(const fs::path& file) const {
-    if (::inotify_add_watch(fd_, file.c_str(), IN_CLOSE_WRITE) < 0) throw_errno("watch", file);
-  }
-
-  void read() {
-    alignas(inotify_event) std::array<char, 4096> buffer{};
-    for (ssize_t bytes = 0; (bytes = ::read(fd_, buffer.data(), buffer.size())) > 0;) {
-      for (const char* at = buffer.data(); at < buffer.data() + bytes;) {
-        const auto* event = reinterpret_cast<const inotify_event*>(at);
-        at += sizeof *event + event->len;
-        if ((event->mask & IN_Q_OVERFLOW) != 0) throw Error("too much has happened to etcd's files");
-        if (event->len == 0) continue;
-        // etcd renames a new file into place, closes it, and opens it again.
-        if ((event->mask & IN_MOVED_TO) != 0) closes_ = {{event->name, -1}};
-        if ((event->mask & IN_CLOSE_WRITE) != 0) ++closes_[event->name];
-      }
-    }
-  }
-
-  /// Once etcd has ended, and so has closed the file. No lease is given while a writer still has it open.
-  bool was_only_etcd(const fs::path& newest) {
-    const File file(newest, O_RDONLY);
-    if (::fcntl(file.fd(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN) return false;
-    ::fcntl(file.fd(), F_SETLEASE, F_UNLCK);
-    read();
-    return closes_[newest.filename()] <= 1;
-  }
-
- private:
-  int fd_;
-  std::map<std::string, int> closes_;
-};
-
 }  // namespace
 
 fs::path mark_file(const fs::path& directory, std::string_view domain) {
@@ -91,19 +45,18 @@ void keep_until_exit(pid_t etcd, const fs::path& folder) {
   const int exit = static_cast<int>(::syscall(SYS_pidfd_open, etcd, 0));
   if (exit < 0) throw_errno("watch", "etcd");
   HeldFolder held(folder);
-  WriterWatch writers(held.log());
-  std::array<pollfd, 2> waits{{{exit, POLLIN, 0}, {writers.fd(), POLLIN, 0}}};
-  for (bool is_first = true; waits[0].revents == 0; is_first = false) {
-    writers.read();
-    if (held.follow() || is_first) {
-      writers.watch(held.newest());
-      if (::poll(waits.data(), 1, 0) != 0) return;
-    }
+  if (!held.has_log()) return;
+  WriterWatch writers;
+  for (std::array<pollfd, 2> waits{{{exit, POLLIN, 0}, {-1, POLLIN, 0}}}; waits[0].revents == 0;) {
+    const bool is_new = writers.follow(held.newest());
+    if (is_new && ::poll(waits.data(), 1, 0) != 0) return;
+    if (held.follow()) continue;
+    waits[1].fd = writers.fd();
     ::poll(waits.data(), waits.size(), -1);
   }
   if (!held.is_in_place()) return;
   const std::string fingerprint = held.fingerprint();
-  fmt::print("{}", writers.was_only_etcd(held.newest()) ? last_line(false, fingerprint) : "overwritten\n");
+  if (writers.was_only_etcd(held.newest())) fmt::print("{}", last_line(false, fingerprint));
 }
 
 std::string Mark::place_of(const File& file) const {
@@ -164,18 +117,6 @@ void Mark::keep(pid_t etcd, const Disk& disk, const std::optional<Tokens>& token
   if (has_keeper) return;
   keeper_.emplace(std::vector<std::string>{options_.keeper, "keep", std::to_string(etcd), disk.folder()},
                   options_.file, Child::Lifetime::kDetached);
-}
-
-bool Mark::contradicts(const Disk& disk) try {
-  if (!keeper_) return false;
-  for (auto waited = 0ms; !keeper_->exit_status(); ++waited) {
-    if (waited >= kKeeperPatience) return true;
-    host::sleep_for(1ms);
-  }
-  const std::string seen = keeper_->exit_status() == 0 ? file_->read_at(kHeadBytes, kMostBytes) : "";
-  return !seen.empty() && seen != last_line(false, disk.fingerprint());
-} catch (const std::runtime_error&) {
-  return true;
 }
 
 void Mark::write(const Disk& disk, const Tokens& tokens, bool is_sealed) {

@@ -43,9 +43,6 @@ class Mark {
   static void apply(const std::string& text, const Disk& disk, DiskSummary& summary);
   /// While etcd runs: has a keeper ready. Its mark counts only after a call with `tokens`.
   void keep(pid_t etcd, const Disk& disk, const std::optional<Tokens>& tokens);
-  /// Once etcd has ended: waits for its keeper, and returns whether that shows that the files may have been
-  /// written by another. This process cannot tell, since etcd goes on while it is paused.
-  [[nodiscard]] bool contradicts(const Disk& disk);
   /// Once etcd has ended for good, and the disk is whole.
   void write(const Disk& disk, const Tokens& tokens, bool is_sealed);
   /// Before etcd starts, or its folder is changed. Throws if a mark may remain.

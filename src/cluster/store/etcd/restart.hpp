@@ -6,7 +6,7 @@
 //
 // A disk may be older than what its member once acknowledged, and nothing on it says so. So a member votes
 // again from its old folder only with one of four proofs that the folder is whole:
-//  - This agent has held the folder open ever since the member last ran.
+//  - This agent has held the folder open ever since the member last ran, and has seen no other writer.
 //  - This machine's memory has a mark of how the member left the folder (mark.hpp), and the folder no seal.
 //  - The folder bears a seal, and the seal's witness vouches for it. A witness vouches for a token for one
 //    reading of the disk only, and forgets it before it waits. So no copy of the disk can use the seal again.

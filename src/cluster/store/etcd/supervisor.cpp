@@ -218,13 +218,17 @@ void Supervisor::keep_files() try {
 
 void Supervisor::start(const Launch& launch) {
   mark_.clear();
+  try {
+    disk_.watch_next_run();
+  } catch (const std::runtime_error& error) {
+    log_.warn("etcd's folder will count as an old disk once etcd stops: {}", error.what());
+  }
   process_.start(launch);
 }
 
 void Supervisor::stop_etcd() {
   follow_files();
   process_.stop();
-  if (mark_.contradicts(disk_)) disk_.distrust();
 }
 
 DiskSummary Supervisor::inspect() {
@@ -320,7 +324,7 @@ Probe Supervisor::probe(Coordinator target, std::chrono::milliseconds timeout) {
     found.members = voters_.identify(client.members());
     if (target != self_) return found;
     found.leads = leads_ = status.leader == status.id;
-    disk_.follow(status.applied);
+    disk_.note_applied(status.applied);
     std::unique_lock lock(mutex_);
     health_.database_bytes = status.database_bytes;
     bytes_in_use_ = status.bytes_in_use;
@@ -678,7 +682,7 @@ void Supervisor::seal() {
 void Supervisor::follow_files() {
   try {
     if (!process_.running()) return;
-    disk_.follow(0);
+    if (disk_.follow() && !process_.running()) disk_.distrust();
     if (!disk_.has_lost_a_file()) return;
     log_.warn("stopping etcd, whose files in {} were deleted or replaced", disk_.folder().string());
     process_.stop();
