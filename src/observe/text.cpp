@@ -66,6 +66,7 @@ std::vector<std::string> holder_lines(const DomainSample& domain) {
     if (holder.interrupt_depth > 0) line += fmt::format(", interrupt depth {}", holder.interrupt_depth);
     lines.push_back(std::move(line));
   }
+  if (domain.snapshot.counters.pinned_bytes != 0) lines.emplace_back("pins, as shown below");
   return lines;
 }
 

@@ -65,6 +65,7 @@ TEST(Observe, AnOldPinNamesItsHolder) {
                               {"", 4712, std::chrono::seconds(2), 64}};
   EXPECT_EQ(nlohmann::json::parse(json_text(sample))["domains"][0]["old_pins"][1]["process"], 4712);
   EXPECT_THAT(metrics_text(sample), HasSubstr(R"(gracetree_pinned_bytes{domain="d"} 4096)"));
+  EXPECT_THAT(readable_text(sample), HasSubstr("pins, as shown below"));
   EXPECT_THAT(readable_text(sample), HasSubstr("3, which hold 4.0 KiB of the retired bytes"));
   EXPECT_THAT(readable_text(sample), HasSubstr("process 4711 for 5.0 s, on a block of 4.0 KiB; taken by io"));
   EXPECT_THAT(readable_text(sample), HasSubstr("taken by a processor that is gone"));

@@ -42,7 +42,8 @@ PinNote& note_of(Word* record) noexcept {
       tracker_.door.membership().state != Membership::State::standalone)
     return pin;
   const std::optional<BlockId> id = tracker_.heap.locate(block);
-  if (!id || (pin.status_ = write({holder, *id}, pin.record_)) != Status::ok) return pin;
+  if (!id || !may_be_published(*id) || (pin.status_ = write({holder, *id}, pin.record_)) != Status::ok)
+    return pin;
   PinNote& note = note_of(pin.record_);
   note.taker.store(taker_, kRelaxed);
   note.process.store(process_, kRelaxed);
@@ -51,6 +52,13 @@ PinNote& note_of(Word* record) noexcept {
   pin.data_ = tracker_.heap.data(block);
   pin.ref_ = block;
   return pin;
+}
+
+// A dropped draft is reused with no grace period, so a pin would not keep it. Another writer's draft may
+// already be in a slot, since that writer marks it as live only after the swap.
+bool Pinner::may_be_published(BlockId block) const noexcept {
+  const BlockState state = tracker_.heap.state(block);
+  return state.use() != Use::free && (state.use() != Use::draft || state.holder() != actor_);
 }
 
 Status Pinner::write(PinWord pin, Word*& record) noexcept {

@@ -17,12 +17,14 @@ class Pinner {
  public:
   Pinner(Tracker& tracker, Place place)
       : tracker_(tracker),
+        actor_(place.id),
         taker_(place.life.token(place.id)),
         process_(tracker.roster.actor(place.id).identity.load().process) {}
 
   Pin take(Ref block, bool in_section) noexcept;
 
  private:
+  bool may_be_published(BlockId block) const noexcept;
   Status write(PinWord pin, Word*& record) noexcept;
   Status find_group() noexcept;
   void move_down() noexcept;
@@ -32,6 +34,7 @@ class Pinner {
   void settle_in(std::uint32_t index) noexcept;
 
   Tracker& tracker_;
+  ActorId actor_;
   std::uint64_t taker_;
   std::int32_t process_;
   PinGroup* group_ = nullptr;

@@ -57,6 +57,7 @@ class BlockState {
   constexpr explicit BlockState(std::uint64_t bits) : bits_(bits) {}
   constexpr std::uint64_t bits() const { return bits_; }
   constexpr Use use() const { return static_cast<Use>(bits_ & 3); }
+  constexpr ActorId holder() const { return static_cast<ActorId>(bits_ >> 2 & kActorMask); }
   constexpr BlockState then(Use use, ActorId holder = {}) const {
     constexpr unsigned kVersionShift = kActorBits + 2;
     return BlockState{((bits_ >> kVersionShift) + 1) << kVersionShift | std::uint64_t{index_of(holder)} << 2 |
@@ -64,9 +65,7 @@ class BlockState {
   }
   // A live block has no holder, so that field can say that the sweep of its structure must leave it.
   static constexpr ActorId kSetApart{1};
-  constexpr bool set_apart() const {
-    return use() == Use::live && (bits_ >> 2 & kActorMask) == index_of(kSetApart);
-  }
+  constexpr bool set_apart() const { return use() == Use::live && holder() == kSetApart; }
   constexpr bool operator==(const BlockState&) const = default;
 
  private:

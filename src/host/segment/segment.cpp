@@ -186,7 +186,9 @@ Segment::Found Segment::open_existing(const std::filesystem::path& path, const O
                 "of a closed domain, see `gracetree segments --vouch`");
   }
   if (options.allow_pins && shape.version != kPinningVersion)
-    throw Error(path.string() + " was created without allow_pins; remove it, and create it again");
+    throw Error(path.string() +
+                " was created without allow_pins; a cluster member's domain cannot have pins, and any other "
+                "must be created again with that option");
   map(shape);
   if (is_overwritten_in_use()) refuse_copy(path, Doubt::overwritten_in_use);
   // An observer that came between two runs of an old program would lock that program out for good.

@@ -262,6 +262,11 @@ TEST_F(Pins, MisuseIsRefused) {
   EXPECT_EQ(self_.pin({}).status(), Status::invalid);
   EXPECT_EQ(self_.pin(Ref::from_offset(slot_.load().offset() + 16)).status(), Status::invalid);
   EXPECT_EQ(self_.pin(Ref::from_offset(8)).status(), Status::invalid);
+  Draft draft = self_.make<int>(7);
+  const Ref unpublished = draft.ref();
+  EXPECT_EQ(self_.pin(unpublished).status(), Status::invalid);
+  draft = {};
+  EXPECT_EQ(self_.pin(unpublished).status(), Status::invalid);
   EXPECT_EQ(domain_.snapshot().pins, 0);
 }
 
