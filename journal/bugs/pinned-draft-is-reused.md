@@ -1,4 +1,4 @@
-# A pin on a draft holds nothing (open)
+# A pin on a draft holds nothing
 
 **Found by** a tester of pins.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `Pinner::take` does not look at the block's state, and a dropped draft is freed with no look at the pins.
 
-**Fix.** None has been made. A pin on a draft could be refused as `invalid`.
+**Fix.** A pin on a free block, or on a draft of the same processor, is refused as `invalid`. Another writer's draft may already be in a slot, so it is allowed.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
-**Cost.** None.
+**Cost.** Each pin reads the block's state.

@@ -1,4 +1,4 @@
-# A program that asks for pins is told to remove a member's domain (open)
+# A program that asks for pins is told to remove a member's domain
 
 **Found by** a tester of pins.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `Segment` gives one message for every domain that has no pins.
 
-**Fix.** None has been made. For a member's domain, the message could say that a cluster gives no pins.
+**Fix.** The message says that a member's domain cannot have pins.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.
