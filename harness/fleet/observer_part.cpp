@@ -55,7 +55,7 @@ class ShippedAgent final : public Observed {
   }
 
   Settled settle() override {
-    const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch;
+    const std::uint64_t loaded_at = classifier::SharedState::of(domain_).last_switch();
     return {.table_digest = stored_summary(domain_).digest,
             .records = stored_totals(domain_).revision - loaded_at,
             .loaded_at = loaded_at,

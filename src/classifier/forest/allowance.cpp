@@ -37,13 +37,25 @@ std::uint64_t bytes_of_all_forests(const Domain& domain) {
            held_bytes(domain, header.tail());
   };
   std::uint64_t bytes = bytes_of(TableAccess::header(TableAccess::create(domain)));
-  if (const TableDirectory* const directory = TableDirectory::find(domain)) {
-    for (const TableSlot& slot : directory->slots) {
-      if (const auto* const block = domain.get<SlotBlock>(slot.block.load()))
+  if (TableDirectory* const directory = TableDirectory::find(domain)) {
+    for (const TableSlot& slot : directory->slots()) {
+      if (const SlotBlock* const block = slot.block(domain); block != nullptr && block->header.identity != 0)
         bytes += bytes_of(block->header);
     }
   }
   return bytes;
+}
+
+// Only claims raise the sum. So where tables may be many, a bound on it is kept, and spares most countings.
+bool fits_beside_all_forests(const Domain& domain, std::uint64_t bytes, std::uint64_t limit) {
+  TableDirectory* const directory = TableDirectory::find(domain);
+  if (directory == nullptr || directory->small.count == 0)
+    return bytes_of_all_forests(domain) + bytes <= limit;
+  std::atomic<std::uint64_t>& bound = directory->forest_bytes_at_most;
+  if (bound == 0 || bound + bytes > limit) bound = bytes_of_all_forests(domain);
+  if (bound + bytes > limit) return false;
+  bound += 2 * bytes;  // The heap rounds a block up by less than its size.
+  return true;
 }
 
 }  // namespace
@@ -75,7 +87,7 @@ ForestClaim::ForestClaim(const Table& table, std::uint64_t rules, std::uint64_t 
   if (!granted_ || !is_members(domain)) return;
   const std::lock_guard lock(counting);
   bytes += sizeof(LinkLog);
-  granted_ = bytes_of_all_forests(domain) + bytes <= 2 * (largest + sizeof(LinkLog));
+  granted_ = fits_beside_all_forests(domain, bytes, 2 * (largest + sizeof(LinkLog)));
   if (granted_) TableAccess::header(table).tail().claimed_forest_bytes += counted_ = bytes;
 }
 

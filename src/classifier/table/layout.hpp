@@ -94,6 +94,14 @@ struct UnlinkLog {
   alignas(64) std::array<std::atomic<Entry>, kSize> entries;
 };
 
+// The one unlink log of all the tables that have small slots; see directory.hpp.
+struct SharedUnlinkLog : UnlinkLog {
+  // Only the agent's threads add entries.
+  void add(Entry entry, std::uint16_t tag);
+
+  std::array<std::atomic<std::uint16_t>, kSize> tags;  // of each entry's slot
+};
+
 struct StoredTotals {
   std::atomic<std::uint64_t> revision, rules, bytes, mark;
 };
@@ -136,6 +144,8 @@ struct Journal {
   std::atomic<std::uint32_t> touched;
   std::atomic<bool> overflowed;  // the change has touched more versions than are listed; see overflow.cpp
   std::array<host::Racy<Touch>, 2 * kMaxEditsInChange> touches;
+
+  static constexpr std::size_t kTouchesInSmallSlot = 128;
 };
 
 // All that the holder of the writer lock writes without compare-and-swap. A writer that has lost the lock may
@@ -244,9 +254,10 @@ struct TableHeader {
   // What every lookup reads. Replacements in place leave this line alone.
   alignas(64) std::atomic<std::uint64_t> phase;
   Slot root;
-  // These two are 0 but in a table of directory.hpp.
+  // These three are 0 but in a table of directory.hpp.
   std::atomic<TableId> occupant;        // changes before another table's first rule is linked here
-  std::uint32_t workspaces_left_out;    // the last ones, in whose place the tail then lies
+  std::uint16_t workspaces_left_out;    // the last ones, in whose place the tail then lies
+  std::uint16_t ring_tag;               // of a small slot: marks its entries in the shared rings
   std::atomic<std::uint64_t> counters;  // the offset of the domain's counters, once this table has had one
   std::atomic<std::uint64_t> sets;      // the same for the SetStore, once a rule has named a set
   // During a restore: while the table's root has the first offset, its sets are those of the second, an Edge.
@@ -266,9 +277,15 @@ struct TableHeader {
   std::array<Workspace, kWorkspaces> workspaces;
   Tail tail_after_all_workspaces;
 
+  bool has_small_slot() const { return ring_tag != 0; }
+  // In a small slot the journal ends early, and the tail follows it.
+  std::size_t touches_in_journal() const {
+    return has_small_slot() ? Journal::kTouchesInSmallSlot : 2 * kMaxEditsInChange;
+  }
   Tail& tail() const {
-    return *reinterpret_cast<Tail*>(const_cast<Workspace*>(workspaces.data()) +
-                                    (kWorkspaces - workspaces_left_out));
+    auto* const first = const_cast<Workspace*>(workspaces.data());
+    if (has_small_slot()) return *reinterpret_cast<Tail*>(&first->journal.touches[touches_in_journal()]);
+    return *reinterpret_cast<Tail*>(first + (kWorkspaces - workspaces_left_out));
   }
   std::uint64_t format() const { return identity.load() >> 56; }
 
@@ -313,7 +330,7 @@ struct TableHeader {
   }
 };
 
-struct TableSlot;
+class TableSlot;
 
 // The classifier's way to the private parts of its public classes.
 struct TableAccess {

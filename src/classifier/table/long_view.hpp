@@ -64,8 +64,9 @@ class LongView {
     end_search();
     for (const std::uint64_t end = unlink_log_.count.load(); next_ < end && !lost_; ++next_) {
       const UnlinkLog::Entry entry = unlink_log_.entries[next_ % UnlinkLog::kSize].load();
+      const bool is_own = is_of_own_table(next_);
       lost_ = unlink_log_.count.load() - next_ >= UnlinkLog::kSize;
-      if (lost_ || entry.died_in(phase_.epoch())) continue;
+      if (lost_ || !is_own || entry.died_in(phase_.epoch())) continue;
       const StoredRule& version = index_.stored(entry.block());
       const Lifetime life = version.lifetime();
       if (life.birth() <= phase_.epoch() || life.is_in_place()) visit(version);
@@ -80,6 +81,11 @@ class LongView {
   }
 
  private:
+  bool is_of_own_table(std::uint64_t place) const {
+    return !header_.has_small_slot() ||
+           static_cast<const SharedUnlinkLog&>(unlink_log_).tags[place % UnlinkLog::kSize] ==
+               header_.ring_tag;
+  }
   const TableRoot& root_in(std::byte* heap) const {
     return *reinterpret_cast<TableRoot*>(heap + root_.offset());
   }

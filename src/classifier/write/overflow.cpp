@@ -8,7 +8,8 @@
 namespace gracetree::classifier {
 
 void Editor::empty_journal() {
-  for (const auto& entry : journal_.touches) overflow_.push_back(entry.load());
+  for (const auto& entry : std::span(journal_.touches).first(header_.touches_in_journal()))
+    overflow_.push_back(entry.load());
   journal_.overflowed = true;
   journal_.touched = 0;
 }
@@ -16,7 +17,7 @@ void Editor::empty_journal() {
 // The journal lists nothing. False if no touch is left.
 bool Editor::refill_journal() {
   overflow_ = take_overflow();
-  const std::size_t count = std::min(overflow_.size(), journal_.touches.size());
+  const std::size_t count = std::min(overflow_.size(), header_.touches_in_journal());
   for (std::size_t i = count; i-- > 0; overflow_.pop_back()) journal_.touches[i].store(overflow_.back());
   journal_.touched = static_cast<std::uint32_t>(count);
   journal_.overflowed = !overflow_.empty();

@@ -217,12 +217,12 @@ TEST(Replica, ASnapshotOfAnEarlierReleaseRestores) {
 
 TEST(Listing, AReplicaThatNoAgentRunsLeavesTheChangeInHandAlone) {
   const Domain domain = small_domain();
-  EditedNumbers& edited = SharedState::of(domain).edited;
-  ++edited.begun;
+  RecentEdits edited = SharedState::recent_edits(TableAccess::create(domain));
+  edited.begin_edit({}, {});
   const auto replica = make_replica(domain);
-  EXPECT_EQ(edited.ended, 0);
+  EXPECT_EQ(edited.ended(), 0);
   replica->release(Position{1});
-  EXPECT_EQ(edited.ended, 1);
+  EXPECT_EQ(edited.ended(), 1);
 }
 
 TEST(Replica, ShowsNoTableToAReaderFromBeforeTheHostsFirstAgent) {
@@ -239,7 +239,7 @@ TEST(Replica, ShowsNoTableToAReaderFromBeforeTheHostsFirstAgent) {
 TEST(Listing, IsMadeOfATableWhoseAgentDiedInASwitch) {
   Member member;
   member.change({insertion(1)});
-  SharedState::of(member.domain).edited.begun += EditedNumbers::kSize;
+  SharedState::recent_edits(member.table).begin_switch();
   const RuleClient::Listing listing = list_rules(member.table, 1s);
   EXPECT_EQ(listing.revision, 1);
   EXPECT_EQ(listing.rules.size(), 1);

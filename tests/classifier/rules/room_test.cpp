@@ -74,7 +74,7 @@ TEST(Room, BeginsCountingWithoutReadingTheRules) {
   member.room.retired_reserve.reset();
   for (std::uint32_t number = 1; number <= 20; ++number)
     ASSERT_TRUE(member.apply({insertion(number, number % 2 == 0 ? 1024 : kLarge)}).took_effect());
-  ASSERT_EQ(SharedState::of(member.domain).sizes.footprint, 0);
+  ASSERT_EQ(SharedState::of(member.domain).sizes().footprint, 0);
 
   member.replica.reset();  // Ends its compiler's thread, which may read any rule.
   void* const rule = const_cast<Rule*>(member.table.find({1, host_match(1)}));

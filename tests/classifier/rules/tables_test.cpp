@@ -93,7 +93,7 @@ TEST(TablesOfAHost, TheNextAgentFreesTheFillersOfOneThatIsNotEdited) {
     return packer.keep(packer.make<std::uint64_t>());
   }();
   std::atomic<std::uint64_t>& last =
-      SharedState::of(Table::open(member.domain, "a").value_or(member.table)).last_filler;
+      SharedState::of(Table::open(member.domain, "a").value_or(member.table)).last_filler();
   last = filler.bits();
   member.replica.reset();
   member.replica = make_replica(member.domain);

@@ -65,19 +65,18 @@ class Lister {
  public:
   Lister(const Table& table, std::chrono::milliseconds timeout, Admission admission)
       : table_(table),
-        edited_(SharedState::of(table).edited),
-        matches_(SharedState::of(table).edited_matches),
+        edited_(SharedState::recent_edits(table)),
         processor_(table.domain(), fmt::format("list/{}", getpid()), admission),
         timeout_(timeout) {}
 
   // Nothing if the table or its index was replaced meanwhile.
   std::optional<RuleClient::Listing> attempt() {
     const Totals before = table_.totals();
-    cursor_ = edited_.ended.load(std::memory_order_acquire);
+    cursor_ = edited_.ended();
     // A switch is one step too, and may be in hand for good if the agent is dead. No edit comes until it has
     // ended.
-    const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
-    const bool switching = begun - cursor_ >= EditedNumbers::kSize;
+    const std::uint64_t begun = edited_.begun();
+    const bool switching = begun - cursor_ >= RecentEdits::kSize;
     if (switching) cursor_ = begun;
     edited_rules_.clear();
     Copies copies;
@@ -111,9 +110,7 @@ class Lister {
   }
 
   // Or whether the numbers from the cursor on may have been overwritten, since an edit writes its own first.
-  bool has_switched() const {
-    return edited_.begun.load(std::memory_order_acquire) - cursor_ >= EditedNumbers::kSize;
-  }
+  bool has_switched() const { return edited_.begun() - cursor_ >= RecentEdits::kSize; }
 
  private:
   // What has been read again of the rules with one number.
@@ -150,12 +147,13 @@ class Lister {
 
   // A round reads all the rules of a number once at most, since there may be very many.
   void read_again(std::uint64_t place) {
-    const std::uint32_t number =
-        edited_.numbers[place % EditedNumbers::kSize].load(std::memory_order_acquire);
+    const std::optional<std::uint32_t> own = edited_.number_at(place);
+    if (!own) return;
+    const std::uint32_t number = *own;
     Namesakes& namesakes = edited_rules_[number];
     if (namesakes.whole && namesakes.round == round_) return;
     in_section([&] {
-      if (const auto entry = matches_.at(place, edited_)) {
+      if (const auto entry = edited_.matches_at(place)) {
         for (const Match& match : {entry->before, entry->after}) {
           const Rule* const rule = table_.find({number, match});
           namesakes.rules[match] = rule != nullptr ? std::optional(copy_of(*rule)) : std::nullopt;
@@ -171,8 +169,8 @@ class Lister {
 
   // False if the listing must start again.
   bool read_edited() {
-    const std::uint64_t ended = edited_.ended.load(std::memory_order_acquire);
-    const std::uint64_t begun = edited_.begun.load(std::memory_order_acquire);
+    const std::uint64_t ended = edited_.ended();
+    const std::uint64_t begun = edited_.begun();
     if (has_switched()) return false;
     ++round_;
     for (std::uint64_t place = cursor_; place < begun; ++place) read_again(place);
@@ -182,8 +180,7 @@ class Lister {
   }
 
   const Table& table_;
-  const EditedNumbers& edited_;
-  const EditedMatches& matches_;
+  const RecentEdits edited_;
   Processor processor_;
   const std::chrono::milliseconds timeout_;
   std::uint64_t cursor_ = 0;  // the changes before this have been read since they ended

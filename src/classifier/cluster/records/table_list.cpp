@@ -172,6 +172,8 @@ void TableList::write(std::ostream& out) const {
   Encoder encoder(body);
   encoder.number(last_id);
   encoder.number(peak);
+  const bool has_extras = !extras.empty() || first_small_id != kMainTable;
+  if (has_extras) encoder.number(first_small_id);
   encode(encoder, ended_sessions);
   encoder.number(counters.size());
   for (const auto& [hash, revision] : counters) {
@@ -188,9 +190,9 @@ void TableList::write(std::ostream& out) const {
     encoder.number(id);
     encoder.text(name);
   }
-  out.put(static_cast<char>(extras.empty() ? kFormat : kFormatWithExtras));
+  out.put(static_cast<char>(has_extras ? kFormatWithExtras : kFormat));
   write_part(out, body);
-  if (!extras.empty()) write_extras(out, extras);
+  if (has_extras) write_extras(out, extras);
 }
 
 void TableList::skip(std::istream& in) {
@@ -217,6 +219,7 @@ TableList TableList::read_tables(std::istream& in) {
   const std::string body = read_part(in);
   Decoder decoder(body);
   TableList list{decoder.number(), decoder.number()};
+  if (format == kFormatWithExtras) list.first_small_id = decoder.number();
   list.ended_sessions = decode_sessions(decoder);
   if (format >= kFormat) {
     list.counters = decode_counters(decoder);
@@ -233,7 +236,14 @@ TableList TableList::read_tables(std::istream& in) {
         id != kMainTable && id <= list.last_id && (TableName::is_valid(name) || TableName::shown_as(name)),
         "a table is not valid");
   }
-  require_format(list.names.size() <= list.peak && list.peak <= kMaxNamedTables, "there are too many tables");
+  const auto has_full_slot = [&](const auto& table) {
+    return (list.first_small_id == kMainTable || table.first < list.first_small_id) &&
+           !TableName::shown_as(table.second);
+  };
+  require_format(
+      list.names.size() <= list.peak && list.peak <= kMaxNamedTables &&
+          std::cmp_less_equal(std::ranges::count_if(list.names, has_full_slot), kMaxFullSlotTables),
+      "there are too many tables");
   if (format == kFormatWithExtras) read_extras(in, list);
   return list;
 }

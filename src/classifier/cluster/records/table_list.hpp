@@ -75,7 +75,8 @@ struct TableList {
   std::map<TableId, TableExtras> extras = {};  // none is empty
   // A rollout's table has the stable side's image and figures, and its hidden table the staged side's.
   std::optional<Layout> layout = {};
-  std::set<TableId> traded = {};  // not stored: the hidden tables that trade_sides() was given
+  TableId first_small_id = kMainTable;  // as in TableDirectory
+  std::set<TableId> traded = {};        // not stored: the hidden tables that trade_sides() was given
 
   // Trades the figures of a rollout's two tables, for a host that is on the staged side.
   void trade_sides(TableId shown, TableId hidden);

@@ -118,7 +118,7 @@ class TableReplica {
   // In replica_switch.cpp.
 
   cluster::Verdict decide_switch(const cluster::Record& record);
-  ImageHeader image_header() { return {totals(), shared_.last_switch, sizes_.get()}; }
+  ImageHeader image_header() { return {totals(), shared_.last_switch(), sizes_.get()}; }
   TableExtras extras() {
     return {last_edits_.copy(),
             shared_.limits.quota.get(),

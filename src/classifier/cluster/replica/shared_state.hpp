@@ -8,6 +8,7 @@
 #include "classifier/cluster/replica/block_sizes.hpp"
 #include "classifier/cluster/replica/last_edits.hpp"
 #include "classifier/cluster/replica/quota.hpp"
+#include "classifier/cluster/replica/recent_edits.hpp"
 #include "classifier/cluster/replica/side_counts.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
@@ -15,42 +16,6 @@
 #include "host/os/atomics.hpp"
 
 namespace gracetree::classifier {
-
-// The numbers of the rules that the latest changes touched. With it, a listing made in many short sections
-// can be corrected to one revision, and so holds up no free.
-struct EditedNumbers {
-  static constexpr std::uint64_t kSize = 1 << 16;
-
-  // A change writes its numbers, raises `begun`, takes effect, and then raises `ended` to match. A switch to
-  // another table raises both by kSize. The stores release, and pair with the loads in listing.cpp.
-  std::atomic<std::uint64_t> begun;
-  std::atomic<std::uint64_t> ended;
-  std::array<std::atomic<std::uint32_t>, kSize> numbers;
-};
-
-// The matches that the very latest of those edits touched, so that a listing need not read all the rules with
-// a number.
-struct EditedMatches {
-  static constexpr std::uint64_t kSize = 1024;
-
-  struct Entry {
-    std::uint64_t place_after;  // 0 where an earlier release made the edit
-    Match before, after;        // alike, unless a replacement changed the match
-  };
-
-  // Before EditedNumbers::begun passes `place`.
-  void note(std::uint64_t place, const Rule& before, const Rule& after) {
-    entries[place % kSize].store({place + 1, (before.key.number != 0 ? before : after).key.match,
-                                  (after.key.number != 0 ? after : before).key.match});
-  }
-  std::optional<Entry> at(std::uint64_t place, const EditedNumbers& edited) const {
-    const Entry entry = entries[place % kSize].load();
-    return entry.place_after == place + 1 && edited.begun.load() - place < kSize ? std::optional(entry)
-                                                                                 : std::nullopt;
-  }
-
-  std::array<host::Racy<Entry>, kSize> entries;
-};
 
 // See kept_sizes.hpp. Others read only the footprint.
 struct StoredSizes {
@@ -135,21 +100,48 @@ struct StoredAllotment {
   Amounts ceiling, used;
 };
 
+// Some of the state lies before the struct. In the region of `main` and in a full slot it is spread around
+// the rings, as in release 0.7.0.
 struct SharedState {
+  struct Head {
+    std::atomic<cluster::LoadId> switching_load;
+    std::atomic<cluster::Position> switching_position;
+    std::atomic<std::uint32_t> superseded;
+    std::atomic<std::uint64_t> last_switch;
+    std::atomic<std::uint32_t> largest_block;
+  };
+  struct Blocks {
+    StoredSizes sizes;
+    std::atomic<std::uint32_t> largest_staged_block;
+    std::atomic<std::uint64_t> last_filler;
+  };
+  struct FullStart {
+    Head head;
+    alignas(64) EditedNumbers edited;
+    Blocks blocks;
+    EditedMatches matches;
+  };
+  struct SmallStart {
+    Head head;
+    Blocks blocks;
+    EditCounts switches;
+  };
+
   // The latest switch that was begun. It has happened if the table's mark has its position.
-  std::atomic<cluster::LoadId> switching_load;
-  std::atomic<cluster::Position> switching_position;
-  std::atomic<std::uint32_t> superseded;  // the changes between the switch before it and that one
+  std::atomic<cluster::LoadId>& switching_load() const { return head().switching_load; }
+  std::atomic<cluster::Position>& switching_position() const { return head().switching_position; }
+  // The changes between the switch before it and that one.
+  std::atomic<std::uint32_t>& superseded() const { return head().superseded; }
   // The revision that the last load or rollback gave. It is set after the switch, or when that is repeated.
-  std::atomic<std::uint64_t> last_switch;
+  std::atomic<std::uint64_t>& last_switch() const { return head().last_switch; }
   // No block of the table is larger, so this bounds what a replacement of the same size allocates.
-  std::atomic<std::uint32_t> largest_block;
-  alignas(64) EditedNumbers edited;
-  // An earlier release's region has room for the rest, and zeros there.
-  StoredSizes sizes;
-  std::atomic<std::uint32_t> largest_staged_block;  // for the changes that will follow a switch
-  std::atomic<std::uint64_t> last_filler;           // see packer.cpp
-  EditedMatches edited_matches;
+  std::atomic<std::uint32_t>& largest_block() const { return head().largest_block; }
+  StoredSizes& sizes() const { return blocks().sizes; }
+  // For the changes that will follow a switch.
+  std::atomic<std::uint32_t>& largest_staged_block() const { return blocks().largest_staged_block; }
+  std::atomic<std::uint64_t>& last_filler() const { return blocks().last_filler; }  // see packer.cpp
+
+  std::array<std::byte, 32> end_of_full_start;
   OldTables old_tables;                   // Those of `main` stand for every table's.
   std::array<NoteCounts, 2> note_counts;  // of each copy in `sizes`
   // The history has this revision's change, unless it has lost it. Release: pairs with the load in watch.cpp.
@@ -173,26 +165,42 @@ struct SharedState {
   StoredSideCounts side_counts;
   std::atomic<bool> has_named_sets;  // false only if no rule of the table names one
   alignas(64) StoredAllotment allotment;
+  std::atomic<bool> has_small_slot;  // This comes last.
 
   // The most heap that the live table takes, which has these totals. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {
-    const std::uint64_t counted = sizes.footprint.load(std::memory_order_relaxed);
+    const std::uint64_t counted = sizes().footprint.load(std::memory_order_relaxed);
     return counted != 0 ? counted : BlockSizes::of(live).footprint();
   }
 
   static constexpr std::string_view kRegion = "classifier.replica.2";
   // Null if no replica has used the domain.
-  static const SharedState* find(const Domain& domain) {
-    return reinterpret_cast<const SharedState*>(domain.find_region(kRegion).data());
-  }
-  static SharedState& of(const Domain& domain) {
-    return *reinterpret_cast<SharedState*>(domain.region(kRegion, sizeof(SharedState)).data());
-  }
+  static const SharedState* find(const Domain& domain);
+  static SharedState& of(const Domain& domain);
   static SharedState& of(SlotBlock& block) { return *reinterpret_cast<SharedState*>(block.replica.data()); }
   static SharedState& of(const Table& table) {
     return table.id() == kMainTable ? of(table.domain()) : of(SlotBlock::of(TableAccess::header(table)));
   }
+  static RecentEdits recent_edits(const Table& table);
+
+  // Makes it that of an empty table. A listing that began earlier starts again.
+  void reset(bool is_small);
+
+ private:
+  template <typename Start>
+  Start& start(std::size_t bytes_before) const {
+    return *reinterpret_cast<Start*>(reinterpret_cast<std::byte*>(const_cast<SharedState*>(this)) -
+                                     bytes_before);
+  }
+  FullStart& full() const { return start<FullStart>(SlotBlock::kBytesBeforeFull); }
+  SmallStart& small() const { return start<SmallStart>(SlotBlock::kBytesBeforeSmall); }
+  bool is_small() const { return has_small_slot.load(std::memory_order_relaxed); }
+  Head& head() const { return is_small() ? small().head : full().head; }
+  Blocks& blocks() const { return is_small() ? small().blocks : full().blocks; }
 };
 static_assert(sizeof(SharedState) <= SlotBlock::kReplicaBytes, "the size of an earlier release's region");
+static_assert(offsetof(SharedState::FullStart, matches) + sizeof(EditedMatches) ==
+              SlotBlock::kBytesBeforeFull + offsetof(SharedState, old_tables));
+static_assert(sizeof(SharedState::SmallStart) <= SlotBlock::kBytesBeforeSmall);
 
 }  // namespace gracetree::classifier

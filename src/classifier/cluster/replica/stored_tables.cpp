@@ -10,9 +10,7 @@ namespace {
 
 bool is_compact(const Domain& domain) { return compact::Header::find(domain) != nullptr; }
 
-SlotBlock& block_of(const Domain& domain, const TableSlot& slot) {
-  return *domain.get<SlotBlock>(slot.block.load());
-}
+SlotBlock& block_of(const Domain& domain, const TableSlot& slot) { return *slot.block(domain); }
 
 compact::Header& compact_header(SlotBlock& block) {
   static_assert(sizeof(compact::Header) <= sizeof block.compact);
@@ -39,7 +37,7 @@ void add_layout(const Domain& domain, std::vector<TableInfo>& tables) {
     const TableSlot* const hidden = slot_of(domain, rollout.second);
     if (table == tables.end() || hidden == nullptr) continue;
     table->staged_on = rollout.selector_texts();
-    table->used_bytes += SharedState::of(block_of(domain, *hidden)).sizes.footprint;
+    table->used_bytes += SharedState::of(block_of(domain, *hidden)).sizes().footprint;
   }
   for (const auto& [id, placement] : layout.placements) {
     auto table = std::ranges::find(tables, id, &TableInfo::id);
@@ -74,39 +72,36 @@ StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options)
 
 StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options) {
   SlotBlock& block = block_of(domain, slot);
-  const TableId shown_as = TableName::shown_as(slot.occupant().name.view()).value_or(slot.id);
+  const TableId shown_as = TableName::shown_as(slot.occupant().name.view()).value_or(slot.id());
   if (is_compact(domain)) {
-    return {slot.id, std::make_unique<compact::Store>(domain, compact_header(block), options),
+    return {slot.id(), std::make_unique<compact::Store>(domain, compact_header(block), options),
             SharedState::of(block), std::nullopt, shown_as};
   }
   // A table whose deletion was interrupted stays vacant.
   StoredTable table = with_lookups(
-      slot.id, TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
+      slot.id(), TableAccess::occupy(TableAccess::create(domain), slot, block.header.occupant), options);
   table.shown_as = shown_as;
   return table;
 }
 
-void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name,
-                      bool stays_vacant) {
-  TableDirectory::furnish(domain, slot);
-  // A listing that began before the table left must start again.
-  EditedNumbers& edited = SharedState::of(block_of(domain, slot)).edited;
-  const std::uint64_t edits = slot.id == id ? edited.begun + EditedNumbers::kSize : 0;
-  block_of(domain, slot).replica.fill({});
-  edited.begun = edited.ended = edits;
-  if (!is_compact(domain))
-    TableAccess::occupy(TableAccess::create(domain), slot, stays_vacant ? kVacant : id);
-  if (slot.id == id) return;
-  slot.name.store(TableName(name));
-  slot.id = id;
+TableSlot& make_named_table(const Domain& domain, TableId id, std::string_view name, bool stays_vacant) {
+  TableDirectory& directory = TableDirectory::make(domain);
+  const bool for_lookups = !is_compact(domain);
+  TableSlot& slot = directory.furnish(domain, id, name, for_lookups);
+  SlotBlock& block = block_of(domain, slot);
+  SharedState::of(block).reset(block.header.has_small_slot());
+  if (for_lookups) TableAccess::occupy(TableAccess::create(domain), slot, stays_vacant ? kVacant : id);
+  directory.assign(slot, id, name, !(for_lookups && stays_vacant));
+  return slot;
 }
 
 bool is_vacant(const Domain& domain, const TableSlot& slot) {
   return !is_compact(domain) && block_of(domain, slot).header.occupant == kVacant;
 }
 
-void reveal(const Domain& domain, const TableSlot& slot) {
-  block_of(domain, slot).header.occupant = slot.id.load();
+void reveal(const Domain& domain, TableSlot& slot) {
+  block_of(domain, slot).header.occupant = slot.id();
+  slot.list();
 }
 
 std::optional<Table> open_hidden_side(const Table& table) {
@@ -142,9 +137,9 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
   bool has_hidden = false;
-  for (const TableSlot& slot : directory->slots) {
+  for (const TableSlot& slot : directory->slots()) {
     const auto [id, name] = directory->shown_in(slot);
-    has_hidden = has_hidden || id != slot.id;
+    has_hidden = has_hidden || id != slot.id();
     if (id == kMainTable || is_vacant(domain, slot)) continue;
     SlotBlock& block = block_of(domain, slot);
     const Totals own =
@@ -170,7 +165,7 @@ std::optional<TableStatus> table_status(const Domain& domain, const cluster::Con
   const SharedState* const shared = SharedState::find(domain);
   const TableInfo& main = tables.front();
   const std::uint64_t own =
-      shared != nullptr && !main.staged_on.empty() ? shared->sizes.footprint.load() : main.used_bytes;
+      shared != nullptr && !main.staged_on.empty() ? shared->sizes().footprint.load() : main.used_bytes;
   return TableStatus{main.revision, main.rules, own + (shared != nullptr ? shared->named_bytes.load() : 0),
                      room_for(domain, config).room};
 }

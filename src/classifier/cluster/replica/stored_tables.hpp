@@ -18,12 +18,12 @@ struct StoredTable {
 // For the agent. The first call makes `main` if the domain has none.
 StoredTable open_main_table(const Domain& domain, const ReplicaOptions& options);
 StoredTable open_named_table(const Domain& domain, const TableSlot& slot, const ReplicaOptions& options);
-// Makes a free slot hold an empty table. It may be repeated until its last step, which gives the slot the id.
-// With `stays_vacant`, no handle sees the table until reveal(), and the slot may be one that it has left.
-void make_named_table(const Domain& domain, TableSlot& slot, TableId id, std::string_view name,
-                      bool stays_vacant = false);
+// Makes a slot hold an empty table. It may be repeated until its last step, which gives the slot the id. With
+// `stays_vacant`, no handle sees the table until reveal(), and the slot may be one that it has left.
+TableSlot& make_named_table(const Domain& domain, TableId id, std::string_view name,
+                            bool stays_vacant = false);
 bool is_vacant(const Domain& domain, const TableSlot& slot);
-void reveal(const Domain& domain, const TableSlot& slot);
+void reveal(const Domain& domain, TableSlot& slot);
 
 // The hidden table of a rollout, as a host has it. Nothing if the table is in none.
 std::optional<Table> open_hidden_side(const Table& table);

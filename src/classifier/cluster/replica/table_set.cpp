@@ -33,7 +33,7 @@ void TableSet::open() {
   if (const sets::Moment sets(sets::SetStore::find(domain())); sets) charge_sets(footprint(sets.root()));
   if (TableDirectory* const directory = TableDirectory::find(domain())) {
     charge_directory(directory->peak);
-    for (const TableSlot& slot : directory->slots) {
+    for (const TableSlot& slot : directory->slots()) {
       if (!is_away(slot)) adopt(slot);
     }
   }
@@ -43,11 +43,11 @@ void TableSet::open() {
 }
 
 void TableSet::adopt(const TableSlot& slot) {
-  if (tables_.contains(slot.id)) return;
+  if (tables_.contains(slot.id())) return;
   auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
   table->place(ceiling_of(table->shown_as()));
   const std::lock_guard lock(mutex_);
-  tables_.emplace(slot.id, std::move(table)).first->second->account();
+  tables_.emplace(slot.id(), std::move(table)).first->second->account();
   pair_sides();
 }
 
@@ -96,7 +96,7 @@ Rejection TableSet::judge(const cluster::Record& record, const Conditions& condi
       id_of_placed(name) != kMainTable || (directory != nullptr && directory->slot_named(name) != nullptr);
   if (!creates) return exists ? Rejection::kNone : Rejection::kNoTable;
   if (exists) return Rejection::kTableExists;
-  const std::optional<std::uint64_t> more = bytes_for_one_more_table();
+  const std::optional<std::uint64_t> more = bytes_for_one_more_table(record);
   if (!more) return Rejection::kTooManyTables;
   if (conditions.layout.empty())
     return has_room(record, conditions, *more) ? Rejection::kNone : Rejection::kNoRoom;
@@ -117,11 +117,12 @@ std::uint32_t TableSet::count_named() {
   return count;
 }
 
-std::optional<std::uint64_t> TableSet::bytes_for_one_more_table() {
+std::optional<std::uint64_t> TableSet::bytes_for_one_more_table(const cluster::Record& record) {
   const TableDirectory* const directory = TableDirectory::find(domain());
   const std::uint32_t named = count_named() + 1;
-  if (named > kMaxNamedTables || (directory != nullptr && directory->last_id + 1 == kVacant))
-    return std::nullopt;
+  const std::size_t most =
+      record.feature_level < cluster::FeatureLevel::k0_8 ? kMaxFullSlotTables : kMaxNamedTables;
+  if (named > most || (directory != nullptr && directory->last_id + 1 == kVacant)) return std::nullopt;
   return std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
 }
 
@@ -137,7 +138,7 @@ cluster::Verdict TableSet::set(const Conditions& conditions) {
   TableDirectory* const directory = TableDirectory::find(domain());
   const TableSlot* const slot = directory != nullptr ? directory->slot_named(conditions.table_name) : nullptr;
   if (slot == nullptr && conditions.table_name != kMainTableName) return rejected(Rejection::kNoTable, 0);
-  TableReplica& table = slot != nullptr ? *tables_.at(slot->id) : *main_;
+  TableReplica& table = slot != nullptr ? *tables_.at(slot->id()) : *main_;
   const Totals totals = table.totals();
   if (std::max(size_of(table.side(Side::kStable).totals()), size_of(table.side(Side::kStaged).totals())) >
       conditions.quota.value_or(kNoQuota))
@@ -157,6 +158,8 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   }
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = position;
+  if (record.feature_level >= cluster::FeatureLevel::k0_8 && directory.first_small_id == kMainTable)
+    directory.first_small_id = directory.last_id + 1;
   if (!conditions.layout.empty()) {
     create_placed(record, conditions);
     return {};
@@ -168,7 +171,7 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   TableSlot* const slot = directory.slot_named(conditions.table_name);
   if (conditions.operation == TableOperation::kDelete) {
     if (slot == nullptr) return {};
-    TableReplica& table = *tables_.at(slot->id);
+    TableReplica& table = *tables_.at(slot->id());
     forget_rollout(table.id());
     // The hidden side goes first, and the room is held for both at once.
     table.hold_room(record, conditions);
@@ -176,7 +179,7 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
     erase(*slot, TableReplica::terms_at(record.position, record.gate()).disposal);
     return {};
   }
-  const TableId id = slot != nullptr ? slot->id.load() : directory.last_id + 1;
+  const TableId id = slot != nullptr ? slot->id() : directory.last_id + 1;
   add_table(directory, id, conditions.table_name);
   tables_.at(id)->set_quota(conditions.quota.value_or(kNoQuota));
   return {};
@@ -205,27 +208,27 @@ void TableSet::note_id(TableDirectory& directory, TableId id) {
 }
 
 // A build for the slot's last table has been abandoned, and ends soon.
-TableSlot& TableSet::slot_for(TableDirectory& directory, TableId id) {
+TableSlot& TableSet::make_table(TableId id, std::string_view name, bool stays_vacant) {
   for (; !erased_.empty(); erased_.pop_back()) {
     while (!erased_.back().expired()) host::sleep_for(std::chrono::milliseconds(1));
   }
-  TableSlot* const own = directory.slot_of(id);
-  return own != nullptr ? *own : *directory.slot_of(kMainTable);
+  return make_named_table(domain(), id, name, stays_vacant);
 }
 
 void TableSet::create(TableDirectory& directory, TableId id, std::string_view name) {
-  if (directory.slot_of(id) == nullptr) make_named_table(domain(), slot_for(directory, id), id, name);
+  if (directory.slot_of(id) == nullptr) make_table(id, name, false);
   adopt(*directory.slot_of(id));
 }
 
 void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
   adopt(slot);
-  const std::shared_ptr<TableReplica> table = tables_.at(slot.id);
+  const std::shared_ptr<TableReplica> table = tables_.at(slot.id());
   table->erase(disposal);
   table->unpair();
   erased_.push_back(table);
   const std::lock_guard lock(mutex_);
-  tables_.erase(slot.id.exchange(kMainTable));
+  tables_.erase(slot.id());
+  slot.free();
 }
 
 TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& counters) {
@@ -245,6 +248,7 @@ TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& coun
   if (directory != nullptr) {
     list.last_id = directory->last_id;
     list.peak = directory->peak;
+    list.first_small_id = directory->first_small_id;
   }
   for (const auto& [id, table] : tables_) {
     if ((table->is_placed() ? table->shown_as() : kMainTable) != placed) continue;
@@ -300,7 +304,7 @@ std::function<void(std::ostream&)> TableSet::freeze() {
 void TableSet::drop(TableSlot& slot, std::optional<cluster::Position> gate) {
   adopt(slot);
   // The log is trimmed only past what may be reclaimed, so the frees of the table's own changes may run.
-  if (!gate) main_->release(AppliedPosition::unpack(tables_.at(slot.id)->totals().mark).position);
+  if (!gate) main_->release(AppliedPosition::unpack(tables_.at(slot.id())->totals().mark).position);
   erase(slot, {.gate = gate ? static_cast<std::uint64_t>(*gate) : domain().gate()});
 }
 
@@ -318,6 +322,7 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   if (list.last_id == kMainTable && TableDirectory::find(domain()) == nullptr) return;
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
+  directory.first_small_id = list.first_small_id;
   const Layout layout = list.layout.value_or(Layout{});
   if (!layout.placements.empty()) directory.may_have_placements = true;
   drop_unfinished(directory, gate);
@@ -325,7 +330,7 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   for (const auto& [id, name] : list.names) {
     if (gate && !tables_.contains(id)) awaiting_successors.insert(directory.slot_named(name));
   }
-  for (TableSlot& slot : directory.slots) {
+  for (TableSlot& slot : directory.slots()) {
     const auto [id, name] = slot.occupant();
     const auto listed = list.names.find(id);
     if (id == kMainTable) continue;

@@ -81,15 +81,15 @@ class TableSet {
   // As every member counts them: a placed table's rollout counts once it is allotted.
   std::uint32_t count_named();
   // What the directory then takes more. Nothing if there are too many tables.
-  std::optional<std::uint64_t> bytes_for_one_more_table();
+  std::optional<std::uint64_t> bytes_for_one_more_table(const cluster::Record& record);
   bool has_room(const cluster::Record& record, const Conditions& conditions, std::uint64_t more) const;
   cluster::Verdict set(const Conditions& conditions);
   // Creates the table with the next id. It may be repeated.
   void add_table(TableDirectory& directory, TableId id, std::string_view name);
   // Follows the giving of an id, and may be repeated.
   void note_id(TableDirectory& directory, TableId id);
-  // The table's own, or else a free one.
-  TableSlot& slot_for(TableDirectory& directory, TableId id);
+  // As make_named_table().
+  TableSlot& make_table(TableId id, std::string_view name, bool stays_vacant);
   void create(TableDirectory& directory, TableId id, std::string_view name);
   void erase(TableSlot& slot, const Disposal& disposal);
 

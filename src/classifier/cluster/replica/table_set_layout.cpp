@@ -19,8 +19,7 @@ Side TableSet::own_side(const Rollout& rollout) {
 }
 
 std::vector<cluster::Tally> TableSet::side_tallies(const TableSlot& hidden, TableId shown) const {
-  return SharedState::of(*domain().get<SlotBlock>(hidden.block.load()))
-      .side_counts.tallies(domain(), shown, own_name());
+  return SharedState::of(*hidden.block(domain())).side_counts.tallies(domain(), shown, own_name());
 }
 
 void TableSet::pair_sides() {
@@ -101,7 +100,7 @@ Rejection TableSet::decide_staging(const cluster::Record& record, const Conditio
   const TableId id = record.staged->part;
   TableReplica& table = *tables_.at(id);
   const Placement* const placement = placement_of(id);
-  const std::optional<std::uint64_t> for_slot = placement != nullptr ? 0 : bytes_for_one_more_table();
+  const std::optional<std::uint64_t> for_slot = placement != nullptr ? 0 : bytes_for_one_more_table(record);
   if (table.in_rollout()) return Rejection::kInRollout;
   if (placement != nullptr && !placement->ceiling.second_side) return Rejection::kNoRoom;
   if (!for_slot) return Rejection::kTooManyTables;

@@ -22,13 +22,6 @@ Disposal disposal_at(const cluster::Record& record) {
   return TableReplica::terms_at(record.position, record.gate()).disposal;
 }
 
-TableSlot* hidden_slot(TableDirectory& directory, TableId shown) {
-  const std::string name = TableName::of_hidden_side(shown);
-  const auto slot = std::ranges::find_if(
-      directory.slots, [&](const TableSlot& each) { return each.occupant().name.view() == name; });
-  return slot != directory.slots.end() ? &*slot : nullptr;
-}
-
 }  // namespace
 
 std::string TableSet::own_name() const {
@@ -105,8 +98,8 @@ const std::vector<TableId>& TableSet::awaited() {
   all();
   settle(local_retirement(domain()).disposal);
   if (TableDirectory* const directory = is_divided_ ? TableDirectory::find(domain()) : nullptr) {
-    for (const TableSlot& slot : directory->slots) {
-      if (lacks(slot.id)) erase_unseen(slot.id);  // An agent may have been killed while it was building.
+    for (const TableSlot& slot : directory->slots()) {
+      if (lacks(slot.id())) erase_unseen(slot.id());  // An agent may have been killed while it was building.
     }
   }
   has_swept_ = true;
@@ -116,8 +109,9 @@ const std::vector<TableId>& TableSet::awaited() {
 // The slot stays the table's, so that handles work again if it comes back.
 void TableSet::give_up(TableId id, const Disposal& disposal) {
   TableDirectory& directory = TableDirectory::make(domain());
-  if (TableSlot* const hidden = hidden_slot(directory, id)) erase(*hidden, disposal);
-  if (const TableSlot* const slot = directory.slot_of(id)) {
+  if (TableSlot* const hidden = directory.slot_of_hidden_side(id)) erase(*hidden, disposal);
+  if (TableSlot* const slot = directory.slot_of(id)) {
+    slot->unlist();
     adopt(*slot);
     const std::shared_ptr<TableReplica> table = tables_.at(id);
     table->erase(disposal);
@@ -199,7 +193,7 @@ Rejection TableSet::allot(const cluster::Record& record, const Conditions& condi
   const Allotment wanted = change.wanted.at_least(change.least).at_least(allotted);
   std::uint64_t used = commons_.bytes_used;
   if (wanted.second_side && !allotted.second_side) {
-    const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table();
+    const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table(record);
     if (!for_slot) return Rejection::kTooManyTables;
     if (!has_room(record, conditions, *for_slot)) return Rejection::kNoRoom;
     used += *for_slot;
@@ -251,7 +245,7 @@ void TableSet::delete_placed(const cluster::Record& record, TableId id) {
   if (const std::uint64_t bytes = placement_of(id)->allotted.bytes)
     commons_.held.add_old_bytes(record, bytes);
   give_up(id, disposal_at(record));
-  if (TableSlot* const slot = TableDirectory::make(domain()).slot_of(id)) slot->id = kMainTable;
+  if (TableSlot* const slot = TableDirectory::make(domain()).slot_of(id)) slot->free();
   Layout layout = layout_.get().value_or(Layout{});
   layout.placements.erase(id);
   set_layout(std::move(layout), {});
@@ -260,10 +254,8 @@ void TableSet::delete_placed(const cluster::Record& record, TableId id) {
 }
 
 UnseenTable TableSet::make_unseen(TableId id, TableList& section) {
-  TableDirectory& directory = TableDirectory::make(domain());
   const auto make = [&](TableId own) {
-    TableSlot& slot = slot_for(directory, own);
-    make_named_table(domain(), slot, own, section.names.at(own), own == id);
+    const TableSlot& slot = make_table(own, section.names.at(own), own == id);
     auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
     table->place(ceiling_of(id));
     return table;
@@ -309,13 +301,12 @@ void TableSet::erase_unseen(TableId id, UnseenTable table) {
 void TableSet::restore_section(std::istream& in, TableId id, TableList& section,
                                std::optional<cluster::Position> gate, std::exception_ptr& shortage) {
   TableDirectory& directory = TableDirectory::make(domain());
-  if (TableSlot* const hidden = hidden_slot(directory, id);
-      hidden != nullptr && !section.names.contains(hidden->id))
+  if (TableSlot* const hidden = directory.slot_of_hidden_side(id);
+      hidden != nullptr && !section.names.contains(hidden->id()))
     drop(*hidden, gate);
   if (!tables_.contains(id)) {
     erase_unseen(id);
-    make_named_table(domain(), slot_for(directory, id), id, section.names.at(id), true);
-    adopt(*directory.slot_of(id));
+    adopt(make_table(id, section.names.at(id), true));
   }
   set_rollout(id, section);
   std::vector<TableId> ids;
