@@ -357,7 +357,7 @@ bool Editor::begin() {
 }
 
 bool Editor::touch(SlotPosition position, Ref block) {
-  if (journal_.touched.load(kRelaxed) == journal_.touches.size()) [[unlikely]]
+  if (journal_.touched.load(kRelaxed) == header_.touches_in_journal()) [[unlikely]]
     empty_journal();
   const std::uint32_t count = journal_.touched.load(kRelaxed);
   journal_.touches[count].store({position, block});
@@ -473,6 +473,11 @@ Status Editor::vacate(const Journal::Touch& touch) {
 // False if the lock is lost. A swap that comes late succeeds only if no successor has made its own, and so
 // adds a dead version that is still linked. Sequentially consistent: pairs with the loads in LongView.
 bool Editor::add_to_unlink_log(Ref block) const {
+  if (header_.has_small_slot()) {
+    static_cast<SharedUnlinkLog*>(header_.unlink_log_in(index_.heap))
+        ->add({block, journal_.epoch.load()}, header_.ring_tag);
+    return true;
+  }
   for (UnlinkLog* const unlink_log = header_.unlink_log_in(index_.heap); unlink_log != nullptr;) {
     std::uint64_t count = unlink_log->count.load();
     std::atomic<UnlinkLog::Entry>& entry = unlink_log->entries[count % UnlinkLog::kSize];

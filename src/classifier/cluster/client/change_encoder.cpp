@@ -10,7 +10,7 @@ namespace gracetree::classifier {
 
 // Every change asks, so the totals, which the applier keeps writing, are read only if need be.
 std::uint64_t HostFigures::footprint() const {
-  const std::uint64_t counted = main_shared.sizes.footprint.load(std::memory_order_relaxed);
+  const std::uint64_t counted = main_shared.sizes().footprint.load(std::memory_order_relaxed);
   return (counted != 0 ? counted : main_shared.footprint(main.totals())) +
          main_shared.named_bytes.load(std::memory_order_relaxed) + held_bytes();
 }
@@ -45,7 +45,7 @@ void ChangeEncoder::follow_host(cluster::Incarnation incarnation) {
 }
 
 void ChangeEncoder::forget_blocks_before_load(const HostFigures& figures) {
-  const std::uint64_t last_switch = figures.shared.last_switch.load(std::memory_order_relaxed);
+  const std::uint64_t last_switch = figures.shared.last_switch().load(std::memory_order_relaxed);
   if (known_since_.load(std::memory_order_relaxed) == last_switch) return;
   largest_known_ = 0;
   unheard_joins_.clear();
@@ -68,10 +68,10 @@ std::uint32_t ChangeEncoder::largest_block(const HostFigures& figures, std::span
   forget_blocks_before_load(figures);
   auto largest = static_cast<std::uint32_t>(
       std::max<std::uint64_t>({sent, largest_given(sending), largest_known_,
-                               figures.shared.largest_staged_block, figures.shared.largest_block}));
+                               figures.shared.largest_staged_block(), figures.shared.largest_block()}));
   if (figures.in_rollout()) [[unlikely]] {
     if (const std::optional<Table> hidden = open_hidden_side(figures.table))
-      largest = std::max(largest, SharedState::of(*hidden).largest_block.load());
+      largest = std::max(largest, SharedState::of(*hidden).largest_block().load());
   }
   return may_join || unheard_joins_.any() ? grown(largest) : largest;
 }

@@ -57,7 +57,7 @@ void KeptSizes::use(unsigned copy) {
 void KeptSizes::begin_counting() {
   if (get()) return;
   const Totals totals = store_.totals();
-  if (totals.bytes == totals.rules * Domain::rounded_bytes(shared_.largest_block))
+  if (totals.bytes == totals.rules * Domain::rounded_bytes(shared_.largest_block()))
     return set(BlockSizes::of(totals));
   set(store_.count_sizes());
 }

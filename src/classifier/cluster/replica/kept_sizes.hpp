@@ -15,7 +15,7 @@ namespace gracetree::classifier {
 class KeptSizes {
  public:
   KeptSizes(const RuleStore& store, SharedState& shared)
-      : store_(store), shared_(shared), stored_(shared.sizes) {}
+      : store_(store), shared_(shared), stored_(shared.sizes()) {}
 
   // Nothing until counting has begun. After a change that failed, it must be called before the next is made.
   const std::optional<BlockSizes>& get();

@@ -247,7 +247,7 @@ bool TableReplica::has_taken_effect(const cluster::Record& record) const {
 }
 
 void TableReplica::raise_largest_block(std::uint32_t bytes) {
-  if (bytes > shared_.largest_block.load(std::memory_order_relaxed)) shared_.largest_block = bytes;
+  if (bytes > shared_.largest_block().load(std::memory_order_relaxed)) shared_.largest_block() = bytes;
 }
 
 Terms TableReplica::terms_at(Position position, Position gate) { return stamp_at(position, gate).terms(); }
@@ -306,7 +306,7 @@ std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
   if (conditions.revision.value_or(revision) != revision)
     return rejected(Rejection::kOtherRevision, revision);
   const std::uint64_t all_changed_at =
-      std::max(shared_.last_switch.load(), shared_.limits.last_rollout.get().value_or(0));
+      std::max(shared_.last_switch().load(), shared_.limits.last_rollout.get().value_or(0));
   for (std::uint32_t index = 0; index < edits.size(); ++index) {
     const std::uint64_t since = edits[index].if_unchanged_since.value_or(revision);
     if (since > revision) return rejected(Rejection::kOtherRevision, revision, index);

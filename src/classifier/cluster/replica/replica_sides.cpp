@@ -156,8 +156,8 @@ Rejection TableReplica::judge_staging(const cluster::Record& record, std::uint64
   const std::uint64_t next = stage->footprint + footprint_of_counters(stage->notes.counters);
   if (shared_.footprint(live) + next + more_bytes > conditions->room) return Rejection::kNoRoom;
   set_own_side(Side::kStable);
-  shared_.switching_position = record.position;
-  shared_.switching_load = stage->load;
+  shared_.switching_position() = record.position;
+  shared_.switching_load() = stage->load;
   return Rejection::kNone;
 }
 
@@ -172,7 +172,7 @@ void TableReplica::fill_hidden_side(const cluster::Record& record, std::uint64_t
         conditions_of(record.update).value_or(Conditions{}), shared_.footprint(totals()), stage->footprint));
     for (const RuleKey& key : stage->counted) add_counter(key, revision);
     hidden.set_own_side(Side::kStaged);
-    hidden.shared_.largest_block = sizes.largest();
+    hidden.shared_.largest_block() = sizes.largest();
     hidden.sizes_.propose(sizes, revision);
     Terms terms = terms_at(record.position, record.position);
     terms.revision = revision;
@@ -185,7 +185,7 @@ void TableReplica::fill_hidden_side(const cluster::Record& record, std::uint64_t
   set_stage(nullptr);
   last_edits_.forget();
   shared_.limits.rollout_steps.set(std::nullopt);
-  shared_.last_switch = hidden.shared_.last_switch = revision;
+  shared_.last_switch() = hidden.shared_.last_switch() = revision;
   allow_counters();
 }
 
@@ -203,7 +203,7 @@ void TableReplica::take_step(const cluster::Record& record, const RolloutStep& s
   advance_to(record, step.revision);
   tell_observer(record.position, step.revision);
   if (shared_.recorded_revision < step.revision) remember(record, ChangeKind::kLoad, step.revision);
-  if (step.revision > shared_.last_switch) shared_.limits.note_step(step.revision);
+  if (step.revision > shared_.last_switch()) shared_.limits.note_step(step.revision);
   if (step.winner) {
     if (step.winner == Side::kStable) shared_.limits.last_abort.set(step.revision);
     shared_.limits.last_rollout.set(step.revision);
@@ -241,7 +241,7 @@ void TableReplica::pack_for(const TableReplica& receiver, const cluster::Record&
   baggage.rules = store_->lend();
   baggage.rules.totals.revision = revision;
   baggage.rules.totals.mark = terms_at(record.position, record.gate()).mark.value_or(0);
-  baggage.largest_block = shared_.largest_block;
+  baggage.largest_block = shared_.largest_block();
   baggage.within_room.set(shared_.limits.within_room.get());
   baggage.sizes.set(sizes_.get());
 }

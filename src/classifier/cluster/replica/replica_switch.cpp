@@ -70,7 +70,7 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
   sizes_.set(sizes);
   const auto extras = list.extras.find(id_);
   restore_extras(extras != list.extras.end() ? extras->second : TableExtras{});
-  shared_.last_switch = image.last_switch();
+  shared_.last_switch() = image.last_switch();
   shared_.recorded_revision = image.totals().revision;
   take_stock();
   if (auto all = image.take_deadlines()) deadlines_.emplace(*store_, std::move(*all));
@@ -144,8 +144,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     stage->totals = image.totals();
     stage->footprint = image.footprint();
     const Totals live = store_->totals();
-    const bool switched = shared_.switching_load == file.load &&
-                          shared_.switching_position == AppliedPosition::unpack(live.mark).position;
+    const bool switched = shared_.switching_load() == file.load &&
+                          shared_.switching_position() == AppliedPosition::unpack(live.mark).position;
     // A revision that is yet to come may be the table's at the switch.
     std::optional<Conditions> conditions = conditions_of(file.header);
     if (conditions && conditions->revision > live.revision) conditions->revision = live.revision;
@@ -176,7 +176,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     stage->notes = image.notes().counts;
     stage->counted = image.notes().counted;
     stage->address_terms = image.notes().address_terms;
-    shared_.largest_staged_block = stage->rules->sizes().largest();
+    shared_.largest_staged_block() = stage->rules->sizes().largest();
     if (auto all = image.take_deadlines()) {
       const std::lock_guard lock(stage_mutex_);
       stage->deadlines = std::make_shared<const std::vector<DueKey>>(std::move(*all));
@@ -192,7 +192,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
 
 std::uint64_t TableReplica::staged_bytes() const {
   const auto stage = current_stage();
-  return stage && stage->totals && shared_.largest_staged_block != 0 ? bytes_when_built(*stage->totals) : 0;
+  return stage && stage->totals && shared_.largest_staged_block() != 0 ? bytes_when_built(*stage->totals) : 0;
 }
 
 std::shared_ptr<const std::vector<DueKey>> TableReplica::staged_deadlines(cluster::LoadId load) const {
@@ -207,8 +207,9 @@ void TableReplica::prepare_switch(const cluster::StagedFile& file) {
 Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, const Totals& live,
                                    const Stage& next) const {
   if (!conditions || !next.totals) return Rejection::kMalformed;
-  if (shared_.hidden_side != kMainTable && shared_.switching_load != next.load) return Rejection::kInRollout;
-  if (next.is_rollback && shared_.limits.last_abort.get() > shared_.last_switch) return Rejection::kAborted;
+  if (shared_.hidden_side != kMainTable && shared_.switching_load() != next.load)
+    return Rejection::kInRollout;
+  if (next.is_rollback && shared_.limits.last_abort.get() > shared_.last_switch()) return Rejection::kAborted;
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
   if (!shared_.limits.allow(*next.totals)) return Rejection::kOverQuota;
   const std::uint64_t room =
@@ -240,26 +241,26 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
       why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
     if (why == Rejection::kNone) why = judge_counters(conditions, live, *stage);
     if (why != Rejection::kNone) return rejected(why, live.revision);
-    shared_.superseded = static_cast<std::uint32_t>(std::min<std::uint64_t>(
-        live.revision - shared_.last_switch - shared_.limits.steps_of_rollout(), UINT32_MAX));
+    shared_.superseded() = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+        live.revision - shared_.last_switch() - shared_.limits.steps_of_rollout(), UINT32_MAX));
     hold_room(record, conditions.value_or(Conditions{}));
     switch_to(*stage, conditions.value_or(Conditions{}), record);
   }
   set_stage(nullptr);
   last_edits_.forget();
   shared_.limits.rollout_steps.set(std::nullopt);
-  const std::uint64_t revision = shared_.last_switch = take_stock();
+  const std::uint64_t revision = shared_.last_switch() = take_stock();
   if (stage->deadlines) deadlines_.emplace(*store_, *stage->deadlines);
   remember(record, record.staged->is_rollback ? ChangeKind::kRollback : ChangeKind::kLoad, revision);
   if (!record.staged->is_rollback) return {0, revision};
-  return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded}.pack()};
+  return {0, RollbackValue{static_cast<std::uint32_t>(revision), shared_.superseded()}.pack()};
 }
 
 void TableReplica::switch_to(Stage& stage, const Conditions& conditions, const cluster::Record& record) {
   const Position position = record.position;
   if (stage.notes != NoteCounts{}) sizes_.begin_counting();
-  shared_.switching_position = position;
-  shared_.switching_load = stage.load;
+  shared_.switching_position() = position;
+  shared_.switching_load() = stage.load;
   if (commons_.options.before_switch) commons_.options.before_switch(position);
   BlockSizes sizes = stage.rules->sizes();
   sizes.notes = stage.notes;
@@ -284,7 +285,7 @@ void TableReplica::publish(StagedRules& rules, const Terms& terms) {
   const std::uint32_t largest_block = rules.sizes().largest();
   raise_largest_block(largest_block);
   rules.publish(terms);
-  shared_.largest_block = largest_block;
+  shared_.largest_block() = largest_block;
 }
 
 std::shared_ptr<TableReplica::Stage> TableReplica::current_stage() const {
@@ -301,7 +302,7 @@ std::shared_ptr<TableReplica::Stage> TableReplica::require_stage(const cluster::
 void TableReplica::set_stage(std::shared_ptr<Stage> stage) {
   const std::lock_guard lock(stage_mutex_);
   stage_.swap(stage);
-  shared_.largest_staged_block = 0;
+  shared_.largest_staged_block() = 0;
 }
 
 void TableReplica::abandon_stage() {

@@ -35,9 +35,10 @@ std::uint64_t smallest_heap(const Domain& domain) {
 
 std::vector<Table> all_tables(const Table& one) {
   std::vector<Table> tables{one.id() == kMainTable ? one : TableAccess::create(one.domain())};
-  if (const TableDirectory* const directory = TableDirectory::find(one.domain())) {
-    for (const TableSlot& slot : directory->slots) {
-      if (const TableId id = slot.id; id != kMainTable) tables.push_back(TableAccess::in_slot(one, slot, id));
+  if (TableDirectory* const directory = TableDirectory::find(one.domain())) {
+    for (const TableSlot& slot : directory->slots()) {
+      if (const TableId id = slot.id(); id != kMainTable)
+        tables.push_back(TableAccess::in_slot(one, slot, id));
     }
   }
   return tables;

@@ -99,11 +99,11 @@ LookupStore::LookupStore(Table table, SharedState& shared, ReplicaOptions option
   TableAccess::header(table_).tail().claimed_forest_bytes = 0;  // an earlier agent's drafts ended with it
   ThreadWriter first(table_);
   if (const Status status = first.writer.settle(); status != Status::ok) fail(result_of(status));
-  if (shared_.largest_block != 0) return;
+  if (shared_.largest_block() != 0) return;
   // The table is new, or came from elsewhere. No section is needed, since nobody else edits it.
   std::uint32_t largest = kMinRuleBytes;
   table_.for_each([&](const Rule& rule, Ref) { largest = std::max(largest, table_.bytes_of(rule)); });
-  shared_.largest_block = largest;
+  shared_.largest_block() = largest;
 }
 
 LookupStore::~LookupStore() { thread_writers.erase(id_); }
@@ -156,9 +156,9 @@ bool LookupStore::make_room_for_snapshot(std::uint64_t footprint) {
 void LookupStore::switch_to(TableBuilder& builder, const Terms& terms) {
   replacer_.reset();
   room_.note_switch(terms.disposal.gate);
-  const std::uint64_t count = shared_.edited.begun += EditedNumbers::kSize;
+  recent_edits_.begin_switch();
   const Result result = thread_writer().writer.switch_to(builder, terms);
-  shared_.edited.ended = count;
+  end_edits();
   if (!result) fail(result);
 }
 
@@ -208,12 +208,12 @@ HeldRules LookupStore::lend() {
 
 void LookupStore::adopt(const HeldRules& rules) {
   const std::lock_guard editing(edit_mutex_);
-  const std::uint64_t count = shared_.edited.begun += EditedNumbers::kSize;
+  recent_edits_.begin_switch();
   edit_whole(table_, [&](Editor& editor, Processor& /*processor*/) {
     editor.adopt(rules);
     return Status::ok;
   });
-  shared_.edited.ended = count;
+  end_edits();
 }
 
 void LookupStore::begin_batch(const std::function<void()>& before_waiting) {
@@ -312,19 +312,12 @@ void LookupStore::apply(const JudgedChange& change, const Terms& terms) {
 }
 
 void LookupStore::announce_edit(const Rule& before, const Rule& after) {
-  EditedNumbers& edited = shared_.edited;
-  const std::uint64_t count = edited.begun.load(std::memory_order_relaxed);
-  edited.numbers[count % EditedNumbers::kSize].store(std::max(before.key.number, after.key.number),
-                                                     std::memory_order_release);
-  shared_.edited_matches.note(count, before, after);
-  edited.begun.store(count + 1, std::memory_order_release);
+  recent_edits_.begin_edit(before, after);
   if (before.key.number != 0) edited_matches_.push_back(before.key.match);
   if (after.key.number != 0 && after.key != before.key) edited_matches_.push_back(after.key.match);
 }
 
-void LookupStore::end_edits() {
-  shared_.edited.ended.store(shared_.edited.begun.load(std::memory_order_relaxed), std::memory_order_release);
-}
+void LookupStore::end_edits() { recent_edits_.end(); }
 
 void LookupStore::pass_on_edited() {
   if (edited_matches_.empty()) return;

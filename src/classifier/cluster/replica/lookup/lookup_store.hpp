@@ -82,6 +82,7 @@ class LookupStore final : public RuleStore {
   const ReplicaOptions options_;
   const Table table_;
   SharedState& shared_;
+  RecentEdits recent_edits_ = SharedState::recent_edits(table_);
   std::unique_ptr<Compiler> compiler_ = std::make_unique<Compiler>(table_);
 
   // Held for a batch or a snapshot, so that the staging thread can pack the rules between them.

@@ -44,7 +44,7 @@ class Line {
 };
 
 void free_fillers_below(const Domain& domain, SharedState& shared, Line line) {
-  for (Link* link = &shared.last_filler; *link != 0;) {
+  for (Link* link = &shared.last_filler(); *link != 0;) {
     const Ref filler = Ref::from_bits(*link);
     Link* const next = domain.get<Link>(filler);
     if (!line.is_above(filler)) {
@@ -57,8 +57,8 @@ void free_fillers_below(const Domain& domain, SharedState& shared, Line line) {
 }
 
 void add_filler(Processor& processor, SharedState& shared, Draft draft) {
-  new (draft.data()) Link(shared.last_filler.load());
-  shared.last_filler = processor.keep(std::move(draft)).bits();
+  new (draft.data()) Link(shared.last_filler().load());
+  shared.last_filler() = processor.keep(std::move(draft)).bits();
 }
 
 // Returns the line below which the rules and the fillers have a block for each rule.
