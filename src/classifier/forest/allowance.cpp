@@ -19,11 +19,13 @@ bool is_members(const Domain& domain) { return cluster::ResumeState::find(domain
 // Keeps a sum from missing a forest that moves from one count to the next.
 std::mutex counting;
 
+std::uint64_t with_log(std::uint64_t bytes) { return bytes + LinkLog::bytes(bytes <= kLargestTinyForest); }
+
 // A root that is freed meanwhile stays mapped, and block_bytes() takes any Ref.
 std::uint64_t live_bytes(const Domain& domain, const TableHeader& header) {
   const TableRoot* const root = header.root_in(domain.base());
   const Ref block = root != nullptr ? root->forest.load() : Ref{};
-  return block ? domain.block_bytes(block) + sizeof(LinkLog) : 0;
+  return block ? with_log(domain.block_bytes(block)) : 0;
 }
 
 std::uint64_t held_bytes(const Domain& domain, TableHeader::Tail& tail) {
@@ -86,7 +88,7 @@ ForestClaim::ForestClaim(const Table& table, std::uint64_t rules, std::uint64_t 
   granted_ = bytes <= largest;
   if (!granted_ || !is_members(domain)) return;
   const std::lock_guard lock(counting);
-  bytes += sizeof(LinkLog);
+  bytes = with_log(bytes);
   granted_ = fits_beside_all_forests(domain, bytes, 2 * (largest + sizeof(LinkLog)));
   if (granted_) TableAccess::header(table).tail().claimed_forest_bytes += counted_ = bytes;
 }
@@ -101,7 +103,8 @@ ForestClaim::~ForestClaim() {
 // The forest and its log may each have a span to themselves.
 std::uint64_t compiled_form_bytes(const Table& table) {
   const std::uint64_t bytes = live_bytes(table.domain(), TableAccess::header(table));
-  return bytes != 0 ? std::max(bytes - sizeof(LinkLog), kExtentUnitBytes) + kExtentUnitBytes : 0;
+  return bytes != 0 ? std::max(bytes, kExtentUnitBytes + sizeof(LinkLog)) - sizeof(LinkLog) + kExtentUnitBytes
+                    : 0;
 }
 
 Status retire_forest(const Table& table, std::uint64_t behind, const std::function<Status()>& retire) {

@@ -12,6 +12,9 @@
 
 namespace gracetree::classifier {
 
+// Only a forest with a short LinkLog has a block of this size or less.
+inline constexpr std::uint64_t kLargestTinyForest = 64 << 10;
+
 // The part of a member's domain that is not its heap.
 std::uint64_t room_for_forests(const Domain& domain);
 

@@ -43,12 +43,15 @@ Draft allocate(const Table& table, Processor& processor, Structure structure, st
                                                  : processor.allocate(bytes, structure);
 }
 
-Status add_log(const Table& table, Processor& processor, TableRoot& root) {
-  Draft draft = allocate(table, processor, root.structure, sizeof(LinkLog));
+bool wants_short_log(const Table& table, std::uint64_t rules) {
+  return TableAccess::header(table).has_small_slot() && rules <= LinkLog::kMostRulesForShort;
+}
+
+Status add_log(const Table& table, Processor& processor, TableRoot& root, bool is_short) {
+  Draft draft = allocate(table, processor, root.structure, LinkLog::bytes(is_short));
   if (!draft) return draft.status();
-  LinkLog& log = *new (draft.data()) LinkLog;
-  log.placeholder.log = draft.ref();
-  log.id = ++TableAccess::header(table).tail().logs_made;
+  LinkLog::make(draft.data(), ++TableAccess::header(table).tail().logs_made, is_short).placeholder.log =
+      draft.ref();
   return processor.replace(root.forest, {}, draft);
 }
 
@@ -79,7 +82,7 @@ class Compilation {
     }
     draft_->plan([this] { return poll(); });
     if (!poll()) return Status::conflict;
-    const std::uint64_t bytes = draft_->capacity(changed_.size());
+    const std::uint64_t bytes = draft_->capacity(changed_.size(), has_short_log_);
     if (bytes > largest_forest(domain_, table_.totals().rules)) return give_up(Status::heap_full);
     const ForestClaim claim(table_, table_.totals().rules, bytes);
     if (!claim.is_granted() || !heap_can_spare(domain_, bytes)) return Status::heap_full;
@@ -128,12 +131,19 @@ class Compilation {
     // Without a gate, the cap bounds old forests.
     if (domain_.gate() != 0 && !header_.tail().old_forest.is_due(domain_)) return Status::over_limit;
     if (!may_fit(domain_, *division, rules)) return Status::heap_full;
+    const bool is_short = wants_short_log(table_, rules);
+    if (old != nullptr && !is_short && domain_.get<LinkLog>(old->log)->is_short()) {
+      if (const Status status = drop(table_, processor_, *root); status != Status::ok) return status;
+      old = nullptr;
+    }
     if (old == nullptr) {
-      if (const Status status = add_log(table_, processor_, *root); status != Status::ok) return status;
+      if (const Status status = add_log(table_, processor_, *root, is_short); status != Status::ok)
+        return status;
       if (old = domain_.get<Forest>(root->forest.load()); old == nullptr) return Status::conflict;
     }
     log_ = old->log;
     log_id_ = domain_.get<LinkLog>(log_)->id;
+    has_short_log_ = domain_.get<LinkLog>(log_)->is_short();
     next_record_ = domain_.get<LinkLog>(log_)->count();
     structure_ = root->structure;
     parts_ = index.bucket_count / kBucketsInSection + 1;
@@ -216,6 +226,7 @@ class Compilation {
   Structure structure_{};
   Ref log_;
   std::uint64_t log_id_ = 0;
+  bool has_short_log_ = false;
   unsigned parts_ = 0;
 
   // Good only in the section in which read_log() has set them.
@@ -240,11 +251,12 @@ std::unique_ptr<ForestClaim> compile_unpublished(const Table& table, TableRoot& 
   ForestDraft draft = begin_draft(table.domain(), index, *division, rules);
   if (!draft.copy_all(index, rules, threads)) return nullptr;
   draft.plan([] { return true; }, threads);
-  const std::uint64_t bytes = draft.capacity(0);
+  const bool is_short = wants_short_log(table, rules);
+  const std::uint64_t bytes = draft.capacity(0, is_short);
   auto claim = std::make_unique<ForestClaim>(table, rules, bytes);
   if (!claim->is_granted() || !heap_can_spare(table.domain(), bytes)) return nullptr;
   Draft block = allocate(table, processor, root.structure, bytes);
-  if (!block || add_log(table, processor, root) != Status::ok) return nullptr;
+  if (!block || add_log(table, processor, root, is_short) != Status::ok) return nullptr;
   Forest& forest = draft.write(block.data(), bytes);
   forest.log = root.forest.load();
   forest.applied = LinkLog::of(forest, index.heap).count();

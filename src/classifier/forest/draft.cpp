@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "classifier/forest/allowance.hpp"
 #include "classifier/forest/tree_editor.hpp"
 #include "classifier/threads.hpp"
 #include "cluster/protocol/invariant.hpp"
@@ -105,7 +106,11 @@ bool are_sources(std::span<const Entry<kIpv6Words>> entries) {
 }  // namespace
 
 // Each size of block takes a span of the heap, so small forests have few sizes.
-std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning) const {
+std::uint64_t ForestDraft::capacity(std::uint64_t changes_while_planning, bool may_be_tiny) const {
+  for (std::uint64_t bytes = kLargestTinyForest / 16; may_be_tiny && bytes <= kLargestTinyForest;
+       bytes *= 4) {
+    if (2 * bytes_ <= bytes) return bytes;
+  }
   constexpr std::uint64_t kBytesForChange = 1024;  // the next plan comes several times as late
   // The next plan reads the hashed rules too, and so is as much later as they are many.
   const std::uint64_t for_long_rest = is_divided() ? 2 * rules_ : 0;

@@ -30,7 +30,7 @@ class ForestDraft {
   // write() uses as many threads.
   void plan(const KeepGoing& keep_going, unsigned threads = 1);
   // The size of the forest's block, with room for edits.
-  std::uint64_t capacity(std::uint64_t changes_while_planning) const;
+  std::uint64_t capacity(std::uint64_t changes_while_planning, bool may_be_tiny) const;
   // The forest is marked as lost, and has no log.
   Forest& write(std::byte* block, std::uint64_t capacity);
   // Gives the written forest the rule that the slot has now, in place of any that was copied from there.

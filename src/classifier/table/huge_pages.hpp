@@ -18,6 +18,7 @@ class HugePages {
     const std::uint64_t step = reserved_at == loaded_ ? kFirstGrowth : ahead_of(bytes) / 4;
     return bytes > std::max(reserved_at + step, kLeastTable) || bytes + kLeastTable < reserved_at / 2;
   }
+  static bool is_large(std::uint64_t bytes) { return bytes > kLeastTable / 2; }
   void note_loaded(std::uint64_t bytes) { reserved_at_ = loaded_ = bytes; }
 
   void reserve_if_due(const Domain& domain, std::uint64_t bytes) try {
