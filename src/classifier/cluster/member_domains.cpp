@@ -58,8 +58,7 @@ void refuse_members_domain(const Domain& domain) {
 }
 
 void refuse_placed_table(const Domain& domain, std::string_view name) {
-  if (!may_have_placements(domain)) return;
-  const Layout layout = StoredLayout::read(domain);
+  const Layout layout = StoredLayout::read_placed(domain, name);
   const auto placed = layout.placements.find(layout.id_of_placed(name));
   if (placed == layout.placements.end()) return;
   const HostProfile host = own_profile(domain, layout);

@@ -18,7 +18,7 @@ namespace {
 using Kind = LayoutChange::Kind;
 
 std::optional<Rollout> find_rollout(const Table& table) {
-  const Layout layout = StoredLayout::read(table.domain());
+  const Layout layout = StoredLayout::read(table.domain(), table.id());
   const auto rollout = layout.rollouts.find(table.id());
   return rollout != layout.rollouts.end() ? std::optional(rollout->second) : std::nullopt;
 }
@@ -67,7 +67,7 @@ ChangeReceipt refusal_for(const Table& table, Rejection rejection, std::string r
 }
 
 std::vector<HostProfile> LayoutClient::known_hosts(const Domain& domain) const {
-  const Layout layout = StoredLayout::read(domain);
+  const Layout layout = StoredLayout::read(domain, kMainTable);
   std::vector<HostProfile> hosts;
   for (const auto& host :
        cluster::Session(config_, host_, {.timeout = timeout_}).call({{"verb", "known-hosts"}}))
@@ -106,7 +106,7 @@ std::optional<ChangeReceipt> LayoutClient::check_staging(const Table& table,
 
 std::vector<HostProfile> LayoutClient::known_holders(const Table& table) const {
   std::vector<HostProfile> hosts = known_hosts(table.domain());
-  const Layout layout = StoredLayout::read(table.domain());
+  const Layout layout = StoredLayout::read(table.domain(), table.id());
   if (const auto placed = layout.placements.find(table.id()); placed != layout.placements.end())
     std::erase_if(hosts, [&](const HostProfile& host) { return !placed->second.selects(host); });
   return hosts;
@@ -135,7 +135,7 @@ ChangeReceipt LayoutClient::label_host(const Table& table, std::string_view host
     if (change.labels.size() == 2 * kMaxLabelsOfHost) return refusal_for(table, Rejection::kTooManyLabels);
     change.labels.push_back(std::move(label));
   }
-  const Labels own = StoredLayout::read(table.domain()).profile_of(change.host, {}).labels;
+  const Labels own = StoredLayout::read(table.domain(), kMainTable).profile_of(change.host, {}).labels;
   const bool is_known = std::ranges::count(known_hosts(table.domain()), host, &HostProfile::name) != 0;
   for (const auto& [key, value] : change.labels) {
     if (!is_known && (value || own.empty())) {

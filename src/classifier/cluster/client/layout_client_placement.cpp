@@ -39,7 +39,7 @@ std::vector<Gain> gains_of(std::span<const HostProfile> hosts, const Layout& bef
 
 std::optional<std::vector<std::string>> holders_of(const cluster::Config& config, cluster::MemberIndex host,
                                                    const Domain& domain, std::string_view table) {
-  const Layout layout = may_have_placements(domain) ? StoredLayout::read(domain) : Layout{};
+  const Layout layout = StoredLayout::read_placed(domain, table);
   const TableId id = layout.id_of_placed(table);
   if (id == kMainTable) return std::nullopt;
   std::vector<std::string> names;

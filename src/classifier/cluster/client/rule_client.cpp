@@ -216,7 +216,8 @@ class RuleClient::Impl {
   }
 
   std::optional<ChangeReceipt> check_held(const Table& current) const try {
-    if (!current.exists() && StoredLayout::read(current.domain()).id_of_placed(scope.table) == current.id())
+    if (!current.exists() &&
+        StoredLayout::read_placed(current.domain(), scope.table).id_of_placed(scope.table) == current.id())
       refuse_placed_table(current.domain(), scope.table);
     return std::nullopt;
   } catch (const NotHeld& error) {

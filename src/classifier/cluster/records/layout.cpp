@@ -10,60 +10,10 @@
 namespace gracetree::classifier {
 namespace {
 
-// Many hosts share each label, so its text comes only once. After that it is known by its number, from 1.
-std::string encode_labels(const HostLabels& hosts) {
-  std::string bytes;
-  Encoder out(bytes);
-  std::map<std::pair<std::string_view, std::string_view>, std::size_t> numbers;
-  out.number(hosts.size());
-  for (const auto& [host, labels] : hosts) {
-    out.text(host);
-    out.number(labels.size());
-    for (const auto& [key, value] : labels) {
-      const auto [known, is_new] = numbers.try_emplace({key, value}, numbers.size() + 1);
-      out.number(is_new ? 0 : known->second);
-      if (!is_new) continue;
-      out.text(key);
-      out.text(value);
-    }
-  }
-  return bytes;
-}
-
 std::string_view decode_word(Decoder& in) {
   const std::string_view word = in.text();
   require_format(is_label_word(word), "a label is not valid");
   return word;
-}
-
-HostLabels decode_labels(Decoder& in) {
-  HostLabels hosts;
-  std::vector<std::pair<std::string_view, std::string_view>> known;
-  for (std::uint32_t hosts_left = in.number(); hosts_left > 0; --hosts_left) {
-    Labels& labels = hosts[std::string(decode_word(in))];
-    for (std::uint32_t left = in.number(); left > 0; --left) {
-      const std::uint32_t number = in.number();
-      require_format(number <= known.size(), "a label is not known");
-      if (number == 0) known.push_back({decode_word(in), decode_word(in)});
-      labels.emplace(number == 0 ? known.back() : known[number - 1]);
-    }
-    require_format(!labels.empty() && labels.size() <= kMaxLabelsOfHost, "a host's labels are not valid");
-  }
-  return hosts;
-}
-
-std::string encode_rollouts(const std::map<TableId, Rollout>& rollouts) {
-  std::string bytes;
-  Encoder out(bytes);
-  out.number(rollouts.size());
-  for (const auto& [table, rollout] : rollouts) {
-    out.number(table);
-    out.number(rollout.second);
-    out.number(rollout.staged_at);
-    out.number(rollout.selectors.size());
-    for (const Selector& selector : rollout.selectors) out.text(selector.text());
-  }
-  return bytes;
 }
 
 void encode_allotment(Encoder& out, const Allotment& allotment) {
@@ -78,22 +28,28 @@ Allotment decode_allotment(Decoder& in) {
   return allotment;
 }
 
-std::string encode_placements(const std::map<TableId, Placement>& placements) {
-  std::string bytes;
-  Encoder out(bytes);
-  out.number(placements.size());
-  for (const auto& [table, placement] : placements) {
+void encode_selectors(Encoder& out, const std::vector<Selector>& selectors) {
+  out.number(selectors.size());
+  for (const Selector& selector : selectors) out.text(selector.text());
+}
+
+template <typename Value>
+void encode_all(Encoder& out, const std::map<TableId, Value>& all) {
+  out.number(all.size());
+  for (const auto& [table, value] : all) {
     out.number(table);
-    out.text(placement.name);
-    encode_allotment(out, placement.allotted);
-    encode_allotment(out, placement.ceiling);
-    out.number(placement.second);
-    out.number(placement.borrowed);
-    out.number(static_cast<std::uint64_t>(placement.ceiling_set_at));
-    out.number(placement.selectors.size());
-    for (const Selector& selector : placement.selectors) out.text(selector.text());
+    value.encode(out);
   }
-  return bytes;
+}
+
+template <typename Value>
+std::map<TableId, Value> decode_all(Decoder& in) {
+  std::map<TableId, Value> all;
+  for (std::uint32_t left = in.number(); left > 0; --left) {
+    const TableId table = in.number();
+    all.emplace_hint(all.end(), table, Value::decode(in));
+  }
+  return all;
 }
 
 bool any_selects(const std::vector<Selector>& selectors, const HostProfile& host) {
@@ -114,6 +70,39 @@ Parsed decode_text(Decoder& in) try {
 }
 
 }  // namespace
+
+// Many hosts share each label, so its text comes only once. After that it is known by its number, from 1.
+void encode_labels(Encoder& out, const HostLabels& hosts) {
+  std::map<std::pair<std::string_view, std::string_view>, std::size_t> numbers;
+  out.number(hosts.size());
+  for (const auto& [host, labels] : hosts) {
+    out.text(host);
+    out.number(labels.size());
+    for (const auto& [key, value] : labels) {
+      const auto [known, is_new] = numbers.try_emplace({key, value}, numbers.size() + 1);
+      out.number(is_new ? 0 : known->second);
+      if (!is_new) continue;
+      out.text(key);
+      out.text(value);
+    }
+  }
+}
+
+HostLabels decode_labels(Decoder& in) {
+  HostLabels hosts;
+  std::vector<std::pair<std::string_view, std::string_view>> known;
+  for (std::uint32_t hosts_left = in.number(); hosts_left > 0; --hosts_left) {
+    Labels& labels = hosts[std::string(decode_word(in))];
+    for (std::uint32_t left = in.number(); left > 0; --left) {
+      const std::uint32_t number = in.number();
+      require_format(number <= known.size(), "a label is not known");
+      if (number == 0) known.push_back({decode_word(in), decode_word(in)});
+      labels.emplace(number == 0 ? known.back() : known[number - 1]);
+    }
+    require_format(!labels.empty() && labels.size() <= kMaxLabelsOfHost, "a host's labels are not valid");
+  }
+  return hosts;
+}
 
 Allotment Allotment::at_least(const Allotment& other) const {
   return {std::max(bytes, other.bytes), std::max(counters, other.counters), second_side || other.second_side};
@@ -141,53 +130,78 @@ void Rollout::widen(const Selector& selector) {
 
 std::vector<std::string> Rollout::selector_texts() const { return texts_of(selectors); }
 
+bool Rollout::fits() const {
+  std::size_t bytes = 0;
+  for (const std::string& text : selector_texts()) bytes += text.size();
+  return selectors.size() <= kMaxSelectorsOfRollout && bytes <= Layout::kMostBytesOfRollout;
+}
+
+void Rollout::encode(Encoder& out) const {
+  out.number(second);
+  out.number(staged_at);
+  encode_selectors(out, selectors);
+}
+
+Rollout Rollout::decode(Decoder& in) {
+  Rollout rollout{in.number(), in.number<std::uint64_t>()};
+  for (std::uint32_t left = in.number(); left > 0; --left)
+    rollout.selectors.push_back(decode_text<Selector>(in));
+  require_format(rollout.fits(), "a rollout is not valid");
+  return rollout;
+}
+
+void Placement::encode(Encoder& out) const {
+  out.text(name);
+  encode_allotment(out, allotted);
+  encode_allotment(out, ceiling);
+  out.number(second);
+  out.number(borrowed);
+  out.number(static_cast<std::uint64_t>(ceiling_set_at));
+  encode_selectors(out, selectors);
+}
+
+Placement Placement::decode(Decoder& in) {
+  Placement placement{std::string(in.text()),
+                      {},
+                      decode_allotment(in),
+                      decode_allotment(in),
+                      in.number(),
+                      in.number<std::uint64_t>(),
+                      cluster::Position{in.number<std::uint64_t>()}};
+  const std::uint32_t count = in.number();
+  require_format(TableName::is_valid(placement.name) && (count == 1 || count == 2),
+                 "a placement is not valid");
+  while (placement.selectors.size() < count) {
+    const Selector& selector = placement.selectors.emplace_back(decode_text<Selector>(in));
+    require_format(selector.text().size() <= Layout::kMostBytesOfPlacement, "a selector is too long");
+  }
+  return placement;
+}
+
 std::string Layout::encode() const {
-  return encode_labels(labels) + encode_rollouts(rollouts) + encode_placements(placements);
+  std::string bytes;
+  Encoder out(bytes);
+  encode_labels(out, labels);
+  encode_all(out, rollouts);
+  encode_all(out, placements);
+  return bytes;
 }
 
 Layout Layout::decode(std::string_view bytes) {
   Decoder in(bytes);
-  Layout layout{decode_labels(in), {}};
-  for (std::uint32_t rollouts_left = in.number(); rollouts_left > 0; --rollouts_left) {
-    Rollout& rollout = layout.rollouts[in.number()];
-    rollout = {in.number(), in.number<std::uint64_t>()};
-    for (std::uint32_t left = in.number(); left > 0; --left)
-      rollout.selectors.push_back(decode_text<Selector>(in));
-  }
-  for (std::uint32_t placements_left = in.number(); placements_left > 0; --placements_left) {
-    const TableId id = in.number();
-    Placement& placement = layout.placements[id];
-    placement = {std::string(in.text()),
-                 {},
-                 decode_allotment(in),
-                 decode_allotment(in),
-                 in.number(),
-                 in.number<std::uint64_t>(),
-                 cluster::Position{in.number<std::uint64_t>()}};
-    for (std::uint32_t left = in.number(); left > 0; --left)
-      placement.selectors.push_back(decode_text<Selector>(in));
-    require_format(id != kMainTable && TableName::is_valid(placement.name) && !placement.selectors.empty() &&
-                       placement.selectors.size() <= 2 && layout.placements.size() <= kMaxNamedTables,
-                   "a placement is not valid");
-  }
-  require_format(in.done() && layout.fits(), "the layout is not valid");
+  Layout layout{decode_labels(in), decode_all<Rollout>(in), decode_all<Placement>(in)};
+  require_format(in.done() && fit(layout.labels) && !layout.placements.contains(kMainTable) &&
+                     layout.placements.size() <= kMaxNamedTables,
+                 "the layout is not valid");
   return layout;
 }
 
-bool Layout::fits() const {
-  const auto has_few_selectors = [](const auto& each) {
-    std::size_t bytes = 0;
-    for (const std::string& text : each.second.selector_texts()) bytes += text.size();
-    return each.second.selectors.size() <= kMaxSelectorsOfRollout && bytes <= kMostBytesOfRollout;
-  };
-  const auto has_short_selectors = [](const auto& each) {
-    return std::ranges::all_of(each.second.selector_texts(),
-                               [](const std::string& text) { return text.size() <= kMostBytesOfPlacement; });
-  };
+bool Layout::fit(const HostLabels& labels) {
+  std::string bytes;
+  Encoder out(bytes);
+  encode_labels(out, labels);
   const auto has_few_labels = [](const auto& host) { return host.second.size() <= kMaxLabelsOfHost; };
-  return std::ranges::all_of(rollouts, has_few_selectors) && std::ranges::all_of(labels, has_few_labels) &&
-         encode_labels(labels).size() <= kMostBytesOfLabels &&
-         std::ranges::all_of(placements, has_short_selectors);
+  return std::ranges::all_of(labels, has_few_labels) && bytes.size() <= kMostBytesOfLabels;
 }
 
 void Layout::relabel(const std::string& host, const std::vector<LabelChange>& changes) {

@@ -9,6 +9,12 @@
 namespace gracetree::classifier {
 
 struct Conditions;
+class Decoder;
+class Encoder;
+
+// The decoding calls here throw FormatError.
+void encode_labels(Encoder& out, const HostLabels& hosts);
+HostLabels decode_labels(Decoder& in);
 
 struct Rollout {
   bool selects(const HostProfile& host) const;
@@ -16,6 +22,10 @@ struct Rollout {
   // Leaves out the selectors that the new one covers.
   void widen(const Selector& selector);
   std::vector<std::string> selector_texts() const;
+  // Stored records are judged by this.
+  bool fits() const;
+  void encode(Encoder& out) const;
+  static Rollout decode(Decoder& in);
 
   TableId second = kMainTable;  // the hidden table; see replica_sides.cpp
   std::uint64_t staged_at = 0;  // a revision
@@ -39,6 +49,8 @@ struct Allotment {
 struct Placement {
   bool selects(const HostProfile& host) const;
   std::vector<std::string> selector_texts() const;
+  void encode(Encoder& out) const;
+  static Placement decode(Decoder& in);
 
   std::string name;
   std::vector<Selector> selectors = {};  // While the table is being moved, the new one comes second.
@@ -56,10 +68,9 @@ struct Layout {
   static constexpr std::size_t kMostBytesOfPlacement = 200;  // of each selector
 
   std::string encode() const;
-  // Throws FormatError.
   static Layout decode(std::string_view bytes);
   // The limits are apart, so that many labels cannot keep a rollout from starting.
-  bool fits() const;
+  static bool fit(const HostLabels& labels);
   HostProfile profile_of(std::string name, std::string site) const;
   void relabel(const std::string& host, const std::vector<LabelChange>& changes);
   // kMainTable if no placed table has the name.

@@ -81,7 +81,7 @@ Rejection TableSet::decide_labels(const cluster::Record& record, const Condition
   const HostProfile before = layout.profile_of(change.host, {});
   layout.relabel(change.host, change.labels);
   const HostProfile after = layout.profile_of(change.host, {});
-  if (!layout.fits()) return Rejection::kTooManyLabels;
+  if (!Layout::fit(layout.labels)) return Rejection::kTooManyLabels;
   if (!has_room(record, conditions, StoredLayout::kFootprint - layout_bytes_)) return Rejection::kNoRoom;
   LayoutDecision decision{record.position};
   for (const auto& [id, rollout] : layout.rollouts) {
@@ -110,7 +110,7 @@ Rejection TableSet::decide_staging(const cluster::Record& record, const Conditio
   layout.rollouts[id] = {
       (directory != nullptr ? directory->last_id.load() : kMainTable) + 1, revision, {change.selector}};
   if (placement != nullptr) layout.rollouts[id].second = placement->second;
-  if (!layout.fits()) return Rejection::kTooManyLabels;
+  if (!layout.rollouts[id].fits()) return Rejection::kTooManyLabels;
   const std::uint64_t more = *for_slot + StoredLayout::kFootprint - layout_bytes_;
   if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
   if (const Rejection why = table.judge_staging(record, more); why != Rejection::kNone) return why;
@@ -129,7 +129,7 @@ Rejection TableSet::decide_step(const cluster::Record& record, const Conditions&
   RolloutStep step{conditions.table, revision + 1, std::nullopt};
   if (change.kind == Kind::kWiden) {
     rollout->second.widen(change.selector);
-    if (!layout.fits()) return Rejection::kTooManyLabels;
+    if (!rollout->second.fits()) return Rejection::kTooManyLabels;
   } else {
     step.winner = change.kind == Kind::kPromote ? Side::kStaged : Side::kStable;
     layout.rollouts.erase(rollout);
