@@ -23,8 +23,8 @@ enum class LoadId : std::uint64_t {};
 
 /// Names a part of the application's data that is loaded and rolled back by itself, such as one table.
 using Part = std::uint32_t;
-/// How many parts that exist may have had a load, part 0 among them.
-inline constexpr std::size_t kMaxParts = 257;
+/// How many parts that exist may have had a load, part 0 among them. Below FeatureLevel::k0_8 it is 257.
+inline constexpr std::size_t kMaxParts = 10'001;
 /// For a load that cannot be rolled back, and so needs no part. It needs FeatureLevel::k0_8.
 inline constexpr Part kNoPart = 0xFFFF'FFFF;
 

@@ -14,7 +14,7 @@ namespace gracetree::classifier {
 using TableId = std::uint32_t;
 inline constexpr TableId kMainTable = 0;
 inline constexpr std::string_view kMainTableName = "main";
-inline constexpr std::size_t kMaxNamedTables = 256;  // beside `main`
+inline constexpr std::size_t kMaxNamedTables = 10'000;  // beside `main`; 256 until `upgrade finish`
 inline constexpr std::size_t kMaxTableNameBytes = 63;
 
 // What names a rule in a table.

@@ -186,8 +186,9 @@ void CheckpointShelf::convert(protocol::Position position) {
 
 void CheckpointShelf::hold(Held held) {
   const CheckpointFile checkpoint = held.checkpoint;
-  held.pins = pin_images(store_, held.last_loads);
-  held.pins.push_back(store_.pin(checkpoint.file));
+  std::vector<Pin> pins = pin_images(store_, held.last_loads);
+  pins.push_back(store_.pin(checkpoint.file));
+  held.pins = std::make_shared<const std::vector<Pin>>(std::move(pins));
   const std::lock_guard lock(mutex_);
   held_.insert_or_assign(checkpoint.point.position, std::move(held));
 }

@@ -66,8 +66,8 @@ class CheckpointShelf {
   struct Held {
     CheckpointFile checkpoint;
     LastLoads last_loads;
-    std::vector<Pin> pins;  ///< Of its file and of the images that it names.
-    bool found = false;     ///< By open(), and not added since.
+    std::shared_ptr<const std::vector<Pin>> pins;  ///< Of its file and of the images that it names.
+    bool found = false;                            ///< By open(), and not added since.
   };
 
   CheckpointShelf(fs::path folder, FileStore& store, CheckpointOwner owner, FileStore::Warn warn,

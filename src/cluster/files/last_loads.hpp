@@ -1,10 +1,17 @@
 // What a rollback returns to, for each part of the application's data.
 #pragma once
 
+#include <algorithm>
+#include <memory>
+#include <vector>
+
 #include "cluster/protocol/log/files.hpp"
 #include "gracetree/cluster_loader.hpp"
 
 namespace gracetree::cluster {
+
+/// kMaxParts below FeatureLevel::k0_8.
+inline constexpr std::size_t kFewParts = 257;
 
 /// A part's last load that took effect, other than a rollback.
 struct LastLoad {
@@ -13,38 +20,56 @@ struct LastLoad {
       image;  ///< The part's snapshot from just before. Only coordinators need it.
   Part part = 0;
 
+  bool operator==(const LastLoad&) const = default;
   static void fields(auto& self, auto& visit) {
     visit(self.position, self.image);
     if (visit.version() >= 4) visit(self.part);
   }
 };
 
-/// One for each part that has had a load.
+/// One for each part that has had a load, in order of part. Copies share the list.
 class LastLoads {
  public:
-  [[nodiscard]] LastLoad of(Part part) const {
-    const auto found = std::ranges::find(loads_, part, &LastLoad::part);
-    return found != loads_.end() ? *found : LastLoad{.part = part};
+  LastLoads() = default;
+  explicit LastLoads(std::vector<LastLoad> loads) {
+    std::erase_if(loads, [](const LastLoad& load) { return load.position == protocol::Position{}; });
+    if (!std::ranges::is_sorted(loads, {}, &LastLoad::part)) std::ranges::sort(loads, {}, &LastLoad::part);
+    loads_ = std::make_shared<const std::vector<LastLoad>>(std::move(loads));
   }
-  void set(const LastLoad& load) {
-    std::erase_if(loads_, [&](const LastLoad& each) { return each.part == load.part; });
-    if (load.position != protocol::Position{}) loads_.push_back(load);
-  }
-  [[nodiscard]] auto begin() const { return loads_.begin(); }
-  [[nodiscard]] auto end() const { return loads_.end(); }
-  [[nodiscard]] std::size_t size() const { return loads_.size(); }
 
-  static void fields(const LastLoads& self, auto& visit) { visit(self.loads_); }
-  static void fields(LastLoads& self, auto& visit) {
-    if (visit.version() >= 4) return visit(self.loads_);
-    LastLoad only;
-    visit(only);
-    self.set(only);
+  [[nodiscard]] LastLoad of(Part part) const {
+    const auto found = std::ranges::lower_bound(all(), part, {}, &LastLoad::part);
+    return found != end() && found->part == part ? *found : LastLoad{.part = part};
   }
-  void after_decode() const { protocol::require(loads_.size() <= kMaxParts, "too many parts"); }
+  /// It copies the list.
+  void set(const LastLoad& load) {
+    std::vector<LastLoad> next = all();
+    const auto place = std::ranges::lower_bound(next, load.part, {}, &LastLoad::part);
+    if (place != next.end() && place->part == load.part) {
+      *place = load;
+    } else {
+      next.insert(place, load);
+    }
+    *this = LastLoads(std::move(next));
+  }
+  [[nodiscard]] const std::vector<LastLoad>& all() const {
+    static const std::vector<LastLoad> none;
+    return loads_ ? *loads_ : none;
+  }
+  [[nodiscard]] std::vector<LastLoad>::const_iterator begin() const { return all().begin(); }
+  [[nodiscard]] std::vector<LastLoad>::const_iterator end() const { return all().end(); }
+  [[nodiscard]] std::size_t size() const { return all().size(); }
+
+  static void fields(const LastLoads& self, auto& visit) { visit(self.all()); }
+  static void fields(LastLoads& self, auto& visit) {
+    std::vector<LastLoad> loads;
+    visit.version() >= 4 ? visit(loads) : visit(loads.emplace_back());
+    self = LastLoads(std::move(loads));
+  }
+  void after_decode() const { protocol::require(size() <= kMaxParts, "too many parts"); }
 
  private:
-  std::vector<LastLoad> loads_;
+  std::shared_ptr<const std::vector<LastLoad>> loads_;
 };
 
 }  // namespace gracetree::cluster

@@ -21,6 +21,12 @@ fs::path ready_store_folder(const Context& context, const fs::path& folder) {
 
 }  // namespace
 
+std::string CheckpointerState::question(protocol::Position needed, std::span<const Part> parts) {
+  std::string bytes = pack(FileQuestion::kCheckpointerState, needed.value);
+  for (const Part part : parts) bytes += pack(part);
+  return bytes;
+}
+
 std::optional<CheckpointerState> CheckpointerState::from(const Requests::Reply& reply) {
   try {
     if (reply) return protocol::decode<CheckpointerState>(*reply);
@@ -63,8 +69,13 @@ Requests::Reply MemberFiles::answer(std::string_view question) {
   switch (take<FileQuestion>(question)) {
     case FileQuestion::kSource:
       return server_.choose_source(question);
-    case FileQuestion::kCheckpointerState:
-      return protocol::encode(checkpointer_state({take<std::uint64_t>(question)}));
+    case FileQuestion::kCheckpointerState: {
+      const protocol::Position needed{take<std::uint64_t>(question)};
+      std::vector<Part> parts;
+      while (question.size() >= sizeof(Part) && parts.size() < kMaxParts)
+        parts.push_back(take<Part>(question));
+      return protocol::encode(checkpointer_state(needed, parts));
+    }
     case FileQuestion::kWritten:
       on_written();
       break;

@@ -18,7 +18,9 @@ struct CheckpointOffer {
 struct CheckpointerState {
   protocol::CheckpointerNews news;
   protocol::Position applied;
-  LastLoads last_loads;  ///< Each with an image only if the coordinator has a copy.
+  /// Each with an image only if the coordinator has a copy. If there are more than kFewParts, this and
+  /// `images` cover only the parts that the question names.
+  LastLoads last_loads;
   std::optional<CheckpointOffer> offer;
   bool settled = false;                     ///< It knows its disk and the log well enough for the next two.
   std::vector<protocol::Position> images;   ///< The loads whose rollback images it may have whole.
@@ -26,6 +28,8 @@ struct CheckpointerState {
   bool failing = false;  ///< Its replica threw at the last try, so `applied` may never move.
   bool divided = false;  ///< As PartialReplica::is_divided().
 
+  /// The offer is to be for a member that needs a checkpoint from that position on.
+  static std::string question(protocol::Position needed = {}, std::span<const Part> parts = {});
   /// Empty unless the reply is one.
   static std::optional<CheckpointerState> from(const Requests::Reply& reply);
   static void fields(auto& self, auto& visit) {
@@ -47,7 +51,7 @@ class MemberFiles {
   FileFetcher fetcher;
   CheckpointShelf shelf;
   /// Answers FileQuestion::kCheckpointerState, on a coordinator.
-  std::function<CheckpointerState(protocol::Position needed)> checkpointer_state;
+  std::function<CheckpointerState(protocol::Position needed, std::span<const Part> parts)> checkpointer_state;
   /// Hears FileQuestion::kWritten there.
   std::function<void()> on_written;
   /// The member that sends this host the log. Any thread may read it.

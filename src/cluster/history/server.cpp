@@ -90,7 +90,7 @@ void Server::serve(MemberIndex to, Stream& stream) {
 
 // Every coordinator hears of the need, so that the usual one writes the checkpoint, and this one copies it.
 void Server::send_checkpoint(Answer& answer, protocol::Position at_least) {
-  const std::string question = pack(FileQuestion::kCheckpointerState, at_least.value);
+  const std::string question = CheckpointerState::question(at_least);
   protocol::Position applied;
   for (auto moved_at = Clock::now(); stop_.sleep(kOfferPoll);) {
     answer.keep_alive();

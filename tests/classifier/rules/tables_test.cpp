@@ -179,10 +179,22 @@ TEST_P(Tables, NamesAndTheirCountAreJudged) {
   EXPECT_EQ(rejection_of(member_.create("main")), Rejection::kTableExists);
   EXPECT_EQ(rejection_of(erase("main")), Rejection::kMalformed);
   EXPECT_EQ(rejection_of(erase("0")), Rejection::kNoTable);
+  const auto create_before_upgrade = [&](const std::string& name) {
+    Conditions conditions = in_table(kMainTable);
+    conditions.operation = TableOperation::kCreate;
+    conditions.table_name = name;
+    return member_.decide(
+        {.update = encode_change(conditions), .feature_level = cluster::FeatureLevel::k0_7});
+  };
   const std::uint64_t before = member_.domain.counters().heap_used_bytes;
-  for (std::size_t table = 0; table < kMaxNamedTables; ++table)
+  for (std::size_t table = 0; table < kMaxFullSlotTables; ++table)
+    ASSERT_TRUE(create_before_upgrade(std::to_string(table)).took_effect());
+  const std::uint64_t with_full_slots = member_.domain.counters().heap_used_bytes;
+  EXPECT_LT(with_full_slots - before, kMaxFullSlotTables << 20);
+  EXPECT_EQ(rejection_of(create_before_upgrade("more")), Rejection::kTooManyTables);
+  for (std::size_t table = kMaxFullSlotTables; table < kMaxNamedTables; ++table)
     ASSERT_TRUE(member_.create(std::to_string(table)).took_effect());
-  EXPECT_LT(member_.domain.counters().heap_used_bytes - before, kMaxNamedTables << 20);
+  EXPECT_LT(member_.domain.counters().heap_used_bytes - with_full_slots, kMaxNamedTables * (24 << 10));
   EXPECT_EQ(rejection_of(member_.create("0")), Rejection::kTableExists);
   EXPECT_EQ(rejection_of(member_.create("more")), Rejection::kTooManyTables);
   // The domain has fewer processors than this.

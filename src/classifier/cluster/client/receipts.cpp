@@ -5,6 +5,7 @@
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/records/layout.hpp"
 #include "classifier/cluster/records/record.hpp"
+#include "classifier/table/directory.hpp"
 #include "gracetree/classifier/sets.hpp"
 
 namespace gracetree::classifier {
@@ -36,8 +37,10 @@ std::string describe(Rejection rejection, std::uint64_t revision) {
     case Rejection::kTableExists:
       return "a table has that name already";
     case Rejection::kTooManyTables:
-      return fmt::format("a cluster has at most {} tables beside main, and a rollout counts as one",
-                         kMaxNamedTables);
+      return fmt::format(
+          "a cluster has at most {} tables beside main, or {} until `gracetree upgrade finish`, and a "
+          "rollout counts as one",
+          kMaxNamedTables, kMaxFullSlotTables);
     case Rejection::kTooManyCounters:
       return fmt::format("at most {} rules may have counters, in all the tables together", kMaxCounters);
     case Rejection::kInRollout:

@@ -152,6 +152,7 @@ class Applier {
   ResumeState& resume_;
   std::atomic<std::uint64_t>& released_;
   LoadState& loads_;
+  StoredLastLoads stored_loads_{domain_};
   MemberFiles& files_;
   HostCache* const cache_;
   std::function<void()> moved_;
@@ -186,7 +187,8 @@ class Applier {
     std::uint64_t record = 0;
     protocol::Time since;  // not counting a wait for this host's readers while it is behind
   } shortage_;
-  std::vector<Pin> last_images_;
+
+  std::map<Part, Pin> last_images_;
   Pin next_image_;
   Checkpoints checkpoints_;
   Stager stager_;

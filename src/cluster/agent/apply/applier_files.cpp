@@ -136,7 +136,9 @@ void Applier::switch_to(const protocol::Stage& stage, Record& record) {
     give_records([&](const Record& switching) {
       const Verdict verdict = replica_.decide(switching);
       if (verdict.took_effect() && !file.is_rollback && stage.part != kNoPart) {
-        forget_deleted_parts();
+        // That takes long for many parts, and only a full list needs it before the next checkpoint.
+        if (const std::size_t parts = last_loads().size(); parts <= kFewParts || parts >= kMaxParts - 1)
+          forget_deleted_parts();
         set_last_load(loads_.next.get(stage.part));
       }
       stager_.finish(verdict.took_effect());
@@ -158,19 +160,32 @@ void Applier::keep_image(protocol::Position position, Part part) {
 }
 
 void Applier::set_last_load(const LastLoad& load) {
-  loads_.set(load);
-  publish_last_loads();
+  stored_loads_.set(load);
+  if (context_.is_coordinator())
+    last_images_[load.part] = load.image ? files_.store.pin(*load.image) : nullptr;
+  LastLoads loads = last_loads();
+  loads.set(load);
+  const std::lock_guard lock(mutex_);
+  std::swap(last_loads_, loads);
 }
 
 void Applier::forget_deleted_parts() {
-  for (const LastLoad& load : loads_.last_loads()) {
-    if (!replica_.has_part(load.part)) set_last_load({.part = load.part});
+  bool has_forgotten = false;
+  for (const LastLoad& load : last_loads()) {
+    if (replica_.has_part(load.part)) continue;
+    stored_loads_.set({.part = load.part});
+    has_forgotten = true;
   }
+  if (has_forgotten) publish_last_loads();
 }
 
 void Applier::publish_last_loads() {
-  LastLoads loads = loads_.last_loads();
-  if (context_.is_coordinator()) last_images_ = pin_images(files_.store, loads);
+  LastLoads loads = stored_loads_.get();
+  std::map<Part, Pin> images;
+  for (const LastLoad& load : loads) {
+    if (load.image && context_.is_coordinator()) images[load.part] = files_.store.pin(*load.image);
+  }
+  last_images_ = std::move(images);
   const std::lock_guard lock(mutex_);
   last_loads_ = std::move(loads);
 }
@@ -424,8 +439,8 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
     resume_.feature_level = header.feature_level;
     context_.verdicts.restore(header.verdicts.bytes, position);
     loads_.next.set({});
-    for (const LastLoad& load : loads_.last_loads()) loads_.set({.part = load.part});
-    for (const LastLoad& load : header.last_loads) loads_.set(load);
+    for (const LastLoad& load : stored_loads_.get()) stored_loads_.set({.part = load.part});
+    for (const LastLoad& load : header.last_loads) stored_loads_.set(load);
     publish_last_loads();
   };
   if (checkpoints_.is_divided() && !files_.store.is_whole(checkpoint.file)) {

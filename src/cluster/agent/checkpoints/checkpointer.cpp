@@ -27,8 +27,8 @@ protocol::CheckpointerNews Checkpointer::news() const {
   return {follows_, context_.is_root, writing_, policy_.resting(now()), inventory_.newest_complete()};
 }
 
-CheckpointerState Checkpointer::state(protocol::Position needed) {
-  CheckpointerState state = inventory_.state(needed);
+CheckpointerState Checkpointer::state(protocol::Position needed, std::span<const Part> parts) {
+  CheckpointerState state = inventory_.state(needed, parts);
   if (!is_disk_known() || refuses_log_) state.offer.reset();
   state.news = news();
   state.failing = !applier_.trouble().failure.empty();
@@ -97,12 +97,13 @@ void Checkpointer::ask_others() {
   for (const MemberId other : coordinators.all()) {
     if (other == context_.id() || asking_[other]) continue;
     asking_[other] = true;
-    context_.requests.call(other, Service::kFiles, pack(FileQuestion::kCheckpointerState, std::uint64_t{0}),
-                           kFileQuestionTimeout, [this, other](const Requests::Reply& reply) {
+    const std::vector<Part> parts = inventory_.watched_parts();
+    context_.requests.call(other, Service::kFiles, CheckpointerState::question({}, parts),
+                           kFileQuestionTimeout, [this, other, parts](const Requests::Reply& reply) {
                              asking_[other] = false;
                              auto state = CheckpointerState::from(reply);
                              if (state) hear(other, state->news);
-                             inventory_.heard(other, std::move(state));
+                             inventory_.heard(other, std::move(state), parts);
                            });
   }
 }

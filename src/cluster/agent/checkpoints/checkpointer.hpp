@@ -34,7 +34,7 @@ class Checkpointer {
   /// Whether the checkpoints on the disk are of the log: see abandoned_log.hpp.
   bool is_disk_known();
   [[nodiscard]] protocol::CheckpointerNews news() const;
-  CheckpointerState state(protocol::Position needed);
+  CheckpointerState state(protocol::Position needed, std::span<const Part> parts);
   void collect();
   void ask_others();
   void hear(MemberIndex other, const protocol::CheckpointerNews& news);

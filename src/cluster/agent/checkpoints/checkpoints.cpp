@@ -40,9 +40,9 @@ void shelve(MemberFiles& files, const CheckpointFile& checkpoint, const StopFlag
   const auto contents = files.fetcher.open(checkpoint.file, patience_until(stop));
   const LastLoads last_loads = read_header(files, checkpoint, *contents).last_loads;
   const std::vector<Pin> images = pin_images(files.store, last_loads);
-  for (const LastLoad& load : last_loads) {
+  for (bool expects = false; const LastLoad& load : last_loads) {
     if (!load.image || !needs_image || !needs_image(load.position)) continue;
-    files.shelf.expect_images(last_loads);
+    if (!std::exchange(expects, true)) files.shelf.expect_images(last_loads);
     files.fetcher.await_flushed(*load.image, patience_until(stop, "the state from before the last load"));
   }
   files.shelf.add(checkpoint, last_loads);
@@ -89,7 +89,7 @@ std::optional<std::pair<CheckpointOffer, MemberIndex>> Checkpoints::best_offer(p
   const std::uint64_t needed = std::max<std::uint64_t>(at_least.value, 1);
   std::map<MemberIndex, std::shared_future<Requests::Reply>> asked;
   const auto ask = [&](MemberIndex member) {
-    asked[member] = ask_about_files(context_, member, pack(FileQuestion::kCheckpointerState, needed));
+    asked[member] = ask_about_files(context_, member, CheckpointerState::question({needed}));
   };
   const auto coordinators = context_.coordinators();
   for (const MemberId checkpointer : coordinators.all()) ask(checkpointer);

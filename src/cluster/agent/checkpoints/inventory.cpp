@@ -22,11 +22,20 @@ void Inventory::tick(bool follows) {
   const auto coordinators = context_.coordinators();
   for (const MemberId each : coordinators.voters()) states_.try_emplace(each);
   std::erase_if(states_, [&](const auto& each) { return !coordinators.votes(each.first); });
-  states_[context_.id()] = state({});
-  if (follows) {
-    for (const LastLoad& own : applier_.last_loads()) replace_lost_image(own);
+  choose_watches();
+  const std::vector<Part> parts = watched_parts();
+  heard(context_.id(), state({}, parts), parts);
+  const std::vector<LastLoads> named = lists();
+  for (auto& [part, watch] : watches_) {
+    if (follows) replace_lost_image(named.front().of(part));
+    watch_image(part, watch, named);
   }
-  watch_images();
+}
+
+void Inventory::heard(MemberIndex other, std::optional<CheckpointerState> state,
+                      std::vector<Part> asked_about) {
+  states_[other] = std::move(state);
+  asked_about_[other] = std::move(asked_about);
 }
 
 void Inventory::note_known() {
@@ -71,16 +80,27 @@ std::set<protocol::Position> Inventory::given_up() const {
   return loads;
 }
 
-bool Inventory::awaits_image(const LastLoad& load) const {
-  return !has_image(files_.store, load) && !given_up().contains(load.position);
+ImageCheck& Inventory::check_of_replica() const {
+  own_check_.follow(applier_.last_loads());
+  return own_check_;
 }
 
-bool Inventory::awaits_images(const LastLoads& loads) const {
-  return std::ranges::any_of(loads, [this](const LastLoad& load) { return awaits_image(load); });
+// A new checkpoint names mostly the same images as the replica.
+ImageCheck& Inventory::check_of(const Held& held) const {
+  ImageCheck& check = held_checks_.try_emplace(held.checkpoint.point.position, own_check_).first->second;
+  check.follow(held.last_loads);
+  return check;
+}
+
+std::vector<LastLoad> Inventory::awaited(ImageCheck& check, std::size_t most) const {
+  const std::set<protocol::Position> lost = given_up();
+  std::vector<LastLoad> loads = check.lacking(files_.store, lost.size() + most);
+  std::erase_if(loads, [&](const LastLoad& load) { return lost.contains(load.position); });
+  return loads;
 }
 
 bool Inventory::is_complete(const Held& held) const {
-  return files_.store.is_flushed(held.checkpoint.file) && !awaits_images(held.last_loads);
+  return files_.store.is_flushed(held.checkpoint.file) && awaited(check_of(held)).empty();
 }
 
 std::vector<CheckpointFile> Inventory::complete() const {
@@ -103,32 +123,41 @@ std::optional<CheckpointFile> Inventory::newest_flushed() const {
   return std::nullopt;
 }
 
-bool Inventory::can_write_complete() const { return !awaits_images(applier_.last_loads()); }
+bool Inventory::can_write_complete() const { return awaited(check_of_replica()).empty(); }
 
-std::vector<LastLoad> Inventory::last_loads() const {
-  std::vector<LastLoad> loads;
-  std::ranges::copy(applier_.last_loads(), std::back_inserter(loads));
-  for (const Held& held : files_.shelf.held()) std::ranges::copy(held.last_loads, std::back_inserter(loads));
-  return loads;
+std::vector<LastLoads> Inventory::lists() const {
+  std::vector all{applier_.last_loads()};
+  for (const Held& held : files_.shelf.held()) all.push_back(held.last_loads);
+  return all;
 }
 
-CheckpointerState Inventory::state(protocol::Position needed) const {
+CheckpointerState Inventory::state(protocol::Position needed, std::span<const Part> parts) const {
   const Applier::Holding holding = applier_.holding();
   CheckpointerState state{.applied = holding.point.position};
-  for (const LastLoad& own : applier_.last_loads()) state.last_loads.set({own.position, {}, own.part});
-  // Snapshots of one state may differ between coordinators, and any of them will do.
-  for (const LastLoad& load : last_loads()) {
-    if (!load.image || !files_.store.may_be_whole(*load.image)) continue;
-    state.images.push_back(load.position);
-    const LastLoad last = state.last_loads.of(load.part);
-    if (load.position == last.position && !last.image) state.last_loads.set(load);
+  const std::vector<LastLoads> named = lists();
+  std::set<Part> told(parts.begin(), parts.end());
+  for (const LastLoads& list : named) {
+    if (list.size() > kFewParts) continue;
+    for (const LastLoad& load : list) told.insert(load.part);
   }
+  std::vector<LastLoad> loads;
+  for (const Part part : told) {
+    LastLoad& last = loads.emplace_back(LastLoad{named.front().of(part).position, {}, part});
+    // Snapshots of one state may differ between coordinators, and any of them will do.
+    for (const LastLoads& list : named) {
+      const LastLoad load = list.of(part);
+      if (!load.image || !files_.store.may_be_whole(*load.image)) continue;
+      state.images.push_back(load.position);
+      if (load.position == last.position && !last.image) last = load;
+    }
+  }
+  state.last_loads = LastLoads(std::move(loads));
   for (const Held& held : known()) {
     const protocol::LogPoint& point = held.checkpoint.point;
     // While the log is empty there can be no later one.
     if (point.position < needed && (point.batches > 0 || holding.point.batches > 0)) continue;
     if (!files_.store.is_flushed(held.checkpoint.file)) continue;
-    const CheckpointOffer offer{held.checkpoint, has_images(files_.store, held.last_loads)};
+    const CheckpointOffer offer{held.checkpoint, check_of(held).lacking(files_.store, 1).empty()};
     if (!state.offer || (offer.with_image && !state.offer->with_image)) state.offer = offer;
   }
   const protocol::Ledger* ledger = confirmed_ledger();
@@ -160,18 +189,37 @@ void Inventory::replace_lost_image(const LastLoad& own) {
   if (other) applier_.replace_image(*other);
 }
 
-void Inventory::watch_images() {
-  std::map<Part, ImageWatch> named;
-  for (const LastLoad& load : last_loads()) named.emplace(load.part, watches_[load.part]);
-  watches_ = std::move(named);
-  for (auto& [part, watch] : watches_) watch_image(part, watch);
+std::vector<Part> Inventory::watched_parts() const {
+  std::vector<Part> parts;
+  for (const auto& [part, watch] : watches_) parts.push_back(part);
+  return parts;
 }
 
-void Inventory::watch_image(Part part, ImageWatch& watch) {
+// Each search has a thread, so only so many go on at a time.
+void Inventory::choose_watches() {
+  const std::size_t most = kFewParts + given_up().size();
+  std::map<Part, ImageWatch> next;
+  const auto watch = [&](ImageCheck& check) {
+    check.doubt_next_slice();
+    for (const LastLoad& load : check.lacking(files_.store, most))
+      next.emplace(load.part, watches_[load.part]);
+  };
+  watch(check_of_replica());
+  std::set<protocol::Position> shelved;
+  for (const Held& held : files_.shelf.held()) {
+    watch(check_of(held));
+    shelved.insert(held.checkpoint.point.position);
+  }
+  std::erase_if(held_checks_, [&](const auto& each) { return !shelved.contains(each.first); });
+  watches_ = std::move(next);
+}
+
+void Inventory::watch_image(Part part, ImageWatch& watch, std::span<const LastLoads> lists) {
   protocol::Position load;
   std::uint64_t arrivals = 0;
-  for (const LastLoad& each : last_loads()) {
-    if (each.part != part || !each.image || each.position < load) continue;
+  for (const LastLoads& list : lists) {
+    const LastLoad each = list.of(part);
+    if (!each.image || each.position < load) continue;
     load = each.position;
     arrivals += files_.store.arrivals(*each.image);
     files_.fetcher.fetch(*each.image);
@@ -183,7 +231,11 @@ void Inventory::watch_image(Part part, ImageWatch& watch) {
   };
   const auto has_one = [&](const auto& each) { return each.second && contains(each.second->images, load); };
   if (std::ranges::any_of(states_, has_one)) watch.given_up = {};
-  const bool is_lost = ledger != nullptr && load != protocol::Position{} && all_answer(has_none);
+  const auto was_asked = [&](const auto& each) {
+    return std::ranges::binary_search(asked_about_[each.first], part);
+  };
+  const bool is_lost = ledger != nullptr && load != protocol::Position{} && all_answer(has_none) &&
+                       std::ranges::all_of(states_, was_asked);
   if (std::exchange(watch.arrivals, arrivals) != arrivals || !is_lost) watch.hoped_at = Clock::now();
   if (Clock::now() - watch.hoped_at < kTimeToMend || std::exchange(watch.given_up, load) == load) return;
   const std::string& name = context_.member().name;
@@ -209,10 +261,8 @@ std::string Inventory::lack() const {
       (!follows_ || newest_flushed().value_or(CheckpointFile{}).point.batches < trimmed))
     return "it has yet to copy or write a checkpoint";
   // A replica that has outlived its disk does not apply the switch again.
-  const auto is_uncovered = [&](const LastLoad& load) {
-    return base.position < load.position && awaits_image(load);
-  };
-  if (base.batches < trimmed || std::ranges::any_of(applier_.last_loads(), is_uncovered))
+  const auto is_uncovered = [&](const LastLoad& load) { return base.position < load.position; };
+  if (base.batches < trimmed || std::ranges::any_of(awaited(check_of_replica(), kMaxParts), is_uncovered))
     return "it has yet to copy the state from before the last load";
   for (const auto& [position, file] : ledger->files().switches()) {
     // A member that is behind may need even a file that the checkpoint covers.

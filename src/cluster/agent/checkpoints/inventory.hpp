@@ -9,6 +9,7 @@
 #pragma once
 
 #include "cluster/agent/apply/applier.hpp"
+#include "cluster/agent/checkpoints/image_check.hpp"
 #include "cluster/agent/checkpoints/known_checkpoints.hpp"
 
 namespace gracetree::cluster {
@@ -19,8 +20,10 @@ class Inventory {
 
   /// To be called a few times a second. `follows`: the replica is known to be of the cluster's history.
   void tick(bool follows);
+  /// The parts that the other coordinators should be asked about, in order.
+  [[nodiscard]] std::vector<Part> watched_parts() const;
   /// Empty if that coordinator did not answer.
-  void heard(MemberIndex other, std::optional<CheckpointerState> state) { states_[other] = std::move(state); }
+  void heard(MemberIndex other, std::optional<CheckpointerState> state, std::vector<Part> asked_about);
 
   /// Null while the ledger is behind one that this agent has had.
   [[nodiscard]] const protocol::Ledger* latest_ledger() const;
@@ -35,8 +38,8 @@ class Inventory {
   [[nodiscard]] std::set<protocol::Position> given_up() const;
   /// Whether a checkpoint of the replica would be complete.
   [[nodiscard]] bool can_write_complete() const;
-  /// All but the news. The offer is for a member that needs a checkpoint from that position on.
-  [[nodiscard]] CheckpointerState state(protocol::Position needed) const;
+  /// All but the news, for CheckpointerState::question().
+  [[nodiscard]] CheckpointerState state(protocol::Position needed, std::span<const Part> parts) const;
   /// What the disk lacks besides the log, for people. Empty if nothing.
   [[nodiscard]] std::string lack() const;
 
@@ -54,15 +57,17 @@ class Inventory {
   /// Newest first.
   [[nodiscard]] std::vector<Held> known() const;
   void note_known();
-  [[nodiscard]] bool awaits_image(const LastLoad& load) const;
-  [[nodiscard]] bool awaits_images(const LastLoads& loads) const;
+  ImageCheck& check_of_replica() const;
+  ImageCheck& check_of(const Held& held) const;
+  /// Some of the loads whose images are lacking and have not been given up, if there are any.
+  [[nodiscard]] std::vector<LastLoad> awaited(ImageCheck& check, std::size_t most = 1) const;
   [[nodiscard]] bool is_complete(const Held& held) const;
-  /// The loads that the replica and the checkpoints name.
-  [[nodiscard]] std::vector<LastLoad> last_loads() const;
+  /// The replica's list, and then those of the checkpoints.
+  [[nodiscard]] std::vector<LastLoads> lists() const;
   [[nodiscard]] bool all_answer(const std::function<bool(const CheckpointerState&)>& holds) const;
   void replace_lost_image(const LastLoad& own);
-  void watch_images();
-  void watch_image(Part part, ImageWatch& watch);
+  void choose_watches();
+  void watch_image(Part part, ImageWatch& watch, std::span<const LastLoads> lists);
 
   Context& context_;
   MemberFiles& files_;
@@ -70,8 +75,11 @@ class Inventory {
   KnownCheckpoints known_;
   std::map<MemberId, std::optional<CheckpointerState>> states_;  // Of each coordinator, this one too.
   bool follows_ = false;
-  std::uint64_t most_batches_ = 0;  // Of any ledger so far.
-  std::map<Part, ImageWatch> watches_;
+  std::uint64_t most_batches_ = 0;                     // Of any ledger so far.
+  std::map<MemberId, std::vector<Part>> asked_about_;  // For each of those states.
+  std::map<Part, ImageWatch> watches_;                 // For some of the parts of which an image is lacking.
+  mutable ImageCheck own_check_;
+  mutable std::map<protocol::Position, ImageCheck> held_checks_;
 };
 
 }  // namespace gracetree::cluster

@@ -15,12 +15,10 @@ constexpr auto kRepeatAfter = 200ms;
 constexpr std::uint64_t kEndsSurelyRemembered = 16;
 constexpr const char* kLogIsLost = "the log has lost changes; `gracetree status` says who has them";
 
-std::string question_of_state() { return pack(FileQuestion::kCheckpointerState, std::uint64_t{0}); }
-
-bool has_room_for_part(const LastLoads& loads, Part part) {
-  const auto is_another = [&](const LastLoad& load) { return load.part != 0 && load.part != part; };
-  return part == 0 || part == kNoPart ||
-         std::cmp_less(std::ranges::count_if(loads, is_another), kMaxParts - 1);
+bool has_room_for_part(const LastLoads& loads, Part part, FeatureLevel level) {
+  const auto has_load = [&](Part each) { return loads.of(each).position != protocol::Position{}; };
+  return part == 0 || part == kNoPart || has_load(part) ||
+         loads.size() + (has_load(0) ? 0 : 1) < (level < FeatureLevel::k0_8 ? kFewParts : kMaxParts);
 }
 
 }  // namespace
@@ -133,7 +131,7 @@ void LoadOrigin::advance(const LoadPointer& load, protocol::Host& host, bool is_
     load->obstacle = "this host has yet to receive the last load";
   } else if (is_rollback && last > load->rolls_back) {
     request.finish({LoadOutcome::kRefused, {}, {Verdict::kOvertaken}, "another load took effect first"});
-  } else if (!load->sent && !has_room_for_part(last_loads, request.part)) {
+  } else if (!load->sent && !has_room_for_part(last_loads, request.part, resume_.feature_level)) {
     refuse(request, "too many parts of the data have had loads");
   } else if (!is_rollback && !load->sent && !has_room_for_load(*host.ledger())) {
     load->obstacle =
@@ -221,11 +219,12 @@ void LoadOrigin::find_image(const LoadPointer& load) {
     load->advanced_at = now();
     context_.poll_soon();
   };
+  const std::string question = CheckpointerState::question({}, {&load->request->part, 1});
   for (const MemberId checkpointer : coordinators.all()) {
-    context_.requests.call(checkpointer, Service::kFiles, question_of_state(), kFileQuestionTimeout,
-                           [this, checkpointer, answered](const Requests::Reply& reply) {
+    context_.requests.call(checkpointer, Service::kFiles, question, kFileQuestionTimeout,
+                           [this, checkpointer, question, answered](const Requests::Reply& reply) {
                              if (reply || !follows_a_host(context_)) return answered(reply);
-                             ask_by_detour(context_, checkpointer, question_of_state(), answered);
+                             ask_by_detour(context_, checkpointer, question, answered);
                            });
   }
 }
@@ -241,7 +240,8 @@ void LoadOrigin::show_detour_if_cut_off(const LoadPointer& load) {
     if (load->questions == 0 && !*reached) show_detour(context_, *load->file);
   };
   for (const MemberId coordinator : coordinators.all())
-    context_.requests.call(coordinator, Service::kFiles, question_of_state(), kFileQuestionTimeout, answered);
+    context_.requests.call(coordinator, Service::kFiles, CheckpointerState::question(), kFileQuestionTimeout,
+                           answered);
 }
 
 void LoadOrigin::abort_orphan(protocol::Host& host) {

@@ -1,6 +1,8 @@
 // What the applier keeps in its domain about loads, so that its successor can carry on from any instruction.
 #pragma once
 
+#include <map>
+
 #include "cluster/files/checkpoint_shelf.hpp"
 #include "cluster/io/bytes.hpp"
 #include "cluster/protocol/invariant.hpp"
@@ -41,25 +43,7 @@ struct LoadState {
     std::atomic<Part> part;
     SharedLastLoad load;
   };
-  std::array<Entry, kMaxParts - 1> others;
-
-  [[nodiscard]] LastLoads last_loads() const {
-    LastLoads loads;
-    loads.set(of_part_0.get());
-    for (const Entry& entry : others) {
-      if (!is_free(entry)) loads.set(entry.load.get(entry.part));
-    }
-    return loads;
-  }
-  /// A load with no position forgets the part's.
-  void set(const LastLoad& load) {
-    if (load.part == 0) return of_part_0.set(load);
-    auto* entry = std::ranges::find_if(others, [&](const Entry& each) { return each.part == load.part; });
-    if (entry == others.end()) entry = std::ranges::find_if(others, is_free);
-    protocol::ensure(entry != others.end(), "an origin refuses a load of one part too many");
-    entry->part = load.part;
-    entry->load.set(load);
-  }
+  std::array<Entry, kFewParts - 1> others;
 
   static bool is_free(const Entry& entry) { return entry.load.get().position == protocol::Position{}; }
   static LoadState& open(const Domain& domain) {
@@ -67,6 +51,28 @@ struct LoadState {
   }
 };
 static_assert(sizeof(LoadState) <= 64 << 10, "the size of an earlier release's region");
+
+/// The last loads of all the parts. Those for which the LoadState has no entry are in further regions, which
+/// are made as they are needed.
+class StoredLastLoads {
+ public:
+  explicit StoredLastLoads(Domain domain);
+
+  [[nodiscard]] LastLoads get() const;
+  /// A load with no position forgets the part's. Throws Error if memory is short.
+  void set(const LastLoad& load);
+
+ private:
+  void add(std::span<LoadState::Entry> entries);
+  /// False unless the next region exists, or is to be made.
+  bool add_region(bool makes_it);
+
+  const Domain domain_;
+  LoadState& state_ = LoadState::open(domain_);
+  std::size_t regions_ = 0;
+  std::map<Part, LoadState::Entry*> taken_;
+  std::vector<LoadState::Entry*> free_;
+};
 
 /// The header of a Stage: what the library needs, and then the application's bytes.
 struct LoadHeader {
