@@ -5,10 +5,12 @@
 #include "cluster/store/archiver.hpp"
 #include "cluster/store/etcd/ancestry.hpp"
 #include "cluster/store/etcd/backlog.hpp"
+#include "cluster/store/etcd/bypass.hpp"
 #include "cluster/store/etcd/call_watch.hpp"
 #include "cluster/store/etcd/padding.hpp"
 #include "cluster/store/etcd/peer_asker.hpp"
 #include "cluster/store/etcd/summoner.hpp"
+#include "cluster/store/etcd/transaction.hpp"
 #include "cluster/store/etcd/write_link.hpp"
 #include "cluster/store/growing_store.hpp"
 #include "cluster/store/log_check.hpp"
@@ -99,6 +101,7 @@ class EtcdStore : public Store {
   explicit EtcdStore(Context& context)
       : config_(context.config),
         self_(context.self),
+        is_root_(context.is_root),
         asker_(context.io, context.requests),
         supervisor_(
             config_, self_, context.log, std::bind_front(ask, std::ref(asker_)),
@@ -110,7 +113,10 @@ class EtcdStore : public Store {
         summoner_(config_, self_, supervisor_.gauge(), context.log),
         calls_(context.requests, context.id(), supervisor_),
         archiver_(context, supervisor_),
-        writes_(context.io, etcd::write_socket(config_, self_), [this] { return calls_.allowance(); }) {
+        writes_(context.io, etcd::write_socket(config_, self_), [this] { return calls_.allowance(); }),
+        bypass_(
+            context.io, config_, self_, supervisor_.gauge(), [this] { return supervisor_.voters(); }, writes_,
+            context.log) {
     context.requests.serve(
         Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
           respond(encode(
@@ -134,7 +140,7 @@ class EtcdStore : public Store {
     if (request.puts.size() > 1)
       std::this_thread::sleep_for(etcd::pause_before_write(supervisor_.bytes_in_use(), bytes));
     if (bytes > 0) padding_.before_write(bytes);
-    auto reply = transact(request);
+    auto reply = bypass_.ask_in_order(request, std::bind_front(&EtcdStore::transact, this));
     call.succeed();
     if (request.read) archiver_.complete(*request.read, reply);
     return reply;
@@ -147,14 +153,22 @@ class EtcdStore : public Store {
       return false;
     padding_.before_write(bytes_of(request));
     auto call = std::make_shared<etcd::CallWatch::Call>(calls_, true);
-    writes_.write(request, [call, done](protocol::StoreReply reply) {
+    const auto end = [call, done](protocol::StoreReply reply) {
       if (!reply.error) call->succeed();
       done(std::move(reply));
-    });
+    };
+    if (bypass_.is_open()) {
+      bypass_.write({etcd::encode_transaction(request), end});
+    } else {
+      writes_.write(request, end);
+    }
     return true;
   }
 
-  std::chrono::milliseconds allowance() override { return calls_.poll(); }
+  std::chrono::milliseconds allowance() override {
+    bypass_.poll(is_root_);
+    return calls_.poll(bypass_.is_open());
+  }
 
   protocol::StoreState state() override {
     const bool is_quick = supervisor_.gauge().of(id_) == 0ms;
@@ -224,6 +238,7 @@ class EtcdStore : public Store {
 
   const Config& config_;
   MemberIndex self_;
+  const std::atomic<bool>& is_root_;
   MemberId id_ = config_.ids()[self_];
   std::mutex mutex_;  // Guards idle_.
   std::vector<std::unique_ptr<etcd::Client>> idle_;
@@ -235,6 +250,7 @@ class EtcdStore : public Store {
   etcd::CallWatch calls_;
   Archiver archiver_;
   etcd::WriteLink writes_;
+  etcd::Bypass bypass_;
   int served_pid_ = 0;  // The last etcd that state() found serving.
 };
 

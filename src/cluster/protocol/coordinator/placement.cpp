@@ -3,10 +3,6 @@
 namespace gracetree::protocol {
 namespace {
 
-/// A change takes about four flushes, so a slower disk than this makes writers wait for a quarter second.
-constexpr Duration kSlowFlush = std::chrono::milliseconds(60);
-constexpr int kFarQuicker = 4;
-
 Duration microseconds(std::uint64_t count) { return Duration(std::min<std::uint64_t>(count, UINT32_MAX)); }
 
 }  // namespace

@@ -52,6 +52,11 @@ enum class Summons : std::uint8_t {
   kIfLeaderless,  ///< It stands only if another member has stood, and lost.
 };
 
+/// A change takes about four flushes, so a slower disk than this makes writers wait for a quarter second.
+inline constexpr Duration kSlowFlush = std::chrono::milliseconds(60);
+/// A slow disk is worth avoiding if a majority's disks are this many times as quick.
+inline constexpr int kFarQuicker = 4;
+
 /// How long a disk's flushes have taken, over most of the last second.
 struct FlushTimes {
   Duration least{};

@@ -17,6 +17,10 @@ constexpr int kWritesAllowed = 4;
 constexpr auto kUsualWrite = 100ms;
 constexpr auto kWriteMemory = 30s;
 
+std::uint32_t count_of(CallWatch::Clock::duration time) {
+  return static_cast<std::uint32_t>(std::min<std::int64_t>(time / 1ms, UINT32_MAX));
+}
+
 }  // namespace
 
 CallWatch::Call::Call(CallWatch& watch, bool writes) : watch_(watch), writes_(writes) {
@@ -46,26 +50,35 @@ CallWatch::CallWatch(Requests& requests, Coordinator self, Supervisor& superviso
 }
 
 std::string CallWatch::report() const {
-  return pack(self_, static_cast<std::uint32_t>(supervisor_.gauge().of(self_).value_or(0ms).count()));
+  const FlushGauge& gauge = supervisor_.gauge();
+  std::string report = pack(self_, count_of(gauge.of(self_).value_or(0ms)));
+  if (const auto last = gauge.last_flush())
+    report += pack(count_of(Clock::now() - last->ended), count_of(last->took));
+  return report;
 }
 
 void CallWatch::take_report(std::string_view report) {
   if (report.size() < sizeof(Coordinator) + sizeof(std::uint32_t)) return;
   const auto peer = take<Coordinator>(report);
   supervisor_.gauge().note(peer, milliseconds(take<std::uint32_t>(report)));
+  if (report.size() < 2 * sizeof(std::uint32_t)) return;  // Release 0.7.0 says no more.
+  const milliseconds age(take<std::uint32_t>(report));
+  supervisor_.gauge().note(peer, {Clock::now() - age, milliseconds(take<std::uint32_t>(report))});
 }
 
-milliseconds CallWatch::poll() {
+milliseconds CallWatch::poll(bool is_troubled) {
   const auto now = Clock::now();
   if (now - polled_at_ < kPollPeriod) return allowance_;
   polled_at_ = now;
   std::unique_lock lock(mutex_);
-  const bool troubled = failing_ || (!open_since_.empty() && now - *open_since_.begin() >= kLateAfter);
+  const bool troubled =
+      is_troubled || failing_ || (!open_since_.empty() && now - *open_since_.begin() >= kLateAfter);
   const bool writes_slowly = !failing_ && write_took_ > kUsualWrite && now - written_at_ < kWriteMemory;
   const auto write = writes_slowly ? std::chrono::floor<milliseconds>(write_took_) : 0ms;
   lock.unlock();
 
-  if (troubled && now - asked_at_ >= kLateAfter) {
+  // The first question starts the measurements. By the second, a flush that is slow has shown itself.
+  if (troubled && now - asked_at_ >= protocol::kSlowFlush) {
     asked_at_ = now;
     supervisor_.note_trouble();
     for (const Coordinator peer : supervisor_.others()) {

@@ -34,13 +34,13 @@ class CallWatch {
   /// This and poll() are for the event loop.
   CallWatch(Requests& requests, Coordinator self, Supervisor& supervisor);
 
-  /// Returns allowance().
-  std::chrono::milliseconds poll();
+  /// Returns allowance(). `is_troubled` says that there is a cause to look for, though no call may be late.
+  std::chrono::milliseconds poll(bool is_troubled);
   /// How much longer than usual a call may take. Zero on healthy machines. Any thread may ask.
   [[nodiscard]] std::chrono::milliseconds allowance() const { return allowance_; }
 
  private:
-  /// This coordinator's flush time, as sent to the others.
+  /// This coordinator's flush time and its last measurement, as sent to the others.
   [[nodiscard]] std::string report() const;
   void take_report(std::string_view report);
 

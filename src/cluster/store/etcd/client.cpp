@@ -34,10 +34,13 @@ std::string encode(const Doomed& doomed) {
 }  // namespace
 
 protocol::StoreReply Client::transact(const protocol::StoreRequest& request) {
+  return transact(encode_transaction(request), request.read.has_value());
+}
+
+protocol::StoreReply Client::transact(std::string_view transaction, bool has_read) {
   std::optional<protocol::StoreReply> reply;
-  channel_.stream(
-      kTransactionMethod, encode_transaction(request), kTransactionTimeout,
-      [&](std::string_view response) { reply = decode_reply(response, request.read.has_value()); });
+  channel_.stream(kTransactionMethod, transaction, kTransactionTimeout,
+                  [&](std::string_view response) { reply = decode_reply(response, has_read); });
   if (!reply) throw Unavailable("etcd gave an empty answer");
   return std::move(*reply);
 }

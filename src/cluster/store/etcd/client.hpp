@@ -32,6 +32,8 @@ class Client {
   void disconnect() { channel_.disconnect(); }
 
   protocol::StoreReply transact(const protocol::StoreRequest& request);
+  /// The same, for a request that encode_transaction() has encoded.
+  protocol::StoreReply transact(std::string_view transaction, bool has_read);
   void erase(const protocol::KeyRange& range);
   /// Has every member drop the values that were deleted or replaced through that revision.
   void compact(std::uint64_t revision, std::chrono::milliseconds timeout);

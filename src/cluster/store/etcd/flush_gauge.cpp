@@ -26,6 +26,8 @@ constexpr auto kShortestSpan = 200ms;
 /// recent_flushes() covers this long, with no longer gap between two measurements than the second.
 constexpr auto kLongEnough = 700ms;
 constexpr auto kLongestGap = 300ms;
+/// Of the measurements that one late call starts, a peer's may be over this long before this one's has begun.
+constexpr auto kHeadStart = 20ms;
 
 }  // namespace
 
@@ -67,10 +69,15 @@ FlushGauge::Milliseconds FlushGauge::measure_starvation() {
   const auto ran = times.ran - core_times_.ran;
   const auto waited = times.waited - core_times_.waited;
   const bool is_another_process = ran < 0ns || waited < 0ns;
-  if (!is_another_process && ran + waited < kShortestSpan) return ran > 0ns ? starvation_ : 0ms;
+  if (!is_another_process && ran + waited < kShortestSpan) return ran > 0ns ? starvation_.load() : 0ms;
   core_times_ = times;
   starvation_ = is_another_process ? 0ms : std::max(0ms, kWork * (waited / (ran + 1ms) - kUsualWaits));
   return starvation_;
+}
+
+void FlushGauge::note(Coordinator peer, const Flush& last) {
+  const std::lock_guard lock(mutex_);
+  if (peer != self_) peers_flushes_[peer] = last;
 }
 
 void FlushGauge::note(Coordinator peer, Milliseconds flush) {
@@ -146,6 +153,29 @@ std::optional<protocol::FlushTimes> FlushGauge::recent_flushes() const {
   if (flushes.size() > 3) flushes.pop_back();
   return protocol::FlushTimes{std::chrono::floor<protocol::Duration>(flushes.front()),
                               std::chrono::floor<protocol::Duration>(std::max(flushes.back(), under_way))};
+}
+
+std::optional<FlushGauge::Flush> FlushGauge::last_flush() const {
+  const std::lock_guard lock(mutex_);
+  if (recent_.empty()) return std::nullopt;
+  return Flush{recent_.back().at, recent_.back().took};
+}
+
+std::vector<Coordinator> FlushGauge::far_quicker_peers() const {
+  const std::lock_guard lock(mutex_);
+  const auto now = Clock::now();
+  Sample own{.at = now, .flush = now - flushing_since_.value_or(now)};
+  if (own.flush < protocol::kSlowFlush && !recent_.empty() && now - recent_.back().at < kLongestGap)
+    own = recent_.back();
+  // A machine that is starved of cores times its flushes wrongly.
+  if (own.flush < protocol::kSlowFlush || starvation_.load() > 0ms) return {};
+  std::vector<Coordinator> quicker;
+  for (const auto& [peer, flush] : peers_flushes_) {
+    // An earlier flush shows nothing, since all the disks may have slowed at once.
+    if (flush.ended + kHeadStart >= own.at - own.flush && flush.took * protocol::kFarQuicker <= own.flush)
+      quicker.push_back(peer);
+  }
+  return quicker;
 }
 
 }  // namespace gracetree::cluster::etcd

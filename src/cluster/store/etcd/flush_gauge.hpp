@@ -28,6 +28,12 @@ class FlushGauge {
   /// A disk that takes longer counts as hung.
   static constexpr Milliseconds kLongest{4000};
 
+  /// One measurement.
+  struct Flush {
+    Clock::time_point ended;
+    Milliseconds took;
+  };
+
   /// It flushes a file in `folder`.
   FlushGauge(const fs::path& folder, Coordinator self);
   ~FlushGauge();
@@ -45,6 +51,7 @@ class FlushGauge {
   void note_majority(std::size_t disks) { majority_ = disks; }
   /// What another coordinator says of its disk.
   void note(Coordinator peer, Milliseconds flush);
+  void note(Coordinator peer, const Flush& last);
 
   /// A flush that is under way counts with its age. Empty if that coordinator has said nothing lately.
   [[nodiscard]] std::optional<Milliseconds> of(Coordinator coordinator) const;
@@ -53,6 +60,9 @@ class FlushGauge {
   [[nodiscard]] Milliseconds of_slowest() const;
   /// Of this disk alone, without starvation or distance. Empty unless it has been measured for long enough.
   [[nodiscard]] std::optional<protocol::FlushTimes> recent_flushes() const;
+  [[nodiscard]] std::optional<Flush> last_flush() const;
+  /// If this disk's latest flush is slow, the peers that have made a far quicker one meanwhile, in order.
+  [[nodiscard]] std::vector<Coordinator> far_quicker_peers() const;
 
  private:
   struct Sample {
@@ -72,13 +82,14 @@ class FlushGauge {
   std::atomic<pid_t> etcd_ = 0;
   std::atomic<Milliseconds> round_trip_{};
   std::atomic<std::size_t> majority_ = 2;
-  CoreTimes core_times_;  // These two belong to thread_.
-  Milliseconds starvation_{};
+  std::atomic<Milliseconds> starvation_{};  // Only thread_ writes it.
+  CoreTimes core_times_;                    // It belongs to thread_.
 
-  mutable std::mutex mutex_;  // Guards the next three.
+  mutable std::mutex mutex_;  // Guards the next four.
   std::optional<Clock::time_point> flushing_since_;
   std::deque<Sample> recent_;
   std::map<Coordinator, Sample> peers_;
+  std::map<Coordinator, Flush> peers_flushes_;
 
   std::thread thread_;
 };

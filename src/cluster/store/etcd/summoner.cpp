@@ -11,9 +11,15 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using protocol::Summons;
 
-constexpr auto kTimeout = 1s;
-
 }  // namespace
+
+bool await_lead(Client& client, Clock::time_point began, const Alarm& alarm) {
+  while (!client.leads(kSummonsTimeout)) {
+    const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - began);
+    if (waited > kSummonsTimeout || !alarm.sleep(1ms + waited / 16)) return false;
+  }
+  return true;
+}
 
 Summoner::Summoner(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log)
     : config_(config),
@@ -54,23 +60,20 @@ void Summoner::run() {
 
 void Summoner::perform(Summons how) {
   const auto began = Clock::now();
-  PeerPort port(config_, self_, self_, began + kTimeout, [this] { return alarm_.stopped(); });
+  PeerPort port(config_, self_, self_, began + kSummonsTimeout, [this] { return alarm_.stopped(); });
   // A member that is replaying its log may pass through a time when it was the only voter, and would then
   // elect itself. One that answers a client is past that, and `port` leads to no later process.
-  if (client_.leads(kTimeout) || port.voter() == MemberId{}) return;
+  if (client_.leads(kSummonsTimeout) || port.voter() == MemberId{}) return;
   if (how == Summons::kByTransfer) {
     // A follower passes this on to its leader, which first sends it the rest of the log.
     port.deliver(raftpb::MessageType::kMsgTransferLeader, port.voter(), port.voter());
-  } else if (how == Summons::kByElection ||
-             (gauge_.of(config_.ids()[self_]) == 0ms && client_.status(kTimeout).leader == MemberId{})) {
+  } else if (how == Summons::kByElection || (gauge_.of(config_.ids()[self_]) == 0ms &&
+                                             client_.status(kSummonsTimeout).leader == MemberId{})) {
     stand_for_election(port);
   } else {
     return;
   }
-  while (!client_.leads(kTimeout)) {
-    const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - began);
-    if (waited > kTimeout || !alarm_.sleep(1ms + waited / 16)) return;
-  }
+  await_lead(client_, began, alarm_);
 }
 
 }  // namespace gracetree::cluster::etcd

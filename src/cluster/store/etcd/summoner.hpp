@@ -10,6 +10,11 @@
 
 namespace gracetree::cluster::etcd {
 
+inline constexpr std::chrono::seconds kSummonsTimeout{1};
+
+/// Whether the client's member leads before the summons that `began` then times out, or `alarm` is stopped.
+bool await_lead(Client& client, std::chrono::steady_clock::time_point began, const Alarm& alarm);
+
 class Summoner {
  public:
   Summoner(const Config& config, MemberIndex self, const FlushGauge& gauge, spdlog::logger& log);

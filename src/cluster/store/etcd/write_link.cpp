@@ -37,25 +37,26 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
     read();
   }
 
-  void add(std::string request, Done done) {
-    waiting_.push_back({std::move(request), std::move(done), Clock::now()});
+  void add(Write write) {
+    waiting_.push_back({std::move(write), Clock::now()});
     watch_deadline();
     send();
   }
 
-  /// Drops the writes without a word.
-  void close() {
+  /// Returns the writes that have no answer, and now get none.
+  std::vector<Write> close() {
     asio::error_code ignored;
     socket_.close(ignored);
     timer_.cancel();
-    open_.clear();
-    waiting_.clear();
+    open_.splice(open_.end(), waiting_);
+    std::vector<Write> unanswered;
+    for (Pending& each : std::exchange(open_, {})) unanswered.push_back(std::move(each.write));
+    return unanswered;
   }
 
  private:
-  struct Write {
-    std::string request;
-    Done done;
+  struct Pending {
+    Write write;
     Clock::time_point since;
     GrpcSession::Call call{};
   };
@@ -66,10 +67,7 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void fail(std::string_view why) {
-    open_.splice(open_.end(), waiting_);
-    const std::list<Write> failed = std::exchange(open_, {});
-    close();
-    for (const Write& write : failed) write.done(failure(why));
+    for (const Write& write : close()) write.done(failure(why));
   }
 
   static protocol::StoreReply failure(std::string_view why) {
@@ -97,15 +95,15 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
     } catch (const Error& error) {
       return fail(error.what());
     }
-    for (auto write = open_.begin(); write != open_.end();) {
-      if (!write->call.has_ended()) {
-        ++write;
+    for (auto each = open_.begin(); each != open_.end();) {
+      if (!each->call.has_ended()) {
+        ++each;
         continue;
       }
-      if (!write->call.has_status()) return fail("the call was cut short");
-      const Done done = std::move(write->done);
-      protocol::StoreReply reply = reply_of(write->call);
-      write = open_.erase(write);
+      if (!each->call.has_status()) return fail("the call was cut short");
+      const Done done = std::move(each->write.done);
+      protocol::StoreReply reply = reply_of(each->call);
+      each = open_.erase(each);
       done(std::move(reply));
     }
     send();
@@ -138,7 +136,7 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
     }
     has_asked_ = false;
     open_.splice(open_.end(), waiting_, waiting_.begin());
-    session_.begin(open_.back().call, kTransactionMethod, open_.back().request);
+    session_.begin(open_.back().call, kTransactionMethod, open_.back().write.transaction);
     return true;
   }
 
@@ -162,8 +160,8 @@ class WriteLink::Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   asio::steady_timer timer_;
   Allowance allowance_;
-  std::list<Write> open_;     // The session refers to these.
-  std::list<Write> waiting_;  // They are all later.
+  std::list<Pending> open_;     // The session refers to these.
+  std::list<Pending> waiting_;  // They are all later.
   GrpcSession session_{false};
   bool has_asked_ = false;  // For a receipt, since the last write began.
   bool is_timing_ = false;
@@ -201,7 +199,11 @@ bool WriteLink::connect() try {
 }
 
 void WriteLink::write(const protocol::StoreRequest& request, Done done) {
-  connection_->add(encode_transaction(request), std::move(done));
+  connection_->add({encode_transaction(request), std::move(done)});
+}
+
+std::vector<WriteLink::Write> WriteLink::take_unanswered() {
+  return connection_ ? connection_->close() : std::vector<Write>();
 }
 
 }  // namespace gracetree::cluster::etcd

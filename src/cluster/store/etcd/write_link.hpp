@@ -21,6 +21,10 @@ class WriteLink {
  public:
   /// The reply has no id. Its error is set if the write failed, whether or not it took effect.
   using Done = std::function<void(protocol::StoreReply)>;
+  struct Write {
+    std::string transaction;  ///< From encode_transaction(). It reads no range.
+    Done done;
+  };
 
   WriteLink(asio::io_context& io, std::filesystem::path socket, Allowance allowance);
   ~WriteLink();
@@ -33,6 +37,8 @@ class WriteLink {
   [[nodiscard]] bool is_refused() { return !connect() && was_refused_; }
   /// Only straight after connect() has succeeded. `done` is called once, by a later handler of the loop.
   void write(const protocol::StoreRequest& request, Done done);
+  /// Gives up on the writes that have no answer yet, and returns them in order. They may still take effect.
+  std::vector<Write> take_unanswered();
 
  private:
   class Connection;
