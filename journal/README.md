@@ -109,6 +109,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Replacing the root within 2 s without naming the wrong host](cluster-takeover.md)
 - [The wait when the root dies](quicker-takeover.md)
 - [Moving the root without a timeout](hand-over.md)
+- [A slow disk at the root](slow-disk-at-the-root.md)
 - [Two new clusters on the same ports](loopback-ports.md)
 - [Proofs of restart, and refusals that last](positive-proofs.md)
 - [Freeing again within 2 s of a power loss everywhere](power-loss.md)

@@ -76,4 +76,4 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Pins | A pin inside a structure does not count against the cap. |
 | Coordinators | The note that a member of etcd may have left, and the `whole` that peers tell each other, are still written but no longer decide anything |
 | Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept |
-| Protocol | Two of three slow-disk events with six hosts listed a `silent-host` report. With 100 hosts, one such run refused 46,545 changes. `StarvedCoordinatorsSetTheRate` passes with 0.98 s against 1 s |
+| Protocol | Two of three slow-disk events with six hosts listed a `silent-host` report. `StarvedCoordinatorsSetTheRate` passes with 0.98 s against 1 s |

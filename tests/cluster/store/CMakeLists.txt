@@ -86,7 +86,8 @@ plant_restart_bug(leaves_too_few "former.learner || standing_ != list_.least_vot
                   "a write was acknowledged from too few disks")
 plant_restart_bug(keeps_no_seat "if (is_awaited ||" "if (true ||" "stuck (with|while) one|stuck though")
 
-gracetree_add_test(cluster_etcd_test SOURCES etcd_test.cpp write_link_test.cpp LIBRARIES cluster_rig PROCESSORS 2)
+gracetree_add_test(cluster_etcd_test SOURCES bypass_test.cpp etcd_test.cpp write_link_test.cpp
+                   LIBRARIES cluster_rig PROCESSORS 2)
 gracetree_add_test(cluster_archive_test SOURCES archive_room_test.cpp archive_test.cpp large_batch_test.cpp
                    LIBRARIES cluster_rig SQLite::SQLite3 PROCESSORS 4)
 gracetree_add_test(cluster_lone_log_test SOURCES lone_log_test.cpp LIBRARIES gracetree_cluster gracetree_protocol)
