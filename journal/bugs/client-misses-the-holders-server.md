@@ -1,7 +1,7 @@
-# A remote client is refused although one of its servers holds the table (open)
+# A remote client was refused although one of its servers held the table
 
 - **Found by:** a tester who followed the manual.
-- **Symptom:** `tables set --quota` fails through a first server that lacks the table. A writer has one edit refused when the table leaves its server.
-- **Cause:** A change of tables begins its session without naming the table, so it takes the first server. An edit that is refused sends the client to the next server, and is not sent again.
-- **Not fixed:** Both clients should send such a change again, which is safe because it was refused. Until then, repeat the edit, and set a quota through a holder.
-- **Test:** tests/cases/remote/client-misses-the-holders-server, which is expected to fail.
+- **Symptom:** `tables set --quota` failed through a first server that lacked the table. A writer had one edit refused when the table left its server.
+- **Cause:** Such a refusal sent the client on to its next server, but the change was not sent again.
+- **Fix:** Both clients send it again, which is safe because it was refused. Of a stream they resend only the last changes, if all of those were refused so, and thus keep the order.
+- **Test:** tests/cases/remote/client-misses-the-holders-server.

@@ -384,20 +384,21 @@ class Client:
     def _apply(self, given: list[dict[str, Any]]) -> list[Receipt]:
         changes = [message("Change", **each) for each in given]
         fits = [change.ByteSize() <= MOST_CHANGE_BYTES for change in changes]
-        batches = in_batches(itertools.compress(changes, fits))
+        sent = list(itertools.compress(changes, fits))
 
-        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
+        def attempt(scope: dict[str, Any], take: Callable[[Any], None], first: int) -> None:
+            batches = in_batches(sent[first:])
             batches[0].scope.CopyFrom(message("Scope", **scope))
             with self._link.uploading(batches), self._link.stream("Apply", iter(batches)) as answers:
                 for answer in answers:
                     for receipt in answer.receipts:
                         take(receipt)
-        receipts = iter(self._link.send(attempt, sum(fits)) if batches else [])
+        receipts = iter(self._link.send(attempt, len(sent)))
         return [next(receipts) if is_sent else TOO_LARGE for is_sent in fits]
 
     def _switch(self, steps: Callable[[dict[str, Any]], list[dict[str, Any]]], own_table: bool = True) -> Receipt:
         """Begins a change, and then shows the server that this caller still waits for it."""
-        def attempt(scope: dict[str, Any], take: Callable[[Any], None]) -> None:
+        def attempt(scope: dict[str, Any], take: Callable[[Any], None], **_: int) -> None:
             opening = [message("SwitchRequest", **step) for step in steps(scope)]
             answers: queue.SimpleQueue[Any] = queue.SimpleQueue()
             with contextlib.ExitStack() as stack:

@@ -1,6 +1,7 @@
 """A client's way to its servers, and its session. src/remote/link.hpp says why there is one."""
 import contextlib
 import dataclasses
+import functools
 import itertools
 import ssl
 import threading
@@ -196,9 +197,29 @@ class Link:
         self.bind(begun)
         return not begun.no_table
 
-    def send(self, attempt: Callable[[dict[str, Any], Callable[[Any], None]], None], count: int = 1,
+    def send(self, attempt: Callable[..., None], count: int = 1,
              own_table: bool = True) -> list[Receipt]:
-        """Sends changes once. `attempt` is given the scope, and a function that takes their receipts as they come."""
+        """`attempt` is given the scope, a function that takes the changes' receipts, and the first change to send.
+
+        The last changes go on to the next server if they were refused because this one's host lacks the table.
+        """
+        receipts: list[Receipt] = []
+        for _ in self.targets:
+            first = len(receipts)
+            while first and (receipts[first - 1].effect, receipts[first - 1].rejection) == ("refused", "not_held"):
+                first -= 1
+            if first == count:
+                break
+            try:
+                receipts[first:] = self._send_once(functools.partial(attempt, first=first), count - first, own_table)
+            except Error:
+                if not receipts:
+                    raise
+                break
+        return receipts
+
+    def _send_once(self, attempt: Callable[[dict[str, Any], Callable[[Any], None]], None], count: int,
+                   own_table: bool) -> list[Receipt]:
         self._follow_credentials()
         # After a pause the server may be gone, and it is better to learn that before a change is sent.
         has_paused = not self._heard_at or time.monotonic() > self._heard_at + 1

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "classifier/cluster/client/layout_client.hpp"
 #include "classifier/text/times.hpp"
 #include "cli/rules_session.hpp"
 #include "cli/stop_signals.hpp"
@@ -95,6 +96,7 @@ void restore(const Arguments& arguments) {
   const cluster::MemberIndex host = choose_host(arguments, config);
   print(arguments, "restored",
         or_broken([&] { return restore_backup(config, host, arguments.folder, options); }));
+  fmt::print(stderr, "{}", warn_of_stranded_tables(config));
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <thread>
 
+#include "classifier/cluster/client/layout_client.hpp"
 #include "cli/certificates.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
@@ -25,9 +26,10 @@ struct Arguments {
   [[nodiscard]] cluster::ClientOptions client() const { return {.timeout = std::chrono::seconds(timeout_s)}; }
 };
 
-/// Joining and leaving are asked of the host's own agent, which alone can see its processors.
-void change_own_membership(const Arguments& arguments, const std::function<void(cluster::Client&)>& change,
-                           const char* outcome) {
+/// Joining and leaving are asked of the host's own agent, which alone can see its processors. It returns the
+/// host's name.
+std::string change_own_membership(const Arguments& arguments,
+                                  const std::function<void(cluster::Client&)>& change, const char* outcome) {
   const auto config = arguments.cluster.config();
   auto running = cluster::running_members(config);
   const auto& name = arguments.name.empty() ? arguments.cluster.host : arguments.name;
@@ -43,6 +45,7 @@ void change_own_membership(const Arguments& arguments, const std::function<void(
   cluster::Client client(config, running.front(), arguments.client());
   change(client);
   fmt::print("{} {}\n", config.members[running.front()].name, outcome);
+  return config.members[running.front()].name;
 }
 
 /// For a shutdown, which runs it on every kind of member, and perhaps while readers are still ending.
@@ -126,9 +129,11 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   leave->add_flag("--until-boot", arguments->until_boot,
                   "Join again at the next boot. The timeout is then 5 s");
   leave->callback([arguments, leave] {
-    if (!arguments->until_boot)
-      return change_own_membership(
+    if (!arguments->until_boot) {
+      const std::string name = change_own_membership(
           *arguments, [](cluster::Client& client) { client.leave(); }, "has left");
+      return fmt::print(stderr, "{}", classifier::warn_of_stranded_tables(arguments->cluster.config(), name));
+    }
     if (leave->count("--timeout") == 0) arguments->timeout_s = 5;
     leave_until_boot(*arguments);
   });

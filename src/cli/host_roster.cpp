@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "classifier/cluster/client/layout_client.hpp"
 #include "cli/domain_removal.hpp"
 #include "cli/rules_session.hpp"
 #include "cluster/client/roster_client.hpp"
@@ -141,6 +142,7 @@ void remove(const Arguments& arguments) {
   const auto removed = reach_root(arguments, config).remove(name);
   cluster::keep_with_certificates(config, name, removed.revoked_through);
   fmt::print("removed {}, and revoked its certificates\n", name);
+  fmt::print(stderr, "{}", classifier::warn_of_stranded_tables(config, name));
   // A restored log may know the name by an earlier id than the file had when this command began.
   const bool was_listed = std::ranges::count(config.members, name, &Member::name) != 0;
   forget_here(arguments, was_listed ? std::max(removed.id, config.ids()[config.index_of(name)]) : removed.id);

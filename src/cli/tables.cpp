@@ -1,6 +1,8 @@
 // gracetree tables create|set|delete|list
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "classifier/cluster/client/listing.hpp"
@@ -29,14 +31,28 @@ void create(const Arguments& arguments) {
       "create table " + classifier::quoted(arguments.name), "created table " + arguments.name);
 }
 
+void tell_of_unfinished_move(int signal) {
+  constexpr std::string_view kText =
+      "gracetree: the table may now be on both its old and its new hosts; run the command again to finish\n";
+  std::ignore = ::write(STDERR_FILENO, kText.data(), kText.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
 void set(const Arguments& arguments) {
   if (!arguments.settings.quota_bytes && !arguments.settings.placed_on)
     throw InputError("give --quota, --on or both");
   RulesOptions options = arguments;
   if (arguments.settings.quota_bytes) options.table_to_hold = arguments.name;
   RulesSession session(options);
+  if (arguments.settings.placed_on) {
+    for (const int signal : {SIGINT, SIGTERM}) {
+      if (std::signal(signal, tell_of_unfinished_move) == SIG_IGN) std::signal(signal, SIG_IGN);
+    }
+  }
   session.finish(or_broken([&] { return session.service().set_table(arguments.name, arguments.settings); }),
-                 "set table " + classifier::quoted(arguments.name), "set table " + arguments.name);
+                 "set table " + classifier::quoted(arguments.name), "set table " + arguments.name,
+                 RulesSession::Revision::kLeftOut);
 }
 
 void erase(const Arguments& arguments) {
@@ -74,6 +90,10 @@ std::string selection(std::string_view what, const std::vector<std::string>& sel
   return selectors.empty() ? "" : fmt::format(", {} on {}", what, fmt::join(selectors, " or "));
 }
 
+std::string placement_of(const TableInfo& table) {
+  return selection("placed", table.placed_on) + (table.placed_on.size() > 1 ? " (a move is unfinished)" : "");
+}
+
 void add_placement(CLI::App& command, TableSettings& settings) {
   command.add_option("--on", settings.placed_on, "The hosts that hold the table, such as site=east, or all")
       ->type_name("SELECTOR");
@@ -101,11 +121,10 @@ void list(const Arguments& arguments) {
     if (is_unknown) all.back()["rules"] = all.back()["revision"] = all.back()["size_bytes"] = nullptr;
     if (is_unknown && !arguments.json)
       fmt::print("{:<15} rules unknown, since no host that holds it has told them{}\n", table.name,
-                 selection("placed", table.placed_on));
+                 placement_of(table));
     if (!is_unknown && !arguments.json)
       fmt::print("{:<15} {} rules at revision {}{}{}{}\n", table.name, table.rules, table.revision,
-                 use_of_quota(table), selection("placed", table.placed_on),
-                 selection("staged", table.staged_on));
+                 use_of_quota(table), placement_of(table), selection("staged", table.staged_on));
   }
   if (arguments.json)
     fmt::print("{}\n", nlohmann::ordered_json{{"tables", all}, {"unfinished_restore", unfinished}}.dump());

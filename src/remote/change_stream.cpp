@@ -59,22 +59,47 @@ void ChangeStream::send_on(const Link::Route& route, const std::stop_token& stop
     if (!first && (stream_is_over_ || link_.is_outdated(route))) break;
     Batch batch = std::move(unsent_.front());
     unsent_.pop_front();
-    std::ranges::move(batch.dones, std::back_inserter(unanswered_));
-    lock.unlock();
     if (first) *batch.message.mutable_scope() = route.scope;
+    const auto message = std::make_shared<const v1::Changes>(std::move(batch.message));
+    for (int index = 0; Done & done : batch.dones) unanswered_.push_back({std::move(done), message, index++});
+    lock.unlock();
     bytes += batch.bytes;
     if (bytes > Connection::kShortUploadBytes && bytes - batch.bytes <= Connection::kShortUploadBytes)
       route.connection->follow_heartbeat();
-    written = stream->Write(std::exchange(batch.message, {}));
+    written = stream->Write(*message);
     lock.lock();
   }
   lock.unlock();
   stream->WritesDone();
   receiver.join();
   const grpc::Status status = stream->Finish();
-  if (status.ok() && unanswered_.empty()) return;
+  if (status.ok() && unanswered_.empty()) return send_again();
   const ChangeReceipt lost = link_.lose(status, context);
-  for (const Done& done : std::exchange(unanswered_, {})) done(lost);
+  if (link_.may_do_better(lost)) {
+    for (Sent& sent : std::exchange(unanswered_, {})) misdirected_.emplace_back(std::move(sent), lost);
+    return send_again();
+  }
+  refuse_misdirected();
+  for (const Sent& sent : std::exchange(unanswered_, {})) sent.done(lost);
+}
+
+// A new session begins only on a host that holds the table, so this does not go on for ever.
+void ChangeStream::send_again() {
+  std::vector<Batch> batches;
+  for (const v1::Changes* last = nullptr; auto& [sent, receipt] : misdirected_) {
+    if (std::exchange(last, sent.batch.get()) != sent.batch.get()) batches.emplace_back();
+    batches.back().bytes +=
+        (*batches.back().message.add_changes() = sent.batch->changes(sent.index)).ByteSizeLong();
+    batches.back().dones.push_back(std::move(sent.done));
+  }
+  misdirected_.clear();
+  const std::lock_guard lock(mutex_);
+  unsent_.insert(unsent_.begin(), std::make_move_iterator(batches.begin()),
+                 std::make_move_iterator(batches.end()));
+}
+
+void ChangeStream::refuse_misdirected() {
+  for (const auto& [sent, receipt] : std::exchange(misdirected_, {})) sent.done(receipt);
 }
 
 void ChangeStream::receive_from(Stream& stream) {
@@ -83,7 +108,7 @@ void ChangeStream::receive_from(Stream& stream) {
     stream_is_over_ = true;
     changed_.notify_one();
   };
-  std::vector<Done> dones;
+  std::vector<Sent> dones;
   for (v1::Receipts in; stream.Read(&in); dones.clear()) {
     {
       const std::lock_guard lock(mutex_);
@@ -93,7 +118,12 @@ void ChangeStream::receive_from(Stream& stream) {
     for (int i = 0; i < std::ssize(dones); ++i) {
       const ChangeReceipt receipt = link_.receive(in.receipts(i));
       if (link_.wants_to_move()) end_stream();
-      dones[i](receipt);
+      if (link_.may_do_better(receipt)) {
+        misdirected_.emplace_back(std::move(dones[i]), receipt);
+        continue;
+      }
+      refuse_misdirected();
+      dones[i].done(receipt);
     }
   }
   end_stream();

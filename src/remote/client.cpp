@@ -50,7 +50,7 @@ class GrpcClient final : public Client {
     v1::SwitchRequest staging;
     if (options.stage) staging.mutable_stage()->set_selector(as_text(*options.stage));
     ChangeReceipt receipt =
-        switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
+        switch_on_holder(link_.scope().table(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
           v1::SwitchRequest request;
           v1::LoadPiece::Options& asked = *request.mutable_piece()->mutable_options();
           *asked.mutable_scope() = scope;
@@ -72,7 +72,7 @@ class GrpcClient final : public Client {
 
   ChangeReceipt roll_back(const LoadOptions& options) override {
     v1::Loaded out;
-    return switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
+    return switch_on_holder(link_.scope().table(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
       v1::SwitchRequest request;
       *request.mutable_roll_back()->mutable_scope() = scope;
       if (options.if_revision) request.mutable_roll_back()->set_if_revision(*options.if_revision);
@@ -295,7 +295,7 @@ class GrpcClient final : public Client {
     v1::SwitchRequest request;
     fill(*request.mutable_step_rollout(), {step.kind, as_text(step.selector), step.if_revision});
     v1::Loaded out;
-    return switch_table(link_.route(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
+    return switch_on_holder(link_.scope().table(), out, [&](const v1::Scope& scope, SwitchStream& stream) {
       *request.mutable_step_rollout()->mutable_scope() = scope;
       stream.Write(request);
     });
@@ -465,6 +465,15 @@ class GrpcClient final : public Client {
     return out.has_receipt() ? link_.receive(out.receipt()) : link_.lose(status, context);
   }
 
+  // The same, on one server after another while they lack the table. `table` is as for Link::route_for().
+  ChangeReceipt switch_on_holder(const std::string& table, v1::Loaded& out,
+                                 const std::function<void(const v1::Scope&, SwitchStream&)>& send) {
+    for (std::size_t tries = 1;; ++tries, out.Clear()) {
+      ChangeReceipt receipt = switch_table(link_.route_for(table), out, send);
+      if (!link_.may_do_better(receipt) || tries == link_.servers()) return receipt;
+    }
+  }
+
   ChangeReceipt send_settings(std::string_view name, const TableSettings& settings, bool creates) {
     if (settings.placed_on && !is_printable(*settings.placed_on))
       throw InputError("a selector is plain text");
@@ -482,11 +491,10 @@ class GrpcClient final : public Client {
   ChangeReceipt change_tables(const std::function<v1::Scope*(v1::SwitchRequest&)>& step,
                               std::string_view name) {
     if (!is_printable(name)) throw InputError("a table's name has only letters, digits, '.', '_' and '-'");
-    Link::Route route = link_.route_for("");
-    route.scope.set_table(std::string(name));
-    route.scope.clear_table_id();
     v1::Loaded out;
-    return switch_table(route, out, [&](const v1::Scope& scope, SwitchStream& stream) {
+    return switch_on_holder("", out, [&](v1::Scope scope, SwitchStream& stream) {
+      scope.set_table(std::string(name));
+      scope.clear_table_id();
       v1::SwitchRequest request;
       *step(request) = scope;
       stream.Write(request);

@@ -47,6 +47,12 @@ class Link {
   classifier::ChangeReceipt lose(const grpc::Status& status, const grpc::ClientContext& context);
   // Whether the next change needs another route: one was not judged, and another server's host may do better.
   bool wants_to_move() const { return wants_to_move_; }
+  // Whether the change was refused only because its server's host lacks the table, and there are other
+  // servers.
+  bool may_do_better(const classifier::ChangeReceipt& receipt) const {
+    return receipt.effect == classifier::Effect::kRefused &&
+           receipt.rejection == classifier::Rejection::kNotHeld && servers() > 1;
+  }
 
  private:
   using Clock = std::chrono::steady_clock;

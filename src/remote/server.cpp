@@ -53,6 +53,8 @@ std::pair<StatusCode, v1::Receipt::Rejection> classify_failure() try {
   return {StatusCode::INVALID_ARGUMENT, v1::Receipt::NO_TABLE};
 } catch (const InputError&) {
   return {StatusCode::INVALID_ARGUMENT, v1::Receipt::MALFORMED};
+} catch (const NotHeld&) {
+  return {StatusCode::UNAVAILABLE, v1::Receipt::NOT_HELD};
 } catch (const WatchEnded&) {
   return {StatusCode::OUT_OF_RANGE, v1::Receipt::NOT_JUDGED};
 } catch (const std::exception&) {

@@ -56,6 +56,10 @@ ChangeReceipt refusal_for(const Table& table, Rejection rejection, std::string r
 std::optional<std::vector<std::string>> holders_of(const cluster::Config& config, cluster::MemberIndex host,
                                                    const Domain& domain, std::string_view table);
 
+// A warning that names the placed tables which no host but `leaving` is to hold, or else nothing. It asks a
+// running member on this machine, and gives nothing if that fails.
+std::string warn_of_stranded_tables(const cluster::Config& config, std::string_view leaving = {});
+
 // As RuleClient::list(Side).
 RuleClient::Listing list_side(const Table& table, Side side, std::chrono::milliseconds timeout);
 

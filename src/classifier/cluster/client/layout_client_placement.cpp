@@ -3,6 +3,7 @@
 
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/client/layout_client.hpp"
+#include "classifier/cluster/client/listing.hpp"
 #include "classifier/cluster/client/room_words.hpp"
 #include "classifier/cluster/replica/holdings.hpp"
 #include "classifier/cluster/replica/stored_layout.hpp"
@@ -47,6 +48,35 @@ std::optional<std::vector<std::string>> holders_of(const cluster::Config& config
     if (holds(layout, {known.at("name"), known.at("site")}, id)) names.push_back(known.at("name"));
   }
   return names;
+}
+
+std::string warn_of_stranded_tables(const cluster::Config& config, std::string_view leaving) try {
+  constexpr std::size_t kMostNamed = 10;
+  std::vector<cluster::MemberIndex> running = cluster::running_members(config);
+  std::erase_if(running, [&](cluster::MemberIndex member) { return config.members[member].name == leaving; });
+  const cluster::MemberIndex asked =
+      !running.empty() ? running.front() : config.index_of(std::string(leaving));
+  const Layout layout = StoredLayout::read(open_local_replica(config, config.members[asked]));
+  if (layout.placements.empty()) return {};
+  std::vector<HostProfile> hosts;
+  for (const auto& known : cluster::Session(config, asked, {}).call({{"verb", "known-hosts"}})) {
+    if (known.at("name") != leaving) hosts.push_back(layout.profile_of(known.at("name"), known.at("site")));
+  }
+  std::vector<std::string_view> names;
+  for (const auto& [id, placement] : layout.placements) {
+    if (std::ranges::none_of(hosts, std::bind_front(&Placement::selects, &placement)))
+      names.push_back(placement.name);
+  }
+  if (names.empty()) return {};
+  const std::size_t more = names.size() - std::min(names.size(), kMostNamed);
+  return fmt::format(
+      "gracetree: no host holds the placed {} {}{}; the coordinators keep the rules, and `gracetree tables "
+      "set "
+      "NAME --on SELECTOR` brings them to a host\n",
+      names.size() == 1 ? "table" : "tables", fmt::join(std::span(names).first(names.size() - more), ", "),
+      more != 0 ? fmt::format(" and {} more", more) : "");
+} catch (const std::exception&) {
+  return {};
 }
 
 std::optional<ChangeReceipt> LayoutClient::check_moves(const Table& table, const Layout& before,

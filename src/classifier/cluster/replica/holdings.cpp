@@ -77,13 +77,18 @@ bool Holdings::awaits(std::string_view host, TableId table) const {
 }
 
 void Holdings::fill_in(TableInfo& table) const {
-  for (const auto& [key, amounts] : sums_) {
-    if (amounts[0] == 0) continue;
-    if (key[0] == about(Topic::kSize, table.id)) table.size_bytes = amounts[1] / amounts[0];
-    if (key[0] == about(Topic::kQuota, table.id)) table.quota_bytes = key[1];
-    if (key[0] != about(Topic::kRules, table.id)) continue;
-    table.revision = key[1];
-    table.rules = amounts[1] / amounts[0];
+  const auto last_about = [&](Topic topic) {
+    const std::array beyond{about(topic, table.id), UINT64_MAX};
+    const auto next = std::ranges::upper_bound(sums_, beyond, {}, &Tally::key);
+    const Tally* const last = next != sums_.begin() ? &*std::prev(next) : nullptr;
+    return last != nullptr && last->key[0] == beyond[0] && last->amounts[0] != 0 ? last : nullptr;
+  };
+  if (const Tally* const size = last_about(Topic::kSize))
+    table.size_bytes = size->amounts[1] / size->amounts[0];
+  if (const Tally* const quota = last_about(Topic::kQuota)) table.quota_bytes = quota->key[1];
+  if (const Tally* const rules = last_about(Topic::kRules)) {
+    table.revision = rules->key[1];
+    table.rules = rules->amounts[1] / rules->amounts[0];
   }
 }
 
