@@ -64,7 +64,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Backups | `backup create --follow` does not say when it has bridged a gap with a checkpoint. Beside coordinators of 0.7.0, backups and the history say only "End of file" |
 | History | A coordinator that has missed part of the log starts its history again, and does not fill the gap from another. A watch's two replays are not counted in a server's memory budget |
 | Sets | A rollback that is refused for a deleted set does not name it. `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
-| Placement | An interrupted `tables set --on` does not say that half the move was made. A running `rules apply` or `rules watch` does not follow a move. `tables set` prints "revision 0". A table cannot cease to be placed |
+| Placement | A table cannot cease to be placed |
 | Placement | When many small placed tables fill the room, the refusal says to shrink one that is at the least size. 100,000 pipelined insertions of many sizes left an allotment of 120 MB for a size of 22 MB |
 | Placement | `bench/placement/run` with 100 tables of a million rules had not ended when it was stopped at 380 s. After a restore, `rollout status` names a later revision as the one that began the rollout |
 | Not run | A rollout or a placed table near a full heap, or with `reclaim = "host"` and a holder away. A killed restore of either. A move that is refused for a host's memory |
