@@ -52,6 +52,9 @@ struct StagedFile {
   LogTime time{};
   /// The same as Record::feature_level of the switch.
   FeatureLevel feature_level = kNewestFeatureLevel;
+  /// Any thread may call this during stage(), once the contents are of no use. A read that waits for them
+  /// then fails soon, which does not abort the load. It may be empty.
+  std::function<void()> forgo{};
 };
 
 enum class Readiness : std::uint8_t { kReady, kShortOfRoom };

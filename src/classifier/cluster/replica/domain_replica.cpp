@@ -145,7 +145,19 @@ class DomainReplica final : public InspectableReplica {
     if (is_set_record(file.header)) return sets_.stage(file, contents);
     if (decode_header(file.header).operation == TableOperation::kDelete) return cluster::Readiness::kReady;
     const std::shared_ptr<TableReplica> table = tables_.share(file.part);
-    return table ? table->stage(file, contents, std::move(stop)) : cluster::Readiness::kReady;
+    if (!table) return cluster::Readiness::kReady;
+    // The next new table waits for an erased one's build, which therefore must not wait for its file.
+    const std::stop_token erasure = table->erasure();
+    const std::stop_callback on_erasure(erasure, [&] {
+      if (file.forgo) file.forgo();
+    });
+    try {
+      const cluster::Readiness readiness = table->stage(file, contents, std::move(stop));
+      if (!erasure.stop_requested()) return readiness;
+    } catch (...) {
+      if (!erasure.stop_requested()) throw;
+    }
+    return cluster::Readiness::kReady;
   }
   std::uint64_t staged_bytes_on_a_host() const override {
     std::uint64_t live = RoomLimits(tables_.domain(), {}).regions();

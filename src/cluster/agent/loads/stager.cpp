@@ -154,8 +154,9 @@ std::uint64_t Stager::bytes_on_a_host() const {
 
 // Returns why it failed, or nothing.
 std::string Stager::build(const protocol::Stage& stage, const std::stop_token& stop) {
+  std::atomic<bool> is_forgone = false;
   const auto patience = [&](std::chrono::milliseconds stalled) {
-    if (stop.stop_requested()) throw Error("the load is over");
+    if (stop.stop_requested() || is_forgone) throw Error("the load is over");
     if (stalled > kLongestStall) throw Error("no member sends it the file");
   };
   std::optional<host::BulkWork> bulk;
@@ -165,10 +166,11 @@ std::string Stager::build(const protocol::Stage& stage, const std::stop_token& s
     const auto contents = fetcher_.open(stage.file, patience, &bytes_read_);
     StagedFile file = describe(stage);
     file.is_next = [&] { return required_ == stage.load.value; };
+    file.forgo = [&] { is_forgone = true; };
     if (replica_.stage(file, *contents, stop) != Readiness::kReady)
       failure = "it is short of memory for the file";
     // A replica that caught the stream's exception must not take a part of the file for the whole.
-    contents->rethrow_failure();
+    if (!is_forgone) contents->rethrow_failure();
   } catch (...) {
     failure = current_failure();
   }
