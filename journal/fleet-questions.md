@@ -68,3 +68,14 @@ On one machine, 100 agents share 32 cores, and their delayed links are processes
 - With real round trips of up to 250 ms, does the survey find the short tree, and is a calm change within 1.25 times the least time?
 - With a host away, do the healthy hosts stay within 1 s through a paused relay, a rack that fails at once and a killed root?
 - Does a whole fleet of empty hosts serve a million rules again within 2 minutes?
+
+## The same at the size of the target
+
+The run of 100 hosts left a rack that cost 2.3 to 2.9 s, and had no measured floor. Each site of 20 hosts had only two levels, and a wait for the slowest of 100 says little about the slowest of 1,000.
+
+| Question | Smallest cluster | Beside |
+|---|---|---|
+| Does the mended tree hide a rack that holds both gateways of distant sites, with real handshakes? Is the calm p99 the machines' or ours? | 100 hosts in five sites | The floor with the same sites, in turn |
+| With deep trees in each site, is a calm change within 1.25 times the floor? | 1,000 machines | The floor, in turn |
+| With 1% of hosts away, is the healthy hosts' p99.9 within 1 s, through a burst, a rack of 40 and a killed root? | 1,000 | The same run's calm phase |
+| Do three coordinators get a million rules to 1,000 empty hosts within 2 minutes? | 1,000 | The 13.5 s of 100 hosts |

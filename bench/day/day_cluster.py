@@ -8,6 +8,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -112,8 +113,9 @@ class Cluster:
         self.shape = [str(RECORDS), str(options.tables), str(options.rules)]
         self.coordinators = [f"coordinator{each}" for each in range(options.coordinators)]
         self.hosts = [f"host{each}" for each in range(options.hosts)]
-        self.members = self.coordinators + self.hosts
-        self.addresses = {name: f"10.{9 + place // 256}.{place % 256}.2" for place, name in enumerate(self.members)}
+        self.addresses: dict[str, str] = {}
+        self.programs: dict[str, str] = defaultdict(lambda: "gracetree")
+        self.files: dict[str, str] = defaultdict(lambda: "cluster.toml")
         self.agents: dict[str, subprocess.Popen[str]] = {}
         self.readers: dict[str, subprocess.Popen[str]] = {}
         self.writers: dict[str, subprocess.Popen[str]] = {}
@@ -124,9 +126,15 @@ class Cluster:
         self.flushes: list[tuple[int, int]] = []
         self.faults: list[tuple[str, int, int]] = []
 
+    @property
+    def members(self) -> list[str]:
+        return self.coordinators + self.hosts
+
     def set_up(self) -> None:
         RECORDS.mkdir()
-        self._make_networks()
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        for name in self.members:
+            self._make_network(name)
         if self.options.apart_ms:
             self._part(round(500 * self.options.apart_ms), self.coordinators, self.coordinators)
         self._write_file()
@@ -189,7 +197,15 @@ class Cluster:
         return reads + sum(int(said[0]) for said in totals.values()), wrong
 
     def start(self, name: str) -> None:
-        self.agents[name] = self._spawn(name, "nsenter", f"--net=/run/netns/{name}", "gracetree", "agent", "--name", name)
+        self.agents[name] = self._spawn(name, "nsenter", f"--net=/run/netns/{name}", self.programs[name], "agent",
+                                        "--cluster", self.files[name], "--name", name)
+
+    def plug_in_coordinator(self) -> str:
+        """Gives a machine to one that has yet to be added, and returns its name."""
+        name = f"coordinator{len(self.addresses) - len(self.hosts)}"
+        self._make_network(name)
+        self.coordinators.append(name)
+        return name
 
     def processes(self, name: str) -> list[int]:
         """A member's agent, and its etcd."""
@@ -206,7 +222,8 @@ class Cluster:
                 os.kill(pid, number)
 
     def status(self, name: str) -> Any:
-        said = subprocess.run(["gracetree", "status", "--json", "--host", name], capture_output=True, text=True).stdout
+        words = [self.programs[name], "status", "--json", "--cluster", self.files[name], "--host", name]
+        said = subprocess.run(words, capture_output=True, text=True).stdout
         return json.loads(said or "{}").get("cluster") or {}
 
     def statuses(self) -> dict[str, tuple[float, Any]]:
@@ -275,14 +292,13 @@ class Cluster:
         yield
         run("ip", "-batch", "-", stdin=rules("del"))
 
-    def _make_networks(self) -> None:
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        for name, address in self.addresses.items():
-            router = address.removesuffix("2") + "1"
-            run("ip", "-batch", "-", stdin=f"netns add {name}\nlink add {name} type veth peer name uplink netns {name}\n"
-                                           f"address add {router}/24 dev {name}\nlink set {name} up\n")
-            run("ip", "-netns", name, "-batch", "-", stdin=f"link set lo up\naddress add {address}/24 dev uplink\n"
-                                                           f"link set uplink up\nroute add default via {router}\n")
+    def _make_network(self, name: str) -> None:
+        subnet = f"10.{9 + len(self.addresses) // 256}.{len(self.addresses) % 256}"
+        router, self.addresses[name] = subnet + ".1", subnet + ".2"
+        run("ip", "-batch", "-", stdin=f"netns add {name}\nlink add {name} type veth peer name uplink netns {name}\n"
+                                       f"address add {router}/24 dev {name}\nlink set {name} up\n")
+        run("ip", "-netns", name, "-batch", "-", stdin=f"link set lo up\naddress add {subnet}.2/24 dev uplink\n"
+                                                       f"link set uplink up\nroute add default via {router}\n")
 
     def _part(self, one_way_us: int, these: list[str], those: list[str]) -> None:
         """The router passes packets between the two groups through a process that holds them for a while."""

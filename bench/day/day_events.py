@@ -11,6 +11,7 @@ from day_cluster import BURST_RULES, PATIENCE_S, Cluster, Failure, depth, index_
 from day_profile import profile
 
 MOST_RESTARTS = 6
+LARGEST_RACK = 40
 
 
 class Impossible(Exception):
@@ -77,10 +78,11 @@ def pause_two(cluster: Cluster) -> str:
 
 
 def rack_among(parents: dict[str, str | None], writers: list[str]) -> list[str]:
-    """The worst fifth of the hosts: those at the top of the tree, which are each other's backups."""
+    """The worst fifth of the hosts, up to a full rack: those at the top of the tree, which are each other's backups."""
     if len(parents) < 15:
         raise Impossible
-    return sorted((host for host in parents if host not in writers), key=lambda host: depth(parents, host))[:len(parents) // 5]
+    from_the_top = sorted((host for host in parents if host not in writers), key=lambda host: depth(parents, host))
+    return from_the_top[:min(len(parents) // 5, LARGEST_RACK)]
 
 
 def cut_rack(cluster: Cluster) -> str:

@@ -3,7 +3,7 @@
 // Standard input has lines `writer HOST`, `fault HOST FROM TO`, `period NAME FROM TO`, and `flush - FROM TO`
 // in order. A change belongs to each period in which it was due. A host is excused from a change that was due
 // before its fault was mended, and that it lacked when the fault began. Every other host is healthy. A change
-// counts only if its writer's host is.
+// is timed only if its writer's host is, but every refusal counts.
 #include <algorithm>
 #include <iostream>
 #include <limits>
@@ -95,9 +95,8 @@ class Judge {
     const auto changes = shape_.log<Change>("changes", host);
     const auto namings = shape_.log<Naming>("namings", host);
     for (const Change& change : changes.items()) {
-      const Time ended =
-          std::max(change.verdict, change.applied && change.healthy == 0 ? kNever : change.healthy);
-      if (hosts_.at(host).is_excused(change.due, ended)) continue;
+      const Time ended = std::max(change.verdict, change.healthy == 0 ? kNever : change.healthy);
+      if (change.applied && hosts_.at(host).is_excused(change.due, ended)) continue;
       const Spread spread = change.applied ? spread_of(change) : Spread{};
       const bool named = change.ahead_of_some && names_healthy_host(namings.items(), change);
       for (auto& [name, period] : periods_) {

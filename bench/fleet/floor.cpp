@@ -3,6 +3,7 @@
 // applied. The minimum comes back, and the root tells the writers at once.
 //
 // Run it on every machine. The first three keep the log, and the first is also the root, which prints.
+// Each site has a tree of its own, whose top hangs from the root.
 // Records that are unfinished at the end are not timed, so percentiles flatter a run whose rate fell short.
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -30,6 +31,7 @@ constexpr long kSecondUs = 1'000'000;
 struct Options {
   long machine = 0;
   std::vector<std::string> addresses;
+  long sites = 1;
   std::string folder;
   long port = 7600;
   long fanout = 10;
@@ -41,6 +43,9 @@ struct Options {
   long apply_ns = 500;
   long busy_percent = 25;
   long seconds = 15;
+
+  [[nodiscard]] long hosts() const { return std::ssize(addresses) - kDisks; }
+  [[nodiscard]] long first_host_of(long site) const { return (site * hosts() + sites - 1) / sites; }
 };
 
 long now_us() { return std::chrono::steady_clock::now().time_since_epoch().count() / 1000; }
@@ -181,18 +186,20 @@ void Machine::keep_log() {
 void Machine::be_host() {
   const Options& o = options_;
   tcp::acceptor listener = listen();
-  const long hosts = std::ssize(o.addresses) - kDisks;
   const long self = o.machine - kDisks;
+  const long site = self * o.sites / o.hosts();
+  const long first = o.first_host_of(site);
+  const long hosts = o.first_host_of(site + 1) - first;
   const long shift = hosts / o.trees;
   long children = 0;
   std::vector<Link*> parents;
   for (long tree = 0; tree < o.trees; ++tree) {
-    const long seat = (self + hosts - tree * shift) % hosts;
+    const long seat = (self - first + hosts - tree * shift) % hosts;
     children += std::clamp(hosts - o.root_fanout - seat * o.fanout, 0L, o.fanout);
-    const long above = kDisks + ((seat - o.root_fanout) / o.fanout + tree * shift) % hosts;
+    const long above = kDisks + first + ((seat - o.root_fanout) / o.fanout + tree * shift) % hosts;
     parents.push_back(&dial(seat < o.root_fanout ? 0 : above, kChild, tree));
   }
-  const long stride = hosts / kWriters;
+  const long stride = o.hosts() / kWriters;
   Link* root = self % stride == 5 % stride && self / stride < kWriters ? &dial(0, kWriter) : nullptr;
   admit(listener, children);
   for (int reader = 0; reader < 4 && o.busy_percent > 0; ++reader) {
@@ -251,7 +258,7 @@ std::string percentiles(std::vector<long>& us) {
 void Machine::be_root() {
   const Options& o = options_;
   tcp::acceptor listener = listen();
-  admit(listener, o.trees * o.root_fanout + kDisks + kWriters);
+  admit(listener, o.sites * o.trees * o.root_fanout + kDisks + kWriters);
   struct Batch {
     long bytes = 0, began = 0, sent = 0;
     std::map<Link*, long> submissions;
@@ -300,7 +307,7 @@ void Machine::be_root() {
         bytes += batch.bytes;
       }
     }
-    if (start == 0 && complete > o.trees && now_us() - batches[complete].sent < 200'000)
+    if (start == 0 && complete > o.trees && now_us() - batches[complete].sent < 200'000 * o.sites)
       start = now_us() + kSecondUs;
   }
   fmt::print("{}/s; p50/p99 in ms: in force {}, commit {}, wave {}\n", bytes / o.record_bytes / o.seconds,
@@ -323,7 +330,8 @@ int main(int argc, char** argv) try {
   };
   positive("--port", options.port, "Of the first machine; each has the next");
   positive("--fanout", options.fanout, "Children of a relay");
-  positive("--root-fanout", options.root_fanout, "Children of the root");
+  positive("--root-fanout", options.root_fanout, "Children of the root in each site");
+  positive("--sites", options.sites, "The hosts are split, in order, into so many");
   positive("--trees", options.trees, "Batches take turns over this many, which have different relays");
   positive("--period-us", options.period_us, "Between batches, and between a writer's submissions");
   positive("--rate", options.rate, "Records a second");
@@ -333,7 +341,7 @@ int main(int argc, char** argv) try {
   app.add_option("--busy-percent", options.busy_percent, "Of a core, for a host's readers")
       ->check(CLI::Range(0, 100));
   CLI11_PARSE(app, argc, argv);
-  options.root_fanout = std::min(options.root_fanout, std::ssize(options.addresses) - kDisks);
+  options.root_fanout = std::min(options.root_fanout, options.hosts() / options.sites);
 
   const bool is_root = options.machine == 0 && fork() != 0;
   alarm(options.seconds + 60);
