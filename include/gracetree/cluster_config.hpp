@@ -112,6 +112,10 @@ struct Config {
   /// identity has booted and joined since, `returned` follows. That one must stay on, and status 0 means that
   /// no other runs.
   std::vector<std::string> fence_program;
+  /// Run instead, as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION UUID`, if another machine or container
+  /// has since joined under the host's name. The arguments describe the old one, and exit status 0 must mean
+  /// that none of its processes can run again.
+  std::vector<std::string> fence_replaced_program;
   std::chrono::milliseconds fence_after{30'000};
   /// The operator's word that no two machines ever have one firmware UUID and one host's folder. A host's
   /// reboot then needs no fence. Like a fence, it is taken on trust.

@@ -126,6 +126,11 @@ void for_each_setting(auto& config, const auto& visit) {
         config.housekeeping_cores);
   visit(Key{"fence_program", "A program and its arguments, which the root runs to power a silent host off."},
         config.fence_program);
+  visit(Key{.name = "fence_replaced_program",
+            .meaning = "A program and its arguments, which the root runs to confirm that a host's earlier "
+                       "machine or container is gone, once another has joined under its name.",
+            .omit_if_empty = true},
+        config.fence_replaced_program);
   visit(Key{.name = "machines_are_never_cloned",
             .meaning = "Declares that no two machines have the same firmware UUID, so that a crashed host "
                        "needs no fence after its reboot.",

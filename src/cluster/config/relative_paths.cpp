@@ -223,7 +223,9 @@ void resolve_paths(Config& config, const fs::path& file, Signposts signposts) {
     return name.has_parent_path() ? folder_with(name, folders) / name : name;
   };
   config.etcd_program = program(config.etcd_program);
-  if (!config.fence_program.empty()) config.fence_program[0] = program(config.fence_program[0]);
+  for (auto* words : {&config.fence_program, &config.fence_replaced_program}) {
+    if (!words->empty()) words->front() = program(words->front());
+  }
   if (config.tls_directory.empty() || config.tls_directory.is_absolute()) return;
   std::ranges::copy(signposted(on_the_way, signpost_prefix(config, kCertificates)),
                     std::back_inserter(folders));

@@ -99,6 +99,23 @@ TEST_F(Fencing, AnEarlierIncarnationThatAnswersIsNoReturn) {
   EXPECT_THAT(watch(1min), IsEmpty());
 }
 
+TEST_F(Fencing, AMachineIsReplacedOnceAnotherThatIsNoCloneHasItsName) {
+  reboot(1, "other-token/other-id second-boot 00:01:8 other-board");
+  reboot(2, "other-token/id first-boot 00:02:8 board");  // A new container on the same machine.
+  reboot(3);
+  status_.members.back().identity.location = "elsewhere";
+  EXPECT_THAT(watch(3s), IsEmpty());
+  EXPECT_THAT(policy_.replaced(), IsEmpty());
+  EXPECT_THAT(watch(2s), IsEmpty());
+  EXPECT_THAT(policy_.replaced(), ElementsAre(protocol::Incarnation{2}, protocol::Incarnation{3}));
+
+  status_.members[1].cloned = true;
+  status_.members[2].silent_for.reset();
+  silence(5);
+  watch(1min);
+  EXPECT_THAT(policy_.replaced(), IsEmpty());
+}
+
 TEST_F(Fencing, AFleetThatHasRebootedIsNotPoweredOff) {
   for (const std::size_t host : {1, 2, 3}) reboot(host);
   EXPECT_THAT(watch(1min), IsEmpty());

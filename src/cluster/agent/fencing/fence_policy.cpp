@@ -27,6 +27,16 @@ bool seem_one_machine(const protocol::MemberStatus& member, const Namesakes& nam
   });
 }
 
+bool is_replaced(const protocol::MemberStatus& member, const Namesakes& namesakes) {
+  const auto evidence = Evidence::parse(member.identity.evidence);
+  const auto is_later = [&](const auto* other) { return member.joined_at < other->joined_at; };
+  const auto looks_alike = [&](const auto* other) {
+    return Evidence::parse(other->identity.evidence).looks_like_reboot_of(evidence);
+  };
+  return !member.cloned && std::ranges::any_of(namesakes, is_later) &&
+         std::ranges::none_of(namesakes, looks_alike);
+}
+
 }  // namespace
 
 std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::ClusterStatus& status,
@@ -49,6 +59,7 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
   observed_at_ = now;
   epoch_ = status.epoch;
   shared_names_.clear();
+  replaced_.clear();
   auto watched_before = std::exchange(watched_since_, {});
   if (!status.is_root || status.confirmed_ago > kLongestBreak || most_are_silent_) return {};
   if (!status.lost_copies.empty()) return {};
@@ -66,6 +77,7 @@ std::vector<const protocol::Identity*> FencePolicy::observe(const protocol::Clus
       due.push_back(&host);
     } else {
       shared_names_.insert(host.name);
+      if (is_replaced(member, incarnations.at(host.name))) replaced_.insert(host.incarnation);
     }
   }
   return due;

@@ -8,6 +8,8 @@
 // - A name that two machines are known to share is never chosen, since the program could confirm the
 //   wrong one. The earlier incarnation of a host that seems to have rebooted is chosen. That host counts as
 //   silent even while it answers, since the program may power it off.
+// - An incarnation whose name another machine has since taken is listed apart, for the program that is told
+//   which machine is meant. A clone is not, since nothing tells it from its original.
 #pragma once
 
 #include <map>
@@ -31,6 +33,8 @@ class FencePolicy {
   std::vector<const protocol::Identity*> observe(const protocol::ClusterStatus& status, protocol::Time now);
   /// Whether the last call found most of the fleet silent.
   [[nodiscard]] bool most_are_silent() const { return most_are_silent_; }
+  /// The incarnations that the last call found silent for long enough, and replaced by another machine.
+  [[nodiscard]] const std::set<protocol::Incarnation>& replaced() const { return replaced_; }
   /// The names that the last call passed over only because they may be several machines'.
   [[nodiscard]] const std::set<std::string>& shared_names() const { return shared_names_; }
 
@@ -41,6 +45,7 @@ class FencePolicy {
   protocol::Epoch epoch_;
   std::map<protocol::Incarnation, protocol::Time> watched_since_;
   std::set<std::string> shared_names_;
+  std::set<protocol::Incarnation> replaced_;
   bool most_are_silent_ = false;
 };
 

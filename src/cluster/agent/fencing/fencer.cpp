@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/agent/fencing/evidence.hpp"
+
 namespace gracetree::cluster {
 namespace {
 
@@ -32,11 +34,15 @@ Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
     : context_(context),
       coordinator_(coordinator),
       policy_(context.config.fence_after, listed_hosts(context.directory())) {
-  if (!context.config.fence_program.empty()) find_program(context.config.fence_program.front());
+  for (const auto* program : {&context.config.fence_program, &context.config.fence_replaced_program}) {
+    if (!program->empty()) find_program(program->front());
+  }
 }
 
 void Fencer::tick(const protocol::ClusterStatus& status) {
-  if (context_.config.fence_program.empty()) return;
+  const bool powers_off = !context_.config.fence_program.empty();
+  const bool asks_about_replaced = !context_.config.fence_replaced_program.empty();
+  if (!powers_off && !asks_about_replaced) return;
   std::set<protocol::Incarnation> members;
   for (const auto& member : status.members) members.insert(member.identity.incarnation);
   if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
@@ -45,7 +51,11 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   const std::set<std::string> explained = policy_.shared_names();
   const auto due = policy_.observe(status, now());
   for (const std::string& name : policy_.shared_names()) {
-    if (explained.contains(name)) continue;
+    if (!powers_off || explained.contains(name)) continue;
+    const auto is_asked_about = [&](const auto& member) {
+      return member.identity.name == name && policy_.replaced().contains(member.identity.incarnation);
+    };
+    if (asks_about_replaced && std::ranges::any_of(status.members, is_asked_about)) continue;
     context_.log.warn(
         "the fencing program is not run for {:?}: its incarnations may be on several machines. Run "
         "`gracetree host fence` for each whose power is off",
@@ -65,8 +75,9 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
     if (is_confirmed(member) && attempts_.at(incarnation).returned && !has_successor(member, status))
       attempts_.erase(incarnation);
     if (is_gone(member, status)) coordinator_.fence(incarnation, protocol::FencedBy::kProgram);
-    if (std::ranges::count(due, &member.identity) > 0 && !attempts_.contains(incarnation))
-      start(member, status);
+    if (attempts_.contains(incarnation)) continue;
+    if (powers_off && std::ranges::count(due, &member.identity) > 0) start(member, status);
+    if (asks_about_replaced && policy_.replaced().contains(incarnation)) ask_about_replaced(member.identity);
   }
   if (policy_.most_are_silent() && !was_holding_back) {
     context_.log.warn("most hosts are silent, so the fencing program is run for none");
@@ -77,13 +88,8 @@ void Fencer::start(const protocol::MemberStatus& silent, const protocol::Cluster
   const auto comes_first = [&](const auto& other) { return precedes(other, silent) && !is_confirmed(other); };
   if (std::ranges::any_of(status.members, comes_first)) return;
   const auto& host = silent.identity;
-  const auto& config = context_.config;
-  const auto running = std::count_if(attempts_.begin(), attempts_.end(),
-                                     [](const auto& each) { return each.second.program.has_value(); });
-  if (running >= kMaxPrograms) return;
-  auto& attempt = attempts_[host.incarnation];
-  attempt.host = host.name;
-  attempt.started = Clock::now();
+  Attempt* attempt = begin_attempt(host);
+  if (attempt == nullptr) return;
   if (host.wire_version != kWireVersion) {
     return context_.log.warn(
         "the fencing program is not run for {:?}: it joined under an earlier release, and may be waiting for "
@@ -99,14 +105,38 @@ void Fencer::start(const protocol::MemberStatus& silent, const protocol::Cluster
         "which it joined",
         host.name, host.location);
   }
-  auto arguments = config.fence_program;
-  arguments.insert(arguments.end(),
-                   {member.name, member.address, fmt::format("{:016x}", host.incarnation.value)});
-  attempt.returned = has_successor(silent, status);
-  if (attempt.returned) arguments.emplace_back("returned");
-  context_.log.warn("running the fencing program for {}", member.name);
+  std::vector arguments{member.name, member.address, fmt::format("{:016x}", host.incarnation.value)};
+  attempt->returned = has_successor(silent, status);
+  if (attempt->returned) arguments.emplace_back("returned");
+  run(*attempt, context_.config.fence_program, arguments);
+}
+
+void Fencer::ask_about_replaced(const protocol::Identity& host) {
+  Attempt* attempt = begin_attempt(host);
+  if (attempt == nullptr) return;
+  attempt->host = "the replaced machine of " + host.name;
+  const std::string hardware = Evidence::parse(host.evidence).hardware;
+  run(*attempt, context_.config.fence_replaced_program,
+      {host.name, host.location, fmt::format("{:016x}", host.incarnation.value),
+       hardware.empty() ? "-" : hardware});
+}
+
+Fencer::Attempt* Fencer::begin_attempt(const protocol::Identity& host) {
+  const auto running = std::count_if(attempts_.begin(), attempts_.end(),
+                                     [](const auto& each) { return each.second.program.has_value(); });
+  if (running >= kMaxPrograms) return nullptr;
+  auto& attempt = attempts_[host.incarnation];
+  attempt.host = host.name;
+  attempt.started = Clock::now();
+  return &attempt;
+}
+
+void Fencer::run(Attempt& attempt, std::vector<std::string> program,
+                 const std::vector<std::string>& arguments) {
+  program.insert(program.end(), arguments.begin(), arguments.end());
+  context_.log.warn("running the fencing program for {}", attempt.host);
   try {
-    attempt.program.emplace(arguments, config.directory_of(context_.self) / "fence.log",
+    attempt.program.emplace(program, context_.config.directory_of(context_.self) / "fence.log",
                             Child::Lifetime::kGroup);
   } catch (const Error& error) {
     context_.log.error("{}", error.what());

@@ -3,6 +3,9 @@
 // An incarnation that seems to have rebooted may instead have a clone. The program's word on it is only that
 // at most one such machine runs. So it is fenced once that machine is accounted for too: a later incarnation
 // still answers, or the program has since powered the host off.
+//
+// A second program confirms that a replaced machine is gone. It is a key of its own, because a program that
+// goes by the host's name would power off the replacement, and report success.
 #pragma once
 
 #include <map>
@@ -33,6 +36,10 @@ class Fencer {
   };
 
   void start(const protocol::MemberStatus& silent, const protocol::ClusterStatus& status);
+  void ask_about_replaced(const protocol::Identity& host);
+  /// Null while too many programs run.
+  Attempt* begin_attempt(const protocol::Identity& host);
+  void run(Attempt& attempt, std::vector<std::string> program, const std::vector<std::string>& arguments);
   void follow(Attempt& attempt, bool is_due);
   [[nodiscard]] bool is_confirmed(const protocol::MemberStatus& member) const;
   [[nodiscard]] bool is_gone(const protocol::MemberStatus& member,

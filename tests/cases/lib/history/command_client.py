@@ -1,6 +1,7 @@
 """Makes requests through the commands, on a host or with --server. Each command is a caller of its own."""
 import json
 import random
+import os
 import re
 import subprocess
 import time
@@ -13,7 +14,6 @@ from history.python_client import unreliable
 from history.record import APPLIED, REFUSED, UNKNOWN
 from rig.served import gracetree
 
-SETTING = "fence_after_ms"  # It has no effect without a fence_program.
 CAUSES = {
     "already has this": Rejection.EXISTS,
     "no such rule|there is no rule": Rejection.ABSENT,
@@ -116,8 +116,8 @@ class Command(Caller):
             "counters": (["rules", "counters", "--json", *of_table], counts_in),
             "tables": (["tables", "list", "--json", *self.timed],
                        lambda out: {"answer": {each["name"]: [each["revision"], each["rules"]] for each in json.loads(out)["tables"]}}),
-            "get": (["settings", "get", SETTING, *self.way], lambda out: {"answer": int(out)}),
-            "set": (["settings", "set", SETTING, request.get("value"), *self.way], lambda out: {}),
+            "get": (["settings", "get", os.environ["SETTING"], *self.way], lambda out: {"answer": int(out)}),
+            "set": (["settings", "set", os.environ["SETTING"], request.get("value"), *self.way], lambda out: {}),
         }[op]
         id, result = self.send(op, **request), self.run(*words)
         if result.returncode:

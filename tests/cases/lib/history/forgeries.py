@@ -226,4 +226,4 @@ def stale_lookup(f):
 
 def stale_setting(f):
     first_made = min((r.done for r in reads.answered(f.h, "set")), default=NEVER)
-    return f.receipt(f.request("get", lambda r: r.sent > first_made), answer=f.h.settings["fence_after_ms"])
+    return f.receipt(f.request("get", lambda r: r.sent > first_made), answer=f.h.settings["first_value"])

@@ -30,7 +30,7 @@ LAST_TABLE = "the-last"
 
 
 class Run:
-    def __init__(self, actor, seed, single, hosts, has_volumes, coordinators=3, **settings):
+    def __init__(self, actor, seed, single, hosts, has_volumes, coordinators=3, rig=Cluster, **settings):
         self.actor, self.dice, self.single = actor, random.Random(seed), single
         pick = self.dice.choice
         self.settings = {
@@ -42,14 +42,15 @@ class Run:
             "fence_after_ms": 30_000,
             **settings,
         }
-        self.cluster = c = Cluster(1 if single else hosts + 1, 1 if single else coordinators, heap="2GB", **self.settings)
+        self.cluster = c = rig(1 if single else hosts + 1, 1 if single else coordinators, heap="2GB", **self.settings)
         self.witness = c.coordinators[0] if single else c.hosts[-1]
         self.hosts = [name for name in c.hosts if name != self.witness]
         self.mortals = c.coordinators + self.hosts
         self.volumes = {name: Volume(name) for name in self.mortals if has_volumes}
         self.servers = {host: f"{c.address[host]}:7500" for host in self.hosts}
         c.programs[self.witness] = ["sh", "-c", f'exec "$0" witness {self.witness} >> {FOLDER}/witness', actor]
-        os.environ.update(ACTOR=actor, SERVERS=",".join(self.servers.values()))
+        self.setting = "direct_writers" if "fence_program" in settings else "fence_after_ms"  # One whose large values have no effect.
+        os.environ.update(ACTOR=actor, SETTING=self.setting, SERVERS=",".join(self.servers.values()))
         FOLDER.mkdir()
         self.event = Recorder("events").note
         self.ids, self.clients, self.down = itertools.count(1), {}, set()
@@ -128,7 +129,7 @@ class Run:
         c.start(*c.members)
         need(c.ready(90), "the cluster did not start")
         need(c.cli("certificates", "client", "admin", "--admin", "--out", "admin").returncode == 0, "no credentials")
-        self.event("begin", hosts=self.hosts, modules=modules.names(), **self.settings)
+        self.event("begin", hosts=self.hosts, modules=modules.names(), first_value=self.settings[self.setting], **self.settings)
         threading.Thread(target=self.note_lags, daemon=True).start()
         for name in self.mortals:
             c.copy_disk(name)

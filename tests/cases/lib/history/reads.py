@@ -156,7 +156,7 @@ def settings(h):
         made_by[r.answer] = min(made_by.get(r.answer, 0), r.done)
     latest_sent = Floor((made_by[value], r.sent) for value, r in sets.items())
     for r in gets:
-        was_asked = sets[r.answer].sent < r.done if r.answer in sets else r.answer == h.settings["fence_after_ms"]
+        was_asked = sets[r.answer].sent < r.done if r.answer in sets else r.answer == h.settings["first_value"]
         h.expect(was_asked and latest_sent.before(r.sent) <= made_by[r.answer], "a setting is the latest", r, sets.get(r.answer))
 
 

@@ -93,19 +93,19 @@ def hold(program, domain, prefix=()):
     return process, line(process)
 
 
-def machine(boot, uptime):
+def machine(boot, uptime, firmware="4c4c4544-0042-3510-8052-b4c04f4a3232", boot_id=None):
     """The words that run a command as on a machine with fixed identities, whose kernel booted `uptime` seconds ago."""
     os.makedirs(f"{boot}/class/dmi/id", exist_ok=True)
     for name, text in (
-        ("class/dmi/id/product_uuid", "4c4c4544-0042-3510-8052-b4c04f4a3232"),
-        ("machine-id", "0123456789abcdef" * 2),
-        ("boot_id", uuid.uuid4()),
+        ("class/dmi/id/product_uuid", firmware),
+        ("machine-id", uuid.UUID(firmware).hex),
+        ("boot_id", boot_id or uuid.uuid4()),
         ("uptime", f"{uptime:.2f} 0.00"),
     ):
         with open(f"{boot}/{name}", "w") as out:
             print(text, file=out)
     paths = ("/sys/class", "/etc/machine-id", "/proc/sys/kernel/random/boot_id", "/proc/uptime")
-    return disguised({path: f"{boot}/{os.path.basename(path)}" for path in paths})
+    return disguised({path: f"{boot}/{os.path.basename(path)}" for path in paths}, "--propagation", "slave")
 
 
 def prevent_history(coordinators=COORDINATORS):
