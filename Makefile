@@ -57,7 +57,9 @@ cases: product ## Run the cases, which show bugs on real processes (needs root; 
 audit: everything ## Run the promise audit on this machine, and the long forms of the seeded suites
 	@tools/install-packages cases
 	$(foreach release,$(RELEASES),JOBS=$(JOBS) tools/build-audit-clients $(release) build/audit-$(release) &&) true
-	harness/audit/run $(BUILD) $(RELEASES:%=--earlier build/audit-%); audit=$$?; harness/audit/suites $(BUILD) && exit $$audit
+	tools/install-release $(lastword $(RELEASES)) $(LAST)-installed
+	harness/audit/run $(BUILD) $(RELEASES:%=--earlier build/audit-%); audit=$$?; \
+	  PREVIOUS_PREFIX=$(CURDIR)/$(LAST)-installed harness/audit/suites $(BUILD) && exit $$audit
 
 bench: build ## Compare gracetree with its peers, and with the last release (the day with faults needs root)
 	@tools/install-packages bench

@@ -114,6 +114,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Proofs of restart, and refusals that last](positive-proofs.md)
 - [Freeing again within 2 s of a power loss everywhere](power-loss.md)
 - [What proves that a host's earlier readers are gone](proof-of-restart.md)
+- [A day with nobody](unattended-day.md)
 - [Going on without the hosts that are away](hosts-that-are-away.md)
 - [Backups, and a healthy wait without stragglers](backups-and-stragglers.md)
 - [Pacing by the leading host](pace-of-the-lead.md)

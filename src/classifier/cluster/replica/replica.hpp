@@ -139,6 +139,7 @@ class TableReplica {
   // Comes before the record deletes or replaces the table. It counts any hidden side too.
   void hold_room(const cluster::Record& record, const Conditions& conditions);
   void erase(const Disposal& disposal);
+  std::stop_token erasure() const { return erasure_.get_token(); }
   cluster::Readiness stage(const cluster::StagedFile& file, std::istream& contents, std::stop_token stop);
   // About what the staged table takes of a host's memory, or 0 if none has been built.
   std::uint64_t staged_bytes() const;
@@ -323,6 +324,7 @@ class TableReplica {
   bool in_batch_ = false;
   bool lacked_page_ = false;  // The record in hand found the heap full for one.
 
+  std::stop_source erasure_;
   mutable std::mutex stage_mutex_;  // Guards stage_ itself.
   std::shared_ptr<Stage> stage_;
 };

@@ -118,6 +118,7 @@ void TableReplica::hold_room(const cluster::Record& record, const Conditions& co
 }
 
 void TableReplica::erase(const Disposal& disposal) {
+  erasure_.request_stop();
   store_->erase_table(disposal);
   last_edits_.free_pages();
   charge_pages();
