@@ -134,6 +134,11 @@ struct SetStore {
   std::atomic<Edge> root;
   // Some table may still use an earlier root; see TableHeader::earlier_sets.
   std::atomic<bool> keeps_earlier_roots;
+  // The last missing set for which a load or a rollback was refused, which its verdict cannot name. The
+  // position is 0 while the name is being written. Sequentially consistent, so the three steps keep their
+  // order.
+  std::atomic<std::uint64_t> missed_at;
+  std::array<std::atomic<char>, kMaxSetNameBytes> missed_name;
   // Of each chunk from this struct, less what its number adds to an edge, modulo 2^64.
   alignas(kLineBytes) std::array<std::atomic<std::uintptr_t>, kMostChunks> distances;
   std::array<Slot, kMostChunks> chunks;

@@ -3,6 +3,7 @@
 #include "classifier/cluster/client/client_parts.hpp"
 #include "classifier/cluster/client/room_words.hpp"
 #include "classifier/cluster/sets/set_record.hpp"
+#include "classifier/cluster/sets/set_uses.hpp"
 #include "classifier/sets/feed.hpp"
 #include "classifier/sets/moment.hpp"
 #include "classifier/text/fields.hpp"
@@ -80,6 +81,13 @@ std::optional<ChangeReceipt> check_address_terms(const Domain& domain, std::span
   for (const SetInfo& set : list_sets(domain)) terms.sets.erase(set.name);
   if (terms.sets.empty()) return std::nullopt;
   return missing(*terms.sets.begin(), revision);
+}
+
+void explain_missing_set(const Domain& domain, ChangeReceipt& receipt) {
+  if (receipt.rejection != Rejection::kNoSet) return;
+  if (const std::string name = set_missed_at(domain, receipt.position); !name.empty())
+    receipt.reason =
+        fmt::format("a rule names a set that does not exist; create the set {} again first", name);
 }
 
 class SetClient::Impl {

@@ -5,15 +5,34 @@
 
 namespace gracetree::classifier {
 
-Rejection judge_terms(const Domain& domain, const AddressTerms& terms, cluster::FeatureLevel level) {
+Rejection judge_terms(const Domain& domain, const AddressTerms& terms, const cluster::Record& record) {
   if (!terms.any) return Rejection::kNone;
-  if (level < cluster::FeatureLevel::k0_8) return Rejection::kMalformed;
-  const sets::Moment now(sets::SetStore::find(domain));
+  if (record.feature_level < cluster::FeatureLevel::k0_8) return Rejection::kMalformed;
+  sets::SetStore* const store = sets::SetStore::find(domain);
+  const sets::Moment now(store);
   const auto exists = [&](const std::string& name) {
     const sets::StoredSet* const set = now.named(name);
     return set != nullptr && set->closed_at == 0;
   };
-  return std::ranges::all_of(terms.sets, exists) ? Rejection::kNone : Rejection::kNoSet;
+  const auto missing = std::ranges::find_if_not(terms.sets, exists);
+  if (missing == terms.sets.end()) return Rejection::kNone;
+  if (store != nullptr && record.staged != nullptr) {
+    store->missed_at = 0;
+    for (std::size_t i = 0; i < kMaxSetNameBytes; ++i)
+      store->missed_name[i] = i < missing->size() ? (*missing)[i] : '\0';
+    store->missed_at = static_cast<std::uint64_t>(record.position);
+  }
+  return Rejection::kNoSet;
+}
+
+std::string set_missed_at(const Domain& domain, cluster::Position position) {
+  const sets::SetStore* const store = sets::SetStore::find(domain);
+  const auto is_noted = [&] {
+    return store != nullptr && cluster::Position{store->missed_at.load()} == position;
+  };
+  if (!is_noted()) return {};
+  const std::string name(store->missed_name.begin(), store->missed_name.end());
+  return is_noted() ? name.substr(0, name.find('\0')) : std::string();
 }
 
 void TableReplica::prepare_for_terms(const AddressTerms& terms) {
@@ -44,8 +63,7 @@ std::optional<cluster::Verdict> TableReplica::admit_address_terms(const cluster:
       continue;
     AddressTerms terms;
     terms.add(edits[index].details.get());
-    if (const Rejection why = judge_terms(commons_.domain, terms, record.feature_level);
-        why != Rejection::kNone)
+    if (const Rejection why = judge_terms(commons_.domain, terms, record); why != Rejection::kNone)
       return rejected(why, store_->totals_in_batch().revision, why == Rejection::kNoSet ? index : 0);
     prepare_for_terms(terms);
   }

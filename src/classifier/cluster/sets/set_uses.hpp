@@ -6,7 +6,9 @@
 namespace gracetree::classifier {
 
 // Whether rules with these terms may enter a table at this record.
-Rejection judge_terms(const Domain& domain, const AddressTerms& terms, cluster::FeatureLevel level);
+Rejection judge_terms(const Domain& domain, const AddressTerms& terms, const cluster::Record& record);
+// The set for lack of which this member refused the switch at that position. Empty if it no longer knows.
+std::string set_missed_at(const Domain& domain, cluster::Position position);
 
 // Comes before a run of edits that may follow a change of a set. It gives the first a new epoch, so that a
 // lookup which still has the earlier sets sees none of them.
