@@ -98,7 +98,10 @@ void load(const Arguments& arguments) {
       preview.amended);
 }
 
-void diff(const Arguments& arguments) {
+constexpr int kExitDiffers = 1;
+
+// As with diff(1), the status 1 means only that there is a difference.
+void diff(const Arguments& arguments) try {
   const host::BulkWork bulk;
   const std::vector<RuleLine> lines = read_rule_file(arguments.file, arguments.step);
   RulesSession session(arguments);
@@ -110,7 +113,9 @@ void diff(const Arguments& arguments) {
   };
   const std::uint64_t revision = or_broken([&] { return session.service().diff(lines, write); });
   if (arguments.json) json.finish(revision);
-  if (differs) throw CLI::RuntimeError(kExitBroken);
+  if (differs) throw CLI::RuntimeError(kExitDiffers);
+} catch (const Broken& failure) {
+  throw std::runtime_error(failure.what());
 }
 
 void roll_back(const Arguments& arguments) {
@@ -159,9 +164,9 @@ void add_rules_load_commands(CLI::App& rules) {
   add("rollback", "Return to the table from before the last load", roll_back)
       .add_flag("--allow-empty", arguments->allow_empty,
                 "Roll back even if that leaves the table with no rule");
-  CLI::App& difference = arguments->add_query(
-      rules, "diff",
-      "Print the edits that would make the table equal to a file; exit with 1 if there are any");
+  CLI::App& difference = arguments->add_query(rules, "diff",
+                                              "Print the edits that would make the table equal to a file; "
+                                              "exit with 1 if there are any, and with 2 on any failure");
   difference.callback([arguments] { diff(*arguments); });
   add_file(difference);
   difference.add_flag("--json", arguments->json,
