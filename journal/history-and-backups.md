@@ -52,10 +52,22 @@ rules of the wanted numbers before and after each record that names them. Every 
 for a conflict, and its edits ask only that their rules are unchanged since that end.
 
 **Gaps.** A history with gaps would have to prove that its earlier part belongs to the live log, and not to one that was given up. An unbroken chain of hashes needs no
-such proof. So a history that meets a gap starts again, and readers ask the coordinator whose history is longest. Filling a gap from another coordinator would be the next step.
+such proof. So a history that meets a gap starts again. At first that was all, and after each coordinator had been away or replaced in turn, the history was gone.
+
+| Option | Result |
+|---|---|
+| The keeper fills the gap before it goes on | A follower or a query gets nothing from this coordinator until gigabytes have been copied, or while a peer hangs |
+| Start again, and copy everything earlier from a peer | Up to 4 GiB cross the network for a gap of seconds, and the coordinator's own copy is gone meanwhile |
+| **Start again, and extend the old part in a folder of its own** | Chosen. A `Mender` thread appends a peer's log to it until it reaches the new part's first hash. The keeper then renames its files in. A new coordinator's old part begins with a peer's checkpoint |
+
+The mender asks again until every other coordinator has answered, and copies only what fits in `history_bytes`.
+In its first test the keeper waited 30 s for a loaded file that its replica had skipped by fetching a checkpoint. It now stops waiting once there is such a checkpoint.
 
 **Flushes.** The history is flushed every 2 s, and not with each batch, since it would compete with the log's own flushes. After a kill, the batches that were only written are
-taken in again by their hashes.
+taken in again by their hashes. After a power cut they come from the log, unless that has been trimmed. A small table is trimmed every second or two, so a lone coordinator often lost its whole history that way.
+Now a new checkpoint brings on a flush, and a coordinator offers the root no checkpoint that is past its flushed history. Once the log is half full it offers them all, so a keeper that hangs cannot fill the log.
+
+**A backup's time.** A checkpoint may hold changes that were logged after the command began. So the command asks the history when the log ended at the checkpoint's point, and states that time.
 
 ## Watches and servers
 

@@ -27,6 +27,9 @@ struct BackupOptions {
   std::stop_token stop{};
   std::function<void(const BackupEnd&)> saved{};  // is called whenever a follower has more on the disk
   std::function<void(const std::string& why)> stalled{};  // and after each `timeout` in which it got nothing
+  // No coordinator had the log that came next, so a follower has taken a fresh copy. No moment between these
+  // two times can be restored.
+  std::function<void(LogTime after, LogTime before)> skipped{};
 };
 
 // Goes through a running member on this machine. If the folder has a backup of this cluster, the new state is

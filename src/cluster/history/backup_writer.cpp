@@ -81,7 +81,7 @@ void BackupWriter::add_checkpoint() {
 // A checkpoint does not hold the settings. If they are the same before and after it, they are those of its
 // point.
 void BackupWriter::copy_checkpoint(MemberIndex coordinator, const Status& status, std::uint64_t time_ms) {
-  CoordinatorSource source(config_, member_, coordinator, kCheckpointPatience);
+  CoordinatorSource source(config_, member_, identified_member(config_, coordinator), kCheckpointPatience);
   const auto [checkpoint, file] =
       source.checkpoint({static_cast<std::uint64_t>(status.local.progress.accepted)});
   Base base{checkpoint, now_ms(), {}, status.settings_version};
@@ -89,6 +89,13 @@ void BackupWriter::copy_checkpoint(MemberIndex coordinator, const Status& status
     throw Unavailable("the settings keep changing");
   for (const auto& [key, value] : status.settings) base.settings[key] = parse_setting(key, value);
   recording_.copy(file);
+  // The checkpoint may have changes that came after `time_ms`, and only the history knows when.
+  try {
+    const Index kept = source.index(checkpoint.point.position);
+    if (const auto exact = time_at(source, kept.spans.front(), checkpoint.point))
+      base.time_ms = time_ms = std::max(time_ms, *exact);
+  } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): the two times still bound it
+  }
   recording_.begin_span(checkpoint.point, time_ms);
   recording_.add_base(std::move(base));
 }
@@ -107,7 +114,7 @@ class BackupWriter::Follower {
     for (MemberIndex next = 0; !stop_.stop_requested(); host::sleep_for(kRetryPause)) {
       const LogPoint before = recording_.span().end;
       try {
-        follow(next++ % writer_.config_.coordinator_count());
+        follow(identified_member(writer_.config_, next++ % writer_.config_.coordinator_count()));
       } catch (const NotKept& lack) {
         if (recording_.span().end != before) lacking = 0;
         // Each has been asked twice, and the others could not answer or lacked it too.
@@ -137,7 +144,7 @@ class BackupWriter::Follower {
     LogPoint applied;
   };
 
-  void follow(MemberIndex coordinator) {
+  void follow(const Member& coordinator) {
     moved_at_ = Clock::now();
     CoordinatorSource log(writer_.config_, writer_.member_, coordinator, kCheckpointPatience,
                           [this] { return !goes_on(); });
@@ -196,7 +203,9 @@ class BackupWriter::Follower {
   void bridge_gap(const NotKept& lack) try {
     if (std::exchange(bridged_to_, {}) == recording_.span().end)
       throw Error(fmt::format("no coordinator keeps the log for a backup to follow ({})", lack.what()));
+    const std::uint64_t before_ms = recording_.span().end_time_ms;
     writer_.add_checkpoint();
+    listener_.skipped(time_of(before_ms));
     bridged_to_ = recording_.span().end;
     goal_.reset();
     note_saved();

@@ -21,6 +21,8 @@ class BackupWriter {
   struct Listener {
     std::function<void()> saved;                      ///< More is on the disk.
     std::function<void(const std::string&)> stalled;  ///< Nothing has been saved for the timeout, and why.
+    /// No coordinator had the log after this time, so a new span has been begun.
+    std::function<void(LogTime)> skipped;
   };
   /// Adds the log as it grows, until `stop` is requested. It waits out every failure of the cluster.
   void follow(const std::stop_token& stop, const Listener& listener);

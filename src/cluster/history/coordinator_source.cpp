@@ -14,10 +14,14 @@ using Clock = std::chrono::steady_clock;
 class CoordinatorSource::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(const CoordinatorSource& source, FrameType type, std::string_view request)
-      : name_(source.coordinator_.name), patience_(source.patience_), should_cancel_(source.should_cancel_) {
+      : name_(source.name_), patience_(source.patience_), should_cancel_(source.should_cancel_) {
     blaming([&] {
-      stream_ = open_stream(source.cluster_, source.self_, source.coordinator_, StreamKind::kHistory,
-                            tls_.emplace(source.credentials_), Clock::now() + patience_, should_cancel_);
+      try {
+        stream_ = source.dial_(Clock::now() + patience_, should_cancel_);
+      } catch (const std::system_error& error) {
+        if (error.code() != asio::error::eof) throw;
+        throw Error("it hung up at once, as a coordinator does that is stopping or still runs release 0.7.0");
+      }
       stream_->send(static_cast<std::uint8_t>(type), request, {}, Clock::now() + patience_);
     });
   }
@@ -66,21 +70,33 @@ class CoordinatorSource::Exchange : public std::enable_shared_from_this<Exchange
   const std::string name_;
   const std::chrono::milliseconds patience_;
   const ShouldCancel should_cancel_;
-  std::optional<TlsContext> tls_;
   std::unique_ptr<Stream> stream_;
 };
 
-CoordinatorSource::CoordinatorSource(const Config& config, MemberIndex self, MemberIndex coordinator,
-                                     std::chrono::milliseconds patience, ShouldCancel should_cancel)
-    : cluster_(config.id),
-      self_(config.members.at(self)),
-      coordinator_(config.members.at(coordinator)),
-      credentials_(config.credentials_of(self)),
-      patience_(patience),
-      should_cancel_(std::move(should_cancel)) {
-  self_.id = config.ids()[self];
-  coordinator_.id = config.ids()[coordinator];
+Member identified_member(const Config& config, MemberIndex member) {
+  Member own = config.members.at(member);
+  own.id = config.ids()[member];
+  return own;
 }
+
+CoordinatorSource::CoordinatorSource(std::string name, Dial dial, std::chrono::milliseconds patience,
+                                     ShouldCancel should_cancel)
+    : name_(std::move(name)),
+      dial_(std::move(dial)),
+      patience_(patience),
+      should_cancel_(std::move(should_cancel)) {}
+
+// The credentials are read for each request, since they may be renewed.
+CoordinatorSource::CoordinatorSource(const Config& config, MemberIndex self, const Member& coordinator,
+                                     std::chrono::milliseconds patience, ShouldCancel should_cancel)
+    : CoordinatorSource(
+          coordinator.name,
+          [cluster = config.id, from = identified_member(config, self), coordinator,
+           credentials = config.credentials_of(self)](Deadline deadline, const ShouldCancel& cancels) {
+            return open_stream(cluster, from, coordinator, StreamKind::kHistory, TlsContext(credentials),
+                               deadline, cancels);
+          },
+          patience, std::move(should_cancel)) {}
 
 std::pair<protocol::CheckpointFile, FileReader> CoordinatorSource::checkpoint(protocol::Position at_least) {
   const auto exchange = std::make_shared<Exchange>(*this, FrameType::kWantCheckpoint, pack(at_least.value));

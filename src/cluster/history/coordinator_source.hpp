@@ -1,4 +1,4 @@
-// A command's side of wire.hpp. It dials one coordinator, with the certificate of a member on this machine.
+// The side of wire.hpp that asks. It dials one coordinator for each request.
 #pragma once
 
 #include "cluster/history/source.hpp"
@@ -18,11 +18,20 @@ class NotKept : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+/// That member of the cluster file, with its id set.
+Member identified_member(const Config& config, MemberIndex member);
+
 /// Failures throw Unavailable.
 class CoordinatorSource final : public Source {
  public:
+  /// Opens a stream of StreamKind::kHistory.
+  using Dial = std::function<std::unique_ptr<Stream>(Deadline, const ShouldCancel&)>;
+
   /// `patience` is how long the coordinator may be silent.
-  CoordinatorSource(const Config& config, MemberIndex self, MemberIndex coordinator,
+  CoordinatorSource(std::string name, Dial dial, std::chrono::milliseconds patience,
+                    ShouldCancel should_cancel = {});
+  /// For a command, which has the certificate of `self`. The coordinator's id must be set.
+  CoordinatorSource(const Config& config, MemberIndex self, const Member& coordinator,
                     std::chrono::milliseconds patience, ShouldCancel should_cancel = {});
 
   /// Waits until the coordinator has a checkpoint that covers the position.
@@ -37,9 +46,8 @@ class CoordinatorSource final : public Source {
  private:
   class Exchange;
 
-  const std::uint64_t cluster_;
-  Member self_, coordinator_;
-  const Credentials credentials_;  // Read for each request, since they may be renewed.
+  const std::string name_;
+  const Dial dial_;
   const std::chrono::milliseconds patience_;
   const ShouldCancel should_cancel_;
 };

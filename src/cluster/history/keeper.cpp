@@ -32,6 +32,19 @@ std::uint64_t budget_of(const Config& config) {
   return config.history_bytes != 0 ? config.history_bytes : kDefaultBytes;
 }
 
+std::uint64_t stretch_bytes_of(const Config& config) {
+  return std::min(budget_of(config) / kSteps, kMostStretchBytes);
+}
+
+/// 0 unless a replay can start in the folder.
+std::uint64_t useful_bytes_in(const fs::path& folder) try {
+  const auto index = read_index(folder);
+  return index && !index->spans.empty() && !index->spans.back().bases.empty() ? bytes_of(index->spans.back())
+                                                                              : 0;
+} catch (const Malformed&) {
+  return 0;
+}
+
 /// About what a replay reads from the last base to that point.
 std::uint64_t bytes_since_last_base(const Span& span, const LogPoint& point) {
   const LogPoint& base = span.bases.back().checkpoint.point;
@@ -49,11 +62,17 @@ Keeper::Keeper(Context& context, MemberFiles& files, Store& store)
       files_(files),
       store_(store),
       folder_(context.config.directory_of(context.self) / "history"),
+      earlier_folder_(context.config.directory_of(context.self) / "history-earlier"),
       earlier_listener_(std::exchange(context.note_delivery, std::bind_front(&Keeper::enqueue, this))),
-      thread_(start_thread("gt-history", [this] { run(); })) {}
+      thread_(start_thread("gt-history", [this] { run(); })) {
+  context_.history_must_flush = [this](const LogPoint& point) {
+    return flushed_through_ < std::min(queued_through_, point.batches);
+  };
+}
 
 Keeper::~Keeper() {
   context_.note_delivery = earlier_listener_;
+  context_.history_must_flush = nullptr;
   {
     const std::lock_guard lock(mutex_);
     stop_.raise();
@@ -81,6 +100,7 @@ void Keeper::enqueue(const BatchPointer& batch) {
   Pin loaded = batch->switches_to ? files_.store.pin(batch->switches_to->file) : nullptr;
   const std::lock_guard lock(mutex_);
   if (queued_bytes_ > kMostQueuedBytes) return;
+  if (std::exchange(queued_through_, batch->point.batches) == 0) flushed_through_ = batch->previous.batches;
   queued_bytes_ += batch->frame->size();
   queue_.push_back({batch, std::move(loaded)});
   if (queue_.size() == 1) arrived_.notify_one();
@@ -91,8 +111,9 @@ void Keeper::run() {
   for (bool goes_on = true; goes_on;) {
     std::unique_lock lock(mutex_);
     const bool is_saved = !recording_ || recording_->is_saved();
-    arrived_.wait_for(lock, is_saved ? kIdlePeriod : kSavePeriod,
-                      [this] { return !queue_.empty() || stop_.raised(); });
+    arrived_.wait_for(lock, is_saved ? kIdlePeriod : kGatherPeriod, [this] {
+      return !queue_.empty() || std::exchange(has_mended_, false) || stop_.raised();
+    });
     lock.unlock();
     goes_on = stop_.sleep(kGatherPeriod);
     lock.lock();
@@ -102,12 +123,16 @@ void Keeper::run() {
     try {
       if (Clock::now() >= retry_at_) work(batches);
     } catch (const std::exception& error) {
+      mender_.reset();
       recording_.reset();
       problem_ = error.what();
       retry_at_ = Clock::now() + kRetryPeriod;
     }
+    if (!batches.empty()) taken_through_ = batches.back().batch->point.batches;
+    if (taken_through_ != 0 && (!recording_ || recording_->is_saved())) flushed_through_ = taken_through_;
     publish();
   }
+  mender_.reset();
 }
 
 void Keeper::work(const std::deque<Queued>& batches) {
@@ -120,16 +145,22 @@ void Keeper::work(const std::deque<Queued>& batches) {
   if (recording_->index().spans.empty()) return;
   if (is_of_live_log_) add_base(limit);
   recording_->trim_to(limit);
+  if (is_of_live_log_ && !stop_.raised()) mend(limit);
   const bool has_given_way = limit < budget_of(context_.config) && recording_->span().end.offset > limit;
   problem_ = has_given_way ? "it is kept shorter than history_bytes, since the disk is filling" : "";
-  if (const auto held = files_.shelf.held(); !has_given_way && !held.empty() &&
-                                             held.front().checkpoint.file.bytes > limit / 2 &&
-                                             recording_->span().bases.empty()) {
+  if (mender_ && mender_->has_work())
+    problem_ = "its earlier part has yet to be copied from another coordinator";
+  const auto held = files_.shelf.held();
+  if (!has_given_way && !held.empty() && held.front().checkpoint.file.bytes > limit / 2 &&
+      recording_->span().bases.empty()) {
     problem_ = fmt::format(
         "it has no checkpoint to start from, since one takes over half of its {} MiB; {}", limit >> 20,
         limit < budget_of(context_.config) ? "free some of the disk" : "raise history_bytes");
   }
-  if (recording_->is_saved() || (Clock::now() - saved_at_ < kSavePeriod && !stop_.raised())) return;
+  const bool holds_up_trim = !held.empty() && held.front().checkpoint.point.batches > flushed_through_ &&
+                             held.front().checkpoint.point.batches <= recording_->span().end.batches;
+  const bool is_due = Clock::now() - saved_at_ >= kSavePeriod || holds_up_trim || stop_.raised();
+  if (recording_->is_saved() || !is_due) return;
   recording_->save();
   saved_at_ = Clock::now();
 }
@@ -138,12 +169,13 @@ void Keeper::open() {
   is_of_live_log_ = false;
   checked_epoch_.reset();
   tried_base_ = {};
-  const auto stretch_bytes = std::min(budget_of(context_.config) / kSteps, kMostStretchBytes);
+  may_lack_earlier_ = true;
+  const auto stretch_bytes = stretch_bytes_of(context_.config);
   try {
     recording_.emplace(folder_, context_.config, stretch_bytes);
   } catch (const Malformed& damage) {
     context_.log.warn("its history starts again: {}", damage.what());
-    fs::remove_all(folder_);
+    remove_recording(folder_);
     recording_.emplace(folder_, context_.config, stretch_bytes);
   }
 }
@@ -163,7 +195,7 @@ void Keeper::record(const BatchPointer& batch) {
   } else if (!fill_from_store(batch->previous)) {
     start_again(*batch);
   }
-  if (!append(batch)) recording_->start_again(batch->point, batch->time_ms);
+  if (!append(batch)) begin_at(batch->point, batch->time_ms);
   is_of_live_log_ = true;
 }
 
@@ -173,7 +205,10 @@ bool Keeper::append(const BatchPointer& batch) {
     const Pin file = files_.store.pin(stage->file);
     for (const auto deadline = Clock::now() + kLoadedFilePatience; !files_.store.is_flushed(*file);) {
       if (files_.store.has_copy(*file) && files_.store.verify(*file) && files_.store.is_flushed(*file)) break;
-      if (Clock::now() > deadline) return false;
+      // A replica that has a later checkpoint never fetches the file.
+      const auto held = files_.shelf.held();
+      const bool is_passed = !held.empty() && held.front().checkpoint.point.batches >= batch->point.batches;
+      if (Clock::now() > deadline || (is_passed && !files_.store.has_copy(*file))) return false;
       if (!stop_.sleep(kGatherPeriod)) throw Error("the agent is stopping");
     }
     files_.store.link(*file, recording_->path_of(*file));
@@ -211,30 +246,68 @@ bool Keeper::fill_from_store(const LogPoint& through) {
 
 // The store has the log from the newest checkpoint on, unless this coordinator is behind.
 void Keeper::start_again(const protocol::Batch& next) {
-  if (!recording_->index().spans.empty())
-    context_.log.warn("its history does not lead to position {}, and starts again",
-                      next.previous.position.value);
   LogPoint start;
   for (const auto& held : files_.shelf.held()) {
     const LogPoint& point = held.checkpoint.point;
     if (point.batches <= next.previous.batches && point.batches > start.batches) start = point;
   }
-  tried_base_ = {};
-  recording_->start_again(start, 0);
-  if (!fill_from_store(next.previous)) recording_->start_again(next.previous, 0);
+  begin_at(start, 0);
+  if (!fill_from_store(next.previous)) begin_at(next.previous, 0);
+}
+
+// The mender goes on from the history so far, or from the part that it already has if that is larger.
+void Keeper::begin_at(const LogPoint& start, std::uint64_t time_ms) {
+  if (!recording_->index().spans.empty())
+    context_.log.info("its history does not lead to position {}, and starts again", start.position.value);
+  mender_.reset();
+  is_of_live_log_ = false;
+  publish();
+  recording_->save();
+  recording_.reset();
+  if (useful_bytes_in(folder_) > useful_bytes_in(earlier_folder_)) {
+    remove_recording(earlier_folder_);
+    rename_durably(folder_, earlier_folder_);
+  }
+  open();
+  recording_->start_again(start, time_ms);
+}
+
+// After each part that it has joined on, it asks again, since another coordinator may have more.
+void Keeper::mend(std::uint64_t limit) {
+  const LogPoint first = first_point_of(recording_->span());
+  if (mender_ && (mender_->is_finished() || mender_->goal() != first)) {
+    // If the history has given up its beginning, it has no room for more.
+    const bool is_wanted = mender_->goal() == first;
+    mender_.reset();
+    const auto earlier = is_wanted ? read_index(earlier_folder_) : std::nullopt;
+    may_lack_earlier_ = earlier.has_value();
+    try {
+      if (earlier) recording_->prepend(earlier_folder_, *earlier);
+    } catch (const fs::filesystem_error&) {
+      remove_recording(earlier_folder_);
+      throw;
+    }
+    remove_recording(earlier_folder_);
+    if (earlier) {
+      context_.log.info("its history now goes back to position {}",
+                        first_point_of(recording_->span()).position.value);
+    }
+  }
+  const std::uint64_t room = limit - std::min(limit, bytes_of(recording_->span()));
+  if (mender_) mender_->set_room(room);
+  if (!std::exchange(may_lack_earlier_, false)) return;
+  const LogPoint goal = first_point_of(recording_->span());
+  if (goal == LogPoint{}) return remove_recording(earlier_folder_);
+  mender_.emplace(context_, earlier_folder_, stretch_bytes_of(context_.config), goal, room, [this] {
+    const std::lock_guard lock(mutex_);
+    has_mended_ = true;
+    arrived_.notify_one();
+  });
 }
 
 std::optional<std::uint64_t> Keeper::time_at(const LogPoint& point) const try {
-  const Span& span = recording_->span();
-  if (point.batches >= span.end.batches)
-    return point == span.end ? std::optional(span.end_time_ms) : std::nullopt;
-  std::uint64_t time_ms = 0;
-  FolderSource(folder_, recording_->index().id, span)
-      .read_log(point, span.end, [&](const protocol::Delivery& next) {
-        time_ms = next.batch()->time_ms;
-        return false;
-      });
-  return time_ms;
+  FolderSource source(folder_, recording_->index().id, recording_->span());
+  return history::time_at(source, recording_->span(), point);
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -271,14 +344,16 @@ std::uint64_t Keeper::find_limit() {
   const std::uint64_t needed = 3 * context_.logged.log_limit_bytes +
                                5 * (held.empty() ? 0 : held.front().checkpoint.file.bytes) + kSpareBytes;
   const bool has_span = recording_ && !recording_->index().spans.empty();
-  const std::uint64_t room =
-      fs::space(folder_.parent_path()).available + (has_span ? bytes_of(recording_->span()) : 0);
+  const std::uint64_t room = fs::space(folder_.parent_path()).available +
+                             (has_span ? bytes_of(recording_->span()) : 0) + (mender_ ? mender_->bytes() : 0);
   return std::min(budget_of(context_.config), room - std::min(room, needed));
 }
 
 void Keeper::give_up(const std::string& problem) {
+  mender_.reset();
   recording_.reset();
-  fs::remove_all(folder_);
+  remove_recording(earlier_folder_);
+  remove_recording(folder_);
   problem_ = problem;
 }
 

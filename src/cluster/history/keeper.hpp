@@ -1,15 +1,17 @@
 // Keeps the log that a coordinator's replica is given, and some of its checkpoints, in the folder `history`.
 //
 // - The history is one unbroken span that ends at the live log. After a gap that the store cannot fill, or a
-//   log that forks from it, it starts again. The other coordinators have histories of their own.
-// - Nothing waits for it. The event loop only queues each batch, and one background thread does the rest.
+//   log that forks from it, it starts again, and a Mender fills in what comes before.
+// - No commit waits for it. The event loop only queues each batch, and one background thread does the rest.
+// - While the log has room, it is trimmed only as far as the history is flushed, so a power cut leaves no
+// gap.
 // - It takes at most `history_bytes`, and leaves the disk the room that the log and checkpoints may need.
 #pragma once
 
 #include <deque>
 
 #include "cluster/files/member_files.hpp"
-#include "cluster/history/recording.hpp"
+#include "cluster/history/mender.hpp"
 #include "cluster/store/store.hpp"
 
 namespace gracetree::cluster::history {
@@ -48,6 +50,8 @@ class Keeper {
   bool append(const BatchPointer& batch);
   bool fill_from_store(const LogPoint& through);
   void start_again(const protocol::Batch& next);
+  void begin_at(const LogPoint& start, std::uint64_t time_ms);
+  void mend(std::uint64_t limit);
   /// The time by which the history had that point, if it has it.
   [[nodiscard]] std::optional<std::uint64_t> time_at(const LogPoint& point) const;
   void add_base(std::uint64_t limit);
@@ -58,21 +62,29 @@ class Keeper {
   Context& context_;
   MemberFiles& files_;
   Store& store_;
-  const fs::path folder_;
+  const fs::path folder_, earlier_folder_;
   const std::function<void(const BatchPointer&)> earlier_listener_;
   StopFlag stop_;
 
-  mutable std::mutex mutex_;  // Guards the next four.
+  mutable std::mutex mutex_;  // Guards the next five.
   std::condition_variable arrived_;
   std::deque<Queued> queue_;
   std::uint64_t queued_bytes_ = 0;
+  bool has_mended_ = false;
   View view_;
+
+  // In batches: the last that the event loop has queued, and the last that needs no more flushing.
+  std::uint64_t queued_through_ = 0;
+  std::atomic<std::uint64_t> flushed_through_ = 0;
 
   // These belong to the thread.
   std::optional<Recording> recording_;
+  std::optional<Mender> mender_;
+  bool may_lack_earlier_ = false;  // Other coordinators have yet to be asked for what comes before.
   bool is_of_live_log_ = false;
   std::optional<protocol::Epoch> checked_epoch_;  // Of the batches that the replica is given a second time.
   LogPoint tried_base_;
+  std::uint64_t taken_through_ = 0;
   std::string problem_;
   Clock::time_point saved_at_, retry_at_;
 

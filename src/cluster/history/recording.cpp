@@ -56,6 +56,12 @@ void check(const Span& span) {
   }
 }
 
+void remove_in_steps(const fs::path& file) {
+  const RemovedFile removed(file);
+  remove_file(file);
+  removed.free_in_steps({file.parent_path()});
+}
+
 /// Gives what `read` does, and adds the file's name to its complaint.
 auto reading(const fs::path& file, auto read) try { return read(); } catch (const Malformed& damage) {
   throw Malformed(fmt::format("{}: {}", file.string(), damage.what()));
@@ -113,6 +119,15 @@ void refuse_foreign_files(const fs::path& folder, const Index& index) {
                                   (folder / kIndexFile).string()));
     }
   }
+}
+
+void remove_recording(const fs::path& folder) {
+  if (!fs::exists(folder)) return;
+  remove_file(folder / kIndexFile);
+  for (const std::string& name : list_directory(folder)) {
+    if (is_recorded(name)) remove_in_steps(folder / name);
+  }
+  fs::remove_all(folder);
 }
 
 FileReader FolderSource::open(const FileId& file) {
@@ -222,10 +237,7 @@ void Recording::remove_unnamed_files() const {
     }
   }
   for (const std::string& name : list_directory(folder_)) {
-    if (!is_recorded(name) || named.contains(name)) continue;
-    const RemovedFile removed(folder_ / name);
-    remove_file(folder_ / name);
-    removed.free_in_steps({folder_});
+    if (is_recorded(name) && !named.contains(name)) remove_in_steps(folder_ / name);
   }
 }
 
@@ -265,6 +277,27 @@ void Recording::start_again(const LogPoint& start, std::uint64_t time_ms) {
 
 void Recording::add_base(Base base) {
   index_.spans.back().bases.push_back(std::move(base));
+  save();
+}
+
+void Recording::prepend(const fs::path& folder, const Index& earlier) {
+  Span joined = earlier.spans.back();
+  protocol::ensure(joined.end == first_point_of(span()), "a prepended span leads to the recording's");
+  const auto move_in = [&](const FileId& file) {
+    if (!fs::exists(path_of(file))) fs::rename(folder / name_of(earlier.id, file), path_of(file));
+  };
+  for (const Base& base : joined.bases) {
+    if (base.has_file()) move_in(base.checkpoint.file);
+  }
+  for (Stretch& stretch : joined.log) {
+    std::ranges::for_each(stretch.loaded, move_in);
+    const auto from = folder / name_of(earlier.id, stretch);
+    stretch.number = ++index_.stretches_made;
+    fs::rename(from, folder_ / name_of(index_.id, stretch));
+  }
+  Span& own = index_.spans.back();
+  own.bases.insert(own.bases.begin(), joined.bases.begin(), joined.bases.end());
+  own.log.insert(own.log.begin(), joined.log.begin(), joined.log.end());
   save();
 }
 

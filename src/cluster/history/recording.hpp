@@ -24,6 +24,9 @@ void refuse_foreign_files(const fs::path& folder, const Index& index);
 /// the file, if any is missing, damaged or foreign.
 void check_files(const fs::path& folder, const Index& index, const Base* skipped = nullptr);
 
+/// Removes the folder, if it exists, without holding up other flushes.
+void remove_recording(const fs::path& folder);
+
 class FolderSource final : public Source {
  public:
   FolderSource(fs::path folder, std::uint64_t id, Span span)
@@ -65,6 +68,8 @@ class Recording {
   void start_again(const LogPoint& start, std::uint64_t time_ms);
   /// It also saves.
   void add_base(Base base);
+  /// Moves in the files of another recording's span, which must end where this one begins. It also saves.
+  void prepend(const fs::path& folder, const Index& earlier);
   /// The batch must extend the span.
   void append(const protocol::Delivery& batch);
   /// The span has every change that was accepted before this time.

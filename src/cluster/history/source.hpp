@@ -33,4 +33,16 @@ class Source {
   virtual void read_log(const LogPoint& after, const LogPoint& end, const Visit& visit) = 0;
 };
 
+/// A time at which the log ended at that point, if the source's span has the point.
+inline std::optional<std::uint64_t> time_at(Source& source, const Span& span, const LogPoint& point) {
+  if (point.batches >= span.end.batches)
+    return point == span.end ? std::optional(span.end_time_ms) : std::nullopt;
+  std::uint64_t time_ms = 0;
+  source.read_log(point, span.end, [&](const protocol::Delivery& next) {
+    time_ms = ms_of(next.time());
+    return false;
+  });
+  return time_ms;
+}
+
 }  // namespace gracetree::cluster::history

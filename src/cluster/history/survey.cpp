@@ -21,7 +21,8 @@ Kept find_longest_history(const Config& config, MemberIndex self, protocol::Posi
   std::atomic<Clock::time_point> deadline = Clock::time_point::max();
   const auto ask = [&](MemberIndex coordinator) {
     const auto is_late = [&] { return stop.stop_requested() || Clock::now() > deadline.load(); };
-    Index index = CoordinatorSource(config, self, coordinator, kPatience, is_late).index(at_least);
+    Index index = CoordinatorSource(config, self, identified_member(config, coordinator), kPatience, is_late)
+                      .index(at_least);
     if (index.spans.front().bases.empty())
       throw Unavailable(config.members[coordinator].name +
                         ": its history has no checkpoint to start from; history_bytes must hold two");
@@ -39,8 +40,8 @@ Kept find_longest_history(const Config& config, MemberIndex self, protocol::Posi
     try {
       Index index = answers[coordinator].get();
       if (best.source && start_of(index.spans.front()) >= start_of(best.span)) continue;
-      best = {std::make_unique<CoordinatorSource>(config, self, coordinator, kPatience,
-                                                  [stop] { return stop.stop_requested(); }),
+      best = {std::make_unique<CoordinatorSource>(config, self, identified_member(config, coordinator),
+                                                  kPatience, [stop] { return stop.stop_requested(); }),
               index.heap_bytes, std::move(index.spans.front())};
     } catch (const Unavailable& failure) {
       failures += fmt::format("; {}", failure.what());

@@ -49,10 +49,10 @@ TEST_F(BackupReader, SkipsASettingThatTheLogRefused) {
   EXPECT_EQ(settings_at(4000), (Settings{{"fanout", 3}, {"max_waves", 2}}));
 }
 
-TEST_F(BackupReader, WithNoLogHasOnlyItsOwnEnd) {
+TEST_F(BackupReader, WithNoLogHasNoTimeBeforeItsLastChange) {
   begin(1000, 1500);
-  EXPECT_NO_THROW(settings_at(1000));
-  for (const std::uint64_t time_ms : {999, 1001, 1200, 1500, 1501})
+  EXPECT_NO_THROW(settings_at(1500));
+  for (const std::uint64_t time_ms : {999, 1000, 1200, 1499, 1501})
     EXPECT_THROW(settings_at(time_ms), InputError) << time_ms;
 }
 

@@ -245,9 +245,13 @@ BackupEnd create_backup(const cluster::Config& config, cluster::MemberIndex memb
   const auto stalled = [&](const std::string& why) {
     if (options.stalled) options.stalled(why);
   };
+  const auto skipped = [&](LogTime after) {
+    if (options.skipped)
+      options.skipped(after, cluster::history::time_of(writer.span().bases.front().time_ms));
+  };
   if (!options.follow || writer.is_empty()) writer.add_checkpoint();
   if (options.follow) saved();
-  if (options.follow) writer.follow(options.stop, {saved, stalled});
+  if (options.follow) writer.follow(options.stop, {saved, stalled, skipped});
   return end();
 }
 

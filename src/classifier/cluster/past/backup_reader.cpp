@@ -14,10 +14,10 @@ namespace {
 using namespace cluster::history;
 namespace fs = std::filesystem;
 
-// A checkpoint may hold changes that were logged while it was being made. Unless the log was followed past
-// that, the span has only its end.
+// The first base's time is after the span's end if nobody could tell just when its checkpoint was taken.
 std::pair<LogTime, LogTime> times_of(const Span& span) {
-  return {time_of(std::min(span.bases.front().time_ms, span.end_time_ms)), time_of(span.end_time_ms)};
+  const std::uint64_t first = span.bases.front().time_ms;
+  return {time_of(first), time_of(std::max(first, span.end_time_ms))};
 }
 
 const Span& span_at(const cluster::history::Index& index, std::optional<LogTime> time) {
