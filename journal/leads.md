@@ -57,14 +57,12 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Remote | An old client's `CreateTable`, and a delayed `AddHosts`, may outlive the caller |
 | Checks | The recorded history does not check the causes `NONE`, `OUTGROWN` and `SESSION_ENDED`, or compare interrupted replays. A forgery that lacks material only prints |
 | Stores | An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |
-| Backups | A backup with no log accepts its own end as `--at-time`, though its checkpoint may hold slightly later changes |
 | Protocol | A root whose etcd alone dies does not hand over. With 100 hosts and a slow disk at the root, up to 9% of healthy waits left out a healthy host |
-| Commands | `rules diff` exits with 1 both for a difference and when there is no root. The revert of an expiry succeeds, and its rules expire again at once |
+| Commands | The revert of an expiry succeeds, and its rules expire again at once |
 | Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |
-| Backups | `backup create --follow` does not say when it has bridged a gap with a checkpoint. Beside coordinators of 0.7.0, backups and the history say only "End of file" |
-| History | A coordinator that has missed part of the log starts its history again, and does not fill the gap from another. A watch's two replays are not counted in a server's memory budget |
-| Sets | A rollback that is refused for a deleted set does not name it. `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
 | Placement | A table cannot cease to be placed |
+| History | A watch's two replays are not counted in a server's memory budget |
+| Sets | `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
 | Placement | When many small placed tables fill the room, the refusal says to shrink one that is at the least size. 100,000 pipelined insertions of many sizes left an allotment of 120 MB for a size of 22 MB |
 | Placement | `bench/placement/run` with 100 tables of a million rules had not ended when it was stopped at 380 s. After a restore, `rollout status` names a later revision as the one that began the rollout |
 | Not run | A rollout or a placed table near a full heap, or with `reclaim = "host"` and a holder away. A killed restore of either. A move that is refused for a host's memory |

@@ -81,6 +81,12 @@ void create(const Arguments& arguments) {
   options.stalled = [](const std::string& why) {
     fmt::print(stderr, "gracetree: the backup is falling behind: {}\n", why);
   };
+  options.skipped = [](LogTime after, LogTime before) {
+    fmt::print(stderr,
+               "gracetree: no coordinator still has the log after {}, so the backup has taken a fresh copy; "
+               "no moment between then and {} can be restored\n",
+               format_time(after), format_time(before));
+  };
   const cluster::MemberIndex member = arguments.cluster.member(config);
   print_end(arguments, or_broken([&] { return create_backup(config, member, arguments.folder, options); }));
 }

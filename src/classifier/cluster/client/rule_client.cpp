@@ -534,6 +534,7 @@ ChangeReceipt RuleClient::roll_back(const LoadOptions& options) {
     return refusal(Rejection::kMalformed, impl_->encoder.host().table.revision(), std::string(kWouldEmpty));
   impl_->explain_missing_table(receipt);
   impl_->explain_room(receipt);
+  explain_missing_set(table().domain(), receipt);
   if (!receipt) return receipt;
   impl_->await_old_tables();
   const RollbackValue value = RollbackValue::unpack(receipt.revision);

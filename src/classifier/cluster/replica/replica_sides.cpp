@@ -148,7 +148,7 @@ Rejection TableReplica::judge_staging(const cluster::Record& record, std::uint64
   const Totals live = totals();
   if (const Rejection why = judge_load(conditions, live, *stage); why != Rejection::kNone) return why;
   if (stage->malformed) return Rejection::kMalformed;
-  if (const Rejection why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
+  if (const Rejection why = judge_terms(commons_.domain, stage->address_terms, record);
       why != Rejection::kNone)
     return why;
   if (!stage->rules->finish()) throw Error("the loaded rules must be built again");

@@ -238,8 +238,7 @@ Verdict TableReplica::decide_switch(const cluster::Record& record) {
     account();
     Rejection why = judge_load(conditions, live, *stage);
     if (why == Rejection::kNone && stage->malformed) why = Rejection::kMalformed;
-    if (why == Rejection::kNone)
-      why = judge_terms(commons_.domain, stage->address_terms, record.feature_level);
+    if (why == Rejection::kNone) why = judge_terms(commons_.domain, stage->address_terms, record);
     if (why == Rejection::kNone) why = judge_counters(conditions, live, *stage);
     if (why != Rejection::kNone) return rejected(why, live.revision);
     shared_.superseded() = static_cast<std::uint32_t>(std::min<std::uint64_t>(

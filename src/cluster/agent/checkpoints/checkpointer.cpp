@@ -55,6 +55,12 @@ void Checkpointer::poll(protocol::Host* host) {
   }
   pins_ = std::move(pins);
   if (follows_) stored_files.checkpoints = inventory_.complete();
+  // After a power cut, the history takes from the log what it had not flushed. So the trim waits for it.
+  if (const protocol::Ledger* log = host->ledger(); context_.history_must_flush && log != nullptr &&
+                                                    log->load().log < context_.logged.log_limit_bytes / 2) {
+    std::erase_if(stored_files.checkpoints,
+                  [&](const CheckpointFile& each) { return context_.history_must_flush(each.point); });
+  }
   if (stored_files != reported_) context_.poll_soon();
   host->set_stored_files(reported_ = stored_files);
 }
