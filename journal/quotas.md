@@ -26,20 +26,6 @@ A quota below the table's size is refused. Then a table never has more than its 
 
 The first version lent only half of the cap, and let a table take all but 8 MiB of that. A case showed that this was too little in a heap of 200 MB, since a new table's first rule takes 14 MiB if it has a counter.
 
-Two tables that both flood with `--emergency` can still use the reserve up, and quotas are the answer to that. The limit on counters is shared too, and has no reserve.
+The limit on counters is shared too, and has no reserve.
 
-## What is left
-
-The room itself is still judged by spans and peaks, with packing and the overdraft behind it, and a table of ten rules still takes about 9 MB. A simpler rule needs three things that a quota does not:
-
-- Tables must share spans. Today a table is one heap structure, which owns its spans so that it can be freed whole.
-- A table's fixed parts must shrink. Its slot takes 928 KiB, mostly for the rings that listings and readers use.
-- Blocks must have one size, with long details chained, or else fragmentation must still be predicted. That needs lookups to be timed first.
-
-Ten thousand tables need more than that, since several limits assume a few hundred:
-
-- The directory is one block of 257 slots, which is searched from its start. `kMaxNamedTables` and `cluster::kMaxParts` are stored limits, so raising them needs a feature level.
-- A checkpoint's header lists every table's last load, and each table on a host has a compiler's thread while it changes.
-- Each record that changes the layout rewrites all of it, and the layout has under 1 MB for placements and labels together.
-
-[Placement](placement.md) has the beginning of the simpler rule. A placed table is judged by its own allotment, and the allotments by their sum. Giving every table an allotment would end the sums over other tables, and would let the emergency reserve be divided among them. Two tables can still take all of that reserve.
+[capacity.md](capacity.md) has the rule that then took the place of the room's, and divides the reserve anew.

@@ -1,5 +1,7 @@
 # A room that every replica can keep
 
+Records from before feature level 0.8 are still judged as this entry says. [capacity.md](capacity.md) has what replaced it.
+
 **Problem.** A change is judged by figures that follow from the log, and must then fit on every replica. Those figures counted live
 bytes. The heap also holds the ends of spans, holes, old indexes and old versions, and three kinds of history stopped whole clusters.
 

@@ -30,6 +30,7 @@ namespace host {
 class Member;
 class ProcessorLock;
 class Series;
+struct SharedSpans;
 class Tree;
 class Writer;
 }  // namespace host
@@ -310,6 +311,7 @@ class Processor {
   friend class Interrupt;
   friend class host::ProcessorLock;
   friend class host::Series;
+  friend struct host::SharedSpans;
   std::uint64_t life_token() const noexcept;
   host::Writer& writer() noexcept;
   void check_thread() const noexcept {

@@ -1,4 +1,4 @@
-# A table with no rules may have no room for a small load (open)
+# A table with no rules may have no room for a small load
 
 **Found by** a tester of the classifier and its clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** An empty table counts three spans, and a load needs four.
 
-**Fix.** None has been made. Counting four would change the verdicts of stored records, so it needs a bit in the record.
+**Fix.** From feature level 0.8, [a table counts for its size](../capacity.md), and may always grow to 32 KiB.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `Capacity.ATableMayAlwaysHaveAFewRules`.
 
 **Cost.** None.

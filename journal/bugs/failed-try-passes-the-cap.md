@@ -1,4 +1,4 @@
-# A try that finds the heap full takes a stalled host past its cap (open)
+# A try that finds the heap full takes a stalled host past its cap
 
 **Found by** the author of the [overdraft](change-waits-for-held-frees-near-the-room.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The try that failed had linked its blocks, so they are retired too, as are the rules that packing moves. The log counts neither.
 
-**Fix.** None. A change would have to take all its blocks before it links any. Those bytes lie within `heap_bytes`, and go when the reader moves.
+**Fix.** A member [takes its slack](../capacity.md) in the first try, so none fails. Rules are moved only while frees flow, in steps of 128 KiB.
 
-**Test.** The case `failed-try-passes-the-cap` is expected to fail.
+**Test.** The case `failed-try-passes-the-cap`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# The overdraft stays in use after frees flow (open)
+# The overdraft stays in use after frees flow
 
 **Found by** a tester of the [overdraft](change-waits-for-held-frees-near-the-room.md).
 
@@ -6,9 +6,8 @@
 
 **Cause.** No more of the overdraft is taken once frees flow, but rules that lie there keep their spans until they are replaced, loaded anew or packed. The reported use stops at the capacity.
 
-**Fix.** None. A host would have to pack its tables once the held frees have run, and three things are in the way. An idle replica gets no call after those frees.
-Packing takes every free block for a moment, so it could have a load refused on a host that is healthy. And it moves only rules, though an index or a root may lie in the overdraft too.
+**Fix.** Once frees flow, a thread of the agent's [moves rules and indexes together](../capacity.md) whenever the spans in use pass the heap. Empty spans then go back to the system.
 
-**Test.** The case `overdraft-stays-after-frees-flow` is expected to fail.
+**Test.** The case `overdraft-stays-after-frees-flow`, and `Capacity.HolesOfOneSizeServeAnother`.
 
 **Cost.** None.

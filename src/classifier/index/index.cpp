@@ -38,9 +38,10 @@ void Crowds::note(Probe home, std::uint32_t steps) {
 }
 
 // The index by number has 5.4 entries for each bucket, which is more than rebuild.cpp lets a bucket hold.
-IndexShape IndexShape::for_rules(std::uint64_t rules) {
-  constexpr std::uint64_t kFewestBuckets = 128;
-  const std::uint64_t buckets = std::min<std::uint64_t>(rules, Table::kMaxCapacity) * 3 / 8 + kFewestBuckets;
+IndexShape IndexShape::for_rules(std::uint64_t rules, bool is_named) {
+  constexpr std::uint64_t kSpareBuckets = 128, kFewestBuckets = 16;
+  const std::uint64_t spare = is_named ? std::clamp(rules / 2, kFewestBuckets, kSpareBuckets) : kSpareBuckets;
+  const std::uint64_t buckets = std::min<std::uint64_t>(rules, Table::kMaxCapacity) * 3 / 8 + spare;
   // A crowd that is worth an entry has over 600 rules, so these are several times as many entries as crowds.
   constexpr std::uint64_t kBucketsForCrowds = 1024;
   return {prime_from(buckets), prime_from(buckets * 9 / 20),

@@ -149,7 +149,8 @@ static_assert(offsetof(IndexHeader, tuples) == 256, "as in format 3");
 // The dimensions of an index.
 struct IndexShape {
   // With 8 rules for 3 buckets, fewer than 1 rule in 200 lies outside its first bucket.
-  static IndexShape for_rules(std::uint64_t rules);
+  // A named table, of which there may be thousands, starts with fewer spare buckets.
+  static IndexShape for_rules(std::uint64_t rules, bool is_named = false);
 
   std::size_t bytes() const {
     return sizeof(IndexHeader) + (std::size_t{buckets} + number_buckets) * 64 + more_crowds * sizeof(Crowds);

@@ -2,6 +2,7 @@
 
 #include "classifier/forest/follower.hpp"
 #include "classifier/index/placement.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -141,10 +142,17 @@ bool Rebuilder::retire_spare() const {
   return status == Status::ok || status == Status::conflict;
 }
 
+Status Rebuilder::renew(std::uint64_t rules) {
+  if (active()) cancel();
+  const Status status = start(rules);
+  return status == Status::ok ? advance(kAllEdits) : status;
+}
+
 Status Rebuilder::make_root() {
   Draft draft = processor_.make<TableRoot>();
   if (!draft) return draft.status();
-  const Status status = processor_.begin_structure(draft, draft.as<TableRoot>()->structure);
+  const Status status =
+      host::SharedSpans::begin_structure(processor_, draft, draft.as<TableRoot>()->structure);
   return status == Status::ok ? processor_.replace(header_.root, {}, draft) : status;
 }
 
@@ -157,7 +165,7 @@ Status Rebuilder::start(std::uint64_t rules) {
   Slot& slot = spare();
   if (!lock_.kept()) return Status::conflict;
   if (!cleared) return Status::over_limit;
-  const IndexShape shape = IndexShape::for_rules(rules);
+  const IndexShape shape = IndexShape::for_rules(rules, table_.id() != kMainTable);
   const bool large = TableAccess::takes_extent(table_, shape.bytes());
   lock_.set(Workspace::kSlow, large);
   Draft draft = large ? processor_.allocate_extent(shape.bytes(), structure, Backing::later)

@@ -42,6 +42,9 @@ class Rebuilder {
   // Follows the erasure of what a slot of the current index held, and counts the traces that are left.
   void release(const Index& index, const IndexEntry& entry) const;
 
+  // Gives the table a new index for so many rules, at once.
+  Status renew(std::uint64_t rules);
+
   // For a table that has none.
   Status make_root();
 

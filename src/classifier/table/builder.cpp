@@ -17,6 +17,7 @@
 #include "classifier/threads.hpp"
 #include "gracetree/structure.hpp"
 #include "host/os/cancellation.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -144,7 +145,7 @@ class TableBuilder::Impl {
     Processor processor(table_.domain(), "table-builder0", Admission::exempt);
     Draft root = with_room(processor, [&] { return processor.make<TableRoot>(); });
     require(root.status());
-    require(processor.begin_structure(root, root.as<TableRoot>()->structure));
+    require(host::SharedSpans::begin_structure(processor, root, root.as<TableRoot>()->structure));
     structure_ = root.as<TableRoot>()->structure;
     {
       Builder builder(processor, structure_);
@@ -202,7 +203,7 @@ class TableBuilder::Impl {
   }
 
   void make_index(Processor& processor, Builder& builder, TableRoot& root) {
-    const IndexShape shape = IndexShape::for_rules(most_);
+    const IndexShape shape = IndexShape::for_rules(most_, table_.id() != kMainTable);
     const bool large = TableAccess::takes_extent(table_, shape.bytes());
     const Block block = with_room(
         processor, [&] { return large ? builder.add_extent(shape.bytes()) : builder.add(shape.bytes()); });

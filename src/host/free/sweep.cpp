@@ -14,7 +14,8 @@ class Sweep {
       : tracker_(tracker),
         heap_(tracker.heap),
         structure_(structure),
-        pool_(Structures::pool_of(structure)) {}
+        pool_(Structures::pool_of(structure)),
+        shared_spans_(tracker.structures.shared_spans(structure)) {}
 
   // True if nothing of the structure is left.
   bool run(const std::function<bool()>& go_on) {
@@ -24,7 +25,7 @@ class Sweep {
     bool clean = true;
     for (const std::uint32_t span : heap_.spans()) {
       const Format format = heap_.format(span);
-      if (!format.in(pool_)) continue;
+      if (!may_have_blocks(span, format)) continue;
       if (!go_on()) return false;
       clean = sweep_span(span, format) && clean;
     }
@@ -34,6 +35,14 @@ class Sweep {
   }
 
  private:
+  bool may_have_blocks(std::uint32_t span, Format format) const {
+    return format.in(pool_) || (format.in(Pool::shared) && (shared_spans_ & bit(span)) != 0);
+  }
+  // For a block that is not free.
+  bool owns(Format format, BlockState state) const {
+    return format.in(pool_) || (format.in(Pool::shared) && static_cast<Pool>(state.owner()) == pool_);
+  }
+
   // A builder, or a dead writer whose swap may yet retire one of the blocks.
   bool actor_in_the_way() const {
     bool found = false;
@@ -59,7 +68,7 @@ class Sweep {
         const std::optional<Entry> entry = Queues::peek(queue, position);
         if (!entry) continue;
         const BlockId block = entry->claim().block;
-        if (heap_.format(block.span()).in(pool_) && heap_.state(block) == entry->state) return true;
+        if (owns(heap_.format(block.span()), entry->state) && heap_.state(block) == entry->state) return true;
       }
     }
     return moves() != moves_before;
@@ -70,10 +79,11 @@ class Sweep {
   bool single_frees_claimed(const std::function<bool()>& go_on) const {
     for (const std::uint32_t span : heap_.spans()) {
       const Format format = heap_.format(span);
-      if (!format.in(pool_)) continue;
+      if (!may_have_blocks(span, format)) continue;
       if (!go_on()) return true;
       for (std::uint32_t index = 0; index < kClasses[format.size_class()].blocks; ++index) {
-        if (heap_.state({span, index}).use() == Use::freeing) return true;
+        const BlockState state = heap_.state({span, index});
+        if (state.use() == Use::freeing && owns(format, state)) return true;
       }
     }
     return false;
@@ -85,17 +95,21 @@ class Sweep {
     const std::uint32_t blocks = kClasses[format.size_class()].blocks;
     bool clean = true;
     bool any_set_apart = false;
+    bool any_live = false;
     for (std::uint32_t first = 0; first < blocks; first += kBatch) {
       std::array<BlockVersion, kBatch> live;
       std::size_t count = 0;
       for (std::uint32_t index = first; index < std::min(first + kBatch, blocks); ++index) {
         const BlockVersion claim{{span, index}, heap_.state({span, index})};
+        if (!owns(format, claim.state)) continue;
         if (claim.state.use() == Use::live && !claim.state.set_apart()) live[count++] = claim;
         any_set_apart = any_set_apart || claim.state.set_apart();
         clean = clean && (claim.state.use() == Use::live || claim.state.use() == Use::free);
       }
-      if (heap_.format(span) != format) return true;  // it was emptied, and taken
+      // It was emptied and taken, or else closed or opened.
+      if (const Format now = heap_.format(span); now != format) return !may_have_blocks(span, now);
       if (!tracker_.structures.current(structure_)) return false;
+      any_live = any_live || count > 0;
       if (count > 0) step("sweep.checked");
       const Pins::Held pinned =
           count > 0 && tracker_.pins.any() ? pins_.held({live.data(), count}) : Pins::Held{};
@@ -103,6 +117,11 @@ class Sweep {
       for (std::size_t i = 0; i < count; ++i) {
         if (!pinned[i]) heap_.advance(live[i], Use::free);
       }
+    }
+    if (format.in(Pool::shared)) {
+      if (any_live) heap_.hint_span(span);
+      if (any_live) heap_.disown(span);
+      return clean;
     }
     if (clean && any_set_apart) {
       // The word is read first, so a late swap cannot take the span from the pool's next structure.
@@ -119,6 +138,7 @@ class Sweep {
   Heap& heap_;
   Structure structure_;
   Pool pool_;
+  std::uint64_t shared_spans_;
   PinView pins_{tracker_.pins};
 };
 

@@ -35,11 +35,12 @@ void BlockCache::drop(BlockVersion draft) noexcept {
 
 // Keeps the free neighbours of the block that it finds, so that they can be fetched together. It starts with
 // none, or thousands of writers would grow the heap for blocks that they never use.
-Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
+Status BlockCache::search(Format format, Pool owner, Racy<BlockVersion>& record, BlockId& block) noexcept {
   Shelf* shelf = find(format.pool());
   if (shelf == nullptr) shelf = make_shelf(format.pool());
-  if (shelf == nullptr) return allocate_unshelved(format, record, block);
+  if (shelf == nullptr) return allocate_unshelved(format, owner, record, block);
   Allocator& allocator = shelf->allocator;
+  allocator.owner = owner;
   const Status status = heap_.allocate(format.size_class(), allocator, record);
   block = record.load().block;
   if (status != Status::ok || format.size_class() >= kCachedClasses) return status;
@@ -50,8 +51,9 @@ Status BlockCache::search(Format format, Racy<BlockVersion>& record, BlockId& bl
   return status;
 }
 
-Status BlockCache::allocate_unshelved(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
-  Allocator allocator{id_, format.pool()};
+Status BlockCache::allocate_unshelved(Format format, Pool owner, Racy<BlockVersion>& record,
+                                      BlockId& block) noexcept {
+  Allocator allocator{id_, format.pool(), owner};
   const Status status = heap_.allocate(format.size_class(), allocator, record);
   block = record.load().block;
   return status;

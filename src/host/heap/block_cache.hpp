@@ -16,8 +16,8 @@ class BlockCache {
  public:
   BlockCache(Heap& heap, ActorId id, Actor& actor) : heap_(heap), id_(id), actor_(actor) {}
 
-  // Claims a block as Heap::allocate() does.
-  Status allocate(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
+  // Claims a block as Heap::allocate() does. `owner` is as in Allocator.
+  Status allocate(Format format, Pool owner, Racy<BlockVersion>& record, BlockId& block) noexcept;
   // Keeps the blocks, or hints those that are too large or of a pool that the writer has not lately used.
   void add(std::span<const BlockVersion> freed) noexcept;
   // Frees a draft, and does the same with its block.
@@ -78,10 +78,10 @@ class BlockCache {
       for (const std::byte* block : data) prefetch_to_write(block + at);
     }
   }
-  Status search(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
+  Status search(Format format, Pool owner, Racy<BlockVersion>& record, BlockId& block) noexcept;
   // Null if malloc fails.
   Shelf* make_shelf(Pool pool) noexcept;
-  Status allocate_unshelved(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept;
+  Status allocate_unshelved(Format format, Pool owner, Racy<BlockVersion>& record, BlockId& block) noexcept;
   void flush(Shelf& shelf) noexcept;
 
   Heap& heap_;
@@ -92,7 +92,8 @@ class BlockCache {
   std::size_t neighbours_ = 0;  // that the next search keeps
 };
 
-inline Status BlockCache::allocate(Format format, Racy<BlockVersion>& record, BlockId& block) noexcept {
+inline Status BlockCache::allocate(Format format, Pool owner, Racy<BlockVersion>& record,
+                                   BlockId& block) noexcept {
   const unsigned size_class = format.size_class();
   if (Shelf* shelf = find(format.pool()); shelf != nullptr && size_class < kCachedClasses) [[likely]] {
     for (std::vector<BlockId>& blocks = shelf->stacks[size_class].blocks; !blocks.empty();) {
@@ -100,10 +101,10 @@ inline Status BlockCache::allocate(Format format, Racy<BlockVersion>& record, Bl
       blocks.pop_back();
       bytes_ -= kClasses[size_class].bytes;
       if (blocks.size() % kTogether == 0 && blocks.size() > kTogether) prefetch_next(blocks, size_class);
-      if (heap_.try_allocate(block, format, id_, record)) return Status::ok;
+      if (heap_.try_allocate(block, format, id_, record, owner)) return Status::ok;
     }
   }
-  return search(format, record, block);
+  return search(format, owner, record, block);
 }
 
 }  // namespace gracetree::host

@@ -13,11 +13,14 @@ Status Heap::allocate_extent(std::size_t bytes, Pool pool, Backing backing, Acto
     const Frontier before = frontier();
     std::uint32_t head = find_run(length, {0, before.spans});
     Frontier after{std::max(before.spans, head + length), before.region_units};
-    if (head + length > withheld(before).first) {
+    if (head + length > withheld(before, false).first) {
       const SpanRun annex = annexed();
-      head = find_run(length, annex);
-      after = before;
-      if (head + length > annex.end) return Status::heap_full;
+      if (const std::uint32_t in_annex = find_run(length, annex); in_annex + length <= annex.end) {
+        head = in_annex;
+        after = before;
+      } else if (head + length > withheld(before, allows_slack_).first) {
+        return Status::heap_full;
+      }
     }
     // Moving the frontier for good would take room from regions, so first see that the memory may be had.
     const std::span<std::byte> whole = memory(head, length);

@@ -18,7 +18,7 @@ Heap::Heap(Segment& segment)
       offset_(static_cast<std::uint64_t>(segment.heap.data() - segment.base())),
       class_words_(segment.class_spans.size() / kSizeClasses),
       extent_charge_(segment.shape().retired_limit / 4),
-      overdraft_spans_(segment.holdings.header->overdraft_spans) {}
+      slack_spans_(segment.holdings.header->slack_spans) {}
 
 Status Heap::allocate(unsigned size_class, Allocator& allocator, Racy<BlockVersion>& record) noexcept {
   Request request{{size_class, allocator.pool}, allocator, record};
@@ -107,7 +107,8 @@ bool Heap::search_hinted(Request& request, std::uint32_t end) noexcept {
     Word& bits = class_bits(request.format.size_class(), first);
     for (std::uint64_t left = bits.load(); left != 0; left &= left - 1) {
       const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
-      if (const SpanWord word = span_word(span); word.format() == orphaned && pool != Pool::common)
+      if (const SpanWord word = span_word(span);
+          word.format() == orphaned && pool != Pool::common && pool != Pool::shared)
         change_pool(span, word, pool);
       if (of_other_pool(span)) continue;
       if (search_span(span, request)) return true;
@@ -149,8 +150,8 @@ bool Heap::search_blocks(std::uint32_t span, std::uint32_t first, std::uint32_t 
                          Request& request) noexcept {
   for (std::uint32_t index = first; index < end; ++index) {
     const BlockId block{span, index};
-    if (state(block).use() == Use::free &&
-        try_allocate(block, request.format, request.allocator.actor, request.record)) {
+    if (state(block).use() == Use::free && try_allocate(block, request.format, request.allocator.actor,
+                                                        request.record, request.allocator.owner)) {
       request.cursor() = block;
       return true;
     }

@@ -23,8 +23,8 @@
 // A region that is no longer read can be annexed: the spans that lie wholly in it get a word, as if they had
 // been emptied. Any other span among the regions has no word or is ceded, so nothing else need record this.
 //
-// A cluster member's heap has an overdraft: spans just below the regions that are no part of its capacity,
-// and that a process takes only while it allows itself to. No argument for safety depends on that limit.
+// A cluster member's heap has slack: spans just below the regions that are no part of its capacity. Only the
+// agent takes them, and only when no other span is empty. No argument for safety depends on that limit.
 #pragma once
 
 #include <algorithm>
@@ -82,6 +82,7 @@ struct SpanList {
 struct Allocator {
   ActorId actor;
   Pool pool;
+  Pool owner = Pool::common;  // of the block in hand, if `pool` is Pool::shared
   std::array<BlockId, kSizeClasses> cursors{};
   Instant next_search{};  // of the whole side table
 };
@@ -97,7 +98,8 @@ class Heap {
   std::span<const BlockVersion> look_ahead(unsigned size_class, Allocator& allocator,
                                            std::span<BlockVersion> found) noexcept;
   // Claims one particular block as allocate() does, if it is free and its span has that format.
-  bool try_allocate(BlockId block, Format format, ActorId actor, Racy<BlockVersion>& record) noexcept;
+  bool try_allocate(BlockId block, Format format, ActorId actor, Racy<BlockVersion>& record,
+                    Pool owner = Pool::common) noexcept;
   // Claims a zeroed extent as allocate() does a block.
   Status allocate_extent(std::size_t bytes, Pool pool, Backing backing, ActorId actor,
                          Racy<BlockVersion>& record) noexcept;
@@ -169,9 +171,12 @@ class Heap {
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
 
-  std::uint64_t capacity() const noexcept { return size_ - std::uint64_t{overdraft_spans_} * kSpanBytes; }
-  // Lets this process take up to so much of the overdraft. Returns the earlier figure, which at first is 0.
-  std::uint64_t allow_overdraft(std::uint64_t bytes) noexcept { return allowed_overdraft_.exchange(bytes); }
+  std::uint64_t capacity() const noexcept { return size_ - std::uint64_t{slack_spans_} * kSpanBytes; }
+  bool has_slack() const noexcept { return slack_spans_ != 0; }
+  // Whether this process may take the slack. At first it may not.
+  void allow_slack(bool allows) noexcept {
+    if (allows_slack_.load(kRelaxed) != allows) allows_slack_ = allows;
+  }
   Frontier frontier() const noexcept { return std::bit_cast<Frontier>(segment_.header->frontier.load()); }
   // Takes the spans that lie wholly in a region. A later call must give the same bytes, or more.
   void annex(std::span<const std::byte> region) noexcept;
@@ -195,6 +200,7 @@ class Heap {
     Format format;
     Allocator& allocator;
     Racy<BlockVersion>& record;
+    bool takes_slack = false;
     bool unbacked = false;  // there was an empty span, but the file system could not back it
 
     BlockId& cursor() const { return allocator.cursors[format.size_class()]; }
@@ -237,9 +243,9 @@ class Heap {
   std::uint32_t spans_beside(std::uint32_t units) const noexcept {
     return static_cast<std::uint32_t>((size_ - units * Frontier::kUnitBytes) / kSpanBytes);
   }
-  // The part of the overdraft that must not be taken.
-  SpanRun withheld(Frontier frontier) const noexcept;
-  bool is_withheld(std::uint32_t span) const noexcept;
+  // The slack, or else no spans, just below the regions.
+  SpanRun withheld(Frontier frontier, bool takes_slack) const noexcept;
+  bool is_withheld(std::uint32_t span, const Request& request) const noexcept;
 
   bool free_checked(BlockVersion claim) noexcept;
 
@@ -258,21 +264,22 @@ class Heap {
   std::uint64_t offset_;
   std::size_t class_words_;
   std::uint64_t extent_charge_;
-  std::uint32_t overdraft_spans_;
-  std::atomic<std::uint64_t> allowed_overdraft_ = 0;
+  std::uint32_t slack_spans_;
+  std::atomic<bool> allows_slack_ = false;
   AddressChecks checks_{segment_.heap, segment_.anonymous()};
 };
 
-inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor,
-                               Racy<BlockVersion>& record) noexcept {
+inline bool Heap::try_allocate(BlockId block, Format format, ActorId actor, Racy<BlockVersion>& record,
+                               Pool owner) noexcept {
   const BlockVersion found{block, state(block)};
   if (found.state.use() != Use::free) return false;
   const SpanWord word = span_word(block.span());
   if (word.format() != format || block.index() >= kClasses[format.size_class()].blocks) return false;
-  const BlockVersion claim{block, found.state.then(Use::draft, actor)};
+  BlockVersion claim{block, found.state.then(Use::draft, actor)};
+  if (format.pool() == Pool::shared) claim.state = claim.state.owned_by(static_cast<std::uint32_t>(owner));
   record.store(claim);
   step("allocate.recorded");
-  if (!advance(found, Use::draft, actor)) return false;
+  if (!swap_if(states_[block], found.state.bits(), claim.state.bits())) return false;
   step("allocate.claimed");
   // The load is sequentially consistent and follows the claim: it pairs with the scan in reformat().
   if ((span_word(block.span()).bits() == word.bits() && !word.draining()) ||

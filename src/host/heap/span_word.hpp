@@ -7,8 +7,16 @@ namespace gracetree::host {
 
 // The blocks of one structure, or with Pool::common those of none. Pool::ceded is for the extents that
 // regions take over, and is no structure's. Nor is Pool::orphaned, whose spans have outlived theirs and await
-// another.
-enum class Pool : std::uint32_t { common = 0, orphaned = (1U << 18) - 2, ceded = (1U << 18) - 1 };
+// another. In Pool::shared, each block's state says which structure it belongs to.
+enum class Pool : std::uint32_t {
+  common = 0,
+  shared = (1U << 15) - 1,
+  orphaned = (1U << 18) - 2,
+  ceded = (1U << 18) - 1
+};
+
+// Has those of the pool's spans that are being emptied, and take no new blocks. See tidying.hpp.
+constexpr Pool closed(Pool pool) { return static_cast<Pool>(static_cast<std::uint32_t>(pool) | 1U << 15); }
 
 // Link 63..46, formatted 7, class 6..0. The link is a Pool, or in an extent's tail the number of its head.
 class Format {
@@ -33,7 +41,9 @@ class Format {
   constexpr Pool pool() const { return static_cast<Pool>(bits_ >> kLinkShift); }
   // Only for a tail.
   constexpr std::uint32_t head() const { return static_cast<std::uint32_t>(bits_ >> kLinkShift); }
-  constexpr bool in(Pool wanted) const { return size_class() != kExtentTail && pool() == wanted; }
+  constexpr bool in(Pool wanted) const {
+    return size_class() != kExtentTail && (pool() == wanted || pool() == closed(wanted));
+  }
   constexpr bool operator==(const Format&) const = default;
 
  private:

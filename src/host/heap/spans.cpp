@@ -1,5 +1,6 @@
 // Where the heap's spans come from, and how they change format. heap.hpp has the argument for safety.
 #include <algorithm>
+#include <utility>
 
 #include "host/heap/heap.hpp"
 
@@ -16,15 +17,13 @@ void add_range(std::vector<std::span<std::byte>>& ranges, std::span<std::byte> r
 
 }  // namespace
 
-SpanRun Heap::withheld(Frontier frontier) const noexcept {
+SpanRun Heap::withheld(Frontier frontier, bool takes_slack) const noexcept {
   const std::uint32_t end = spans_beside(frontier.region_units);
-  const auto allowed =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(allowed_overdraft_ / kSpanBytes, overdraft_spans_));
-  return {end - (overdraft_spans_ - allowed), end};
+  return {takes_slack ? end : end - slack_spans_, end};
 }
 
-bool Heap::is_withheld(std::uint32_t span) const noexcept {
-  const SpanRun run = withheld(frontier());
+bool Heap::is_withheld(std::uint32_t span, const Request& request) const noexcept {
+  const SpanRun run = withheld(frontier(), request.takes_slack);
   return span >= run.first && span < run.end;
 }
 
@@ -33,6 +32,8 @@ Status Heap::supply(Request& request) noexcept {
   if (take_spare(request) || reclaim(request, Reach::nearby)) return Status::ok;
   const Status status = grow(request);
   if (status == Status::ok || reclaim(request, Reach::all_hinted)) return Status::ok;
+  if (status == Status::heap_full && allows_slack_ && !std::exchange(request.takes_slack, true))
+    return supply(request);
   // Kills and races lose hints. Searching without them is slow on a large heap, so there it is rationed.
   const Instant start = now();
   if (start >= request.allocator.next_search) {
@@ -68,7 +69,7 @@ bool Heap::take_spare(Request& request) noexcept {
   for (std::uint32_t first = 0; first < end; first += 64) {
     for (std::uint64_t left = spare_bits(first).load(); left != 0; left &= left - 1) {
       const std::uint32_t span = first + static_cast<std::uint32_t>(std::countr_zero(left));
-      if (is_withheld(span)) continue;
+      if (is_withheld(span, request)) continue;
       if ((spare_bits(span).fetch_and(~bit(span)) & bit(span)) == 0) continue;
       const SpanWord word = span_word(span);
       if (word.format().cut_up() || !empty(span, word.format())) continue;
@@ -86,7 +87,7 @@ bool Heap::take_spare(Request& request) noexcept {
 Status Heap::grow(Request& request) noexcept {
   const Frontier before = frontier();
   const Frontier after{before.spans + 1, before.region_units};
-  if (after.spans > withheld(before).first) return Status::heap_full;
+  if (after.spans > withheld(before, request.takes_slack).first) return Status::heap_full;
   if (!commit(before.spans, request.format)) return Status::memory_full;
   if (move_frontier(before, after)) {
     step("grow.reserved");
@@ -113,7 +114,7 @@ bool Heap::reclaim(Request& request, Reach reach) noexcept {
     const std::uint32_t span = all[place];
     const SpanWord word = span_word(span);
     const Format found = word.format();
-    if (found == request.format || is_withheld(span)) continue;
+    if (found == request.format || is_withheld(span, request)) continue;
     if (found.cut_up() && reach != Reach::all) {
       const std::uint64_t all_groups = kClasses[found.size_class()].all_groups;
       if ((spans_[span].hints.load(kRelaxed) & all_groups) != all_groups) continue;
@@ -264,7 +265,7 @@ SpanRun Heap::annexed() const noexcept {
 // Committing changes no contents, so it needs no claim on the spans.
 bool Heap::reserve(std::size_t bytes) const {
   const Frontier used = frontier();
-  const std::uint32_t end = withheld(used).first;
+  const std::uint32_t end = withheld(used, false).first;
   const auto takeable = [&](std::uint32_t span) {
     return span >= used.spans || (spare_bits(span).load() & bit(span)) != 0;
   };

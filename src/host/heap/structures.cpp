@@ -2,21 +2,38 @@
 
 namespace gracetree::host {
 
-Structure Structures::open(BlockVersion root, ActorId actor) noexcept {
-  for (std::uint64_t pool = 1; pool <= kMaxStructures; ++pool) {
-    StructureRecord& record = holdings_.header->structures[pool - 1];
+Structure Structures::open(BlockVersion root, ActorId actor, Spans spans) noexcept {
+  HoldingsHeader& header = *holdings_.header;
+  if (spans == Spans::shared && allows_sharing())
+    return open_among(more_records(), header.more_structures_used, kMaxStructures + 1, root, actor, spans);
+  return open_among(header.structures, header.structures_used, 1, root, actor, Spans::own);
+}
+
+Structure Structures::open_among(std::span<StructureRecord> records, Word& used, std::uint64_t first_pool,
+                                 BlockVersion root, ActorId actor, Spans spans) noexcept {
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    StructureRecord& record = records[index];
     const std::uint64_t found = record.word.load();
     if ((found & kOpenerAndPhase) != 0) continue;
-    raise(holdings_.header->structures_used, pool);
-    const std::uint64_t name = (found + kGeneration) | pool;
-    if (!swap_if(record.word, found, name | opening_by(actor))) continue;
+    raise(used, index + 1);
+    const std::uint64_t pool = first_pool + index;
+    const std::uint64_t vacant = (found + kGeneration) | (pool & kPoolMask);
+    if (!swap_if(record.word, found, vacant | opening_by(actor))) continue;
     step("structure.opening");
     record.root.store(root);
-    record.word.store(name | kOpen);
+    for (Word& classes : record.shared_classes) classes.store(spans == Spans::shared ? UINT64_MAX : 0);
+    record.shared_spans.store(0);
+    const std::uint64_t name = vacant | pool >> kPoolBits << kOpenerShift | kOpen;
+    record.word.store(name);
     step("structure.open");
-    return Structure{name | kOpen};
+    return Structure{name};
   }
   return Structure::none;
+}
+
+void Structures::choose_spans(Structure structure, unsigned size_class, Spans spans) noexcept {
+  Word& classes = record_of(structure)->shared_classes[size_class / 64];
+  spans == Spans::shared ? classes.fetch_or(bit(size_class)) : classes.fetch_and(~bit(size_class));
 }
 
 // A root that is `freeing` may be under its handler, which can still read the structure. If that state
@@ -28,7 +45,7 @@ bool Structures::has_ended(Structure structure) const noexcept {
 
 void Structures::vacate(Structure structure) noexcept {
   const auto word = static_cast<std::uint64_t>(structure);
-  swap_if(record_of(structure).word, word, word & ~kOpenerAndPhase);
+  swap_if(record_of(structure)->word, word, word & ~kOpenerAndPhase);
 }
 
 }  // namespace gracetree::host

@@ -35,6 +35,9 @@ struct OwnerRecord {
 struct alignas(64) StructureRecord {
   Word word;                // a StructureWord
   Racy<BlockVersion> root;  // as a draft. Written by the opener, while the word says so
+  // A bit for each size class whose new blocks go to shared spans. Release 0.7.0 left zeros here.
+  std::array<Word, 2> shared_classes;
+  Word shared_spans;  // a bit for each such span that has had one of them, by its number modulo 64
 };
 
 // What a segment was made for.
@@ -63,9 +66,11 @@ struct HoldingsHeader {
 
   alignas(128) Word structures_used;  // how many records have ever been opened
   std::atomic<Instant> next_sweep;    // advice: keeps all sweepers but one asleep
-  std::uint32_t overdraft_spans;      // of Shape::spans; see heap.hpp. Fixed at creation, since version 5
+  std::uint32_t slack_spans;          // of Shape::spans; see heap.hpp. Fixed at creation, since version 5
   bool cores_share_records;           // see Segment::rank_cores()
   Word old_data_at_close;
+  Word more_structures;       // 0, or the offset of further records; see Structures::allow_sharing()
+  Word more_structures_used;  // as `structures_used`
   std::array<StructureRecord, kMaxStructures> structures;
 };
 

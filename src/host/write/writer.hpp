@@ -14,10 +14,12 @@ class Writer {
 
   Draft allocate(std::size_t bytes, Structure structure = Structure::none) noexcept;
   Draft allocate_extent(std::size_t bytes, Structure structure, Backing backing) noexcept;
-  Status begin_structure(const Draft& root, Structure& structure) noexcept;
+  Status begin_structure(const Draft& root, Structure& structure, Spans spans = Spans::own) noexcept;
   // Keeps the structure's blocks until end_building(), which only Status::ok needs.
   Status begin_building(Structure structure) noexcept;
   void end_building() noexcept;
+  // Follows each block that a builder adds to the structure.
+  void note_built(Structure structure, std::size_t bytes) noexcept;
   void drop(Draft& draft) noexcept;
   Ref keep(Draft& draft) noexcept;
   // The same, for a block that is unknown to others, or that this writer's section keeps from being freed. A
@@ -95,6 +97,8 @@ class Writer {
   Status check(const Draft& draft) const noexcept;
   template <class Claimer>
   Draft make_draft(bool valid, Structure structure, Claimer claim) noexcept;
+  Status claim_block(unsigned size_class, Structure structure, Racy<BlockVersion>& record,
+                     BlockId& block) noexcept;
   void hand_out(Draft& draft, unsigned index, Ref block) noexcept;
   void allocate(std::span<const std::uint32_t> bytes, Structure structure, std::span<Draft> drafts) noexcept;
   void forget(Draft& draft) noexcept {
@@ -118,6 +122,7 @@ class Writer {
   std::uint64_t series_gate_ = 0;  // the lowest of its frees', or 0 if it has none to announce
   Life life_;
   bool building_ = false;
+  std::array<std::uint32_t, kSizeClasses> built_bytes_{};  // since begin_building(), modulo 2^32
 };
 
 }  // namespace gracetree::host

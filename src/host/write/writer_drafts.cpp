@@ -33,6 +33,15 @@ Draft Writer::make_draft(bool valid, Structure structure, Claimer claim) noexcep
   return draft;
 }
 
+inline Status Writer::claim_block(unsigned size_class, Structure structure, Racy<BlockVersion>& record,
+                                  BlockId& block) noexcept {
+  const Format format = tracker_.structures.format_for(structure, size_class);
+  const Status status = cache_.allocate(format, Structures::pool_of(structure), record, block);
+  if (format.pool() == Pool::shared && status == Status::ok)
+    tracker_.structures.note_shared_span(structure, block.span());
+  return status;
+}
+
 void Writer::hand_out(Draft& draft, unsigned index, Ref block) noexcept {
   drafts_held_ |= bit(index);
   draft.writer_ = this;
@@ -50,9 +59,7 @@ void Writer::allocate(std::span<const std::uint32_t> bytes, Structure structure,
     const auto index = static_cast<unsigned>(std::countr_one(drafts_held_));
     const unsigned size_class = class_of(bytes[i]);
     BlockId block;
-    if (cache_.allocate({size_class, Structures::pool_of(structure)}, actor_.drafts[index], block) !=
-        Status::ok)
-      break;
+    if (claim_block(size_class, structure, actor_.drafts[index], block) != Status::ok) break;
     hand_out(drafts[i], index, tracker_.heap.ref(block, size_class));
     tracker_.heap.checks().allow({drafts[i].data(), kClasses[size_class].bytes});
   }
@@ -72,8 +79,7 @@ Draft Writer::allocate(std::size_t bytes, Structure structure) noexcept {
   AddressChecks& checks = tracker_.heap.checks();
   return make_draft(
       bytes != 0 && bytes <= kMaxBlockBytes, structure, [&](Racy<BlockVersion>& record, BlockId& block) {
-        const Status status = cache_.allocate(
-            {class_of(checks.with_margin(bytes)), Structures::pool_of(structure)}, record, block);
+        const Status status = claim_block(class_of(checks.with_margin(bytes)), structure, record, block);
         if (checks.on() && status == Status::ok) [[unlikely]]
           checks.allow(tracker_.heap.contents(block), bytes);
         return status;
@@ -90,14 +96,14 @@ Draft Writer::allocate_extent(std::size_t bytes, Structure structure, Backing ba
   });
 }
 
-Status Writer::begin_structure(const Draft& root, Structure& structure) noexcept {
+Status Writer::begin_structure(const Draft& root, Structure& structure, Spans spans) noexcept {
   if (!tracker_.segment.usable()) return Status::invalid;
   if (const Status status = check(root); status != Status::ok) return status;
   const BlockVersion claim = actor_.drafts[root.index_].load();
-  structure = tracker_.structures.open(claim, id_);
+  structure = tracker_.structures.open(claim, id_, spans);
   if (structure == Structure::none) {
     sweep_structures(tracker_);
-    structure = tracker_.structures.open(claim, id_);
+    structure = tracker_.structures.open(claim, id_, spans);
   }
   return structure == Structure::none ? Status::over_limit : Status::ok;
 }
@@ -107,9 +113,19 @@ Status Writer::begin_building(Structure structure) noexcept {
   tracker_.structures.add_builder({id_, life_}, structure);
   step("structure.pinned");
   building_ = true;
+  built_bytes_ = {};
   if (tracker_.structures.alive(structure)) return Status::ok;
   end_building();
   return Status::conflict;
+}
+
+// A large structure's blocks would fill the holes of the one that it replaces, and keep all its spans in use.
+void Writer::note_built(Structure structure, std::size_t bytes) noexcept {
+  constexpr std::uint32_t kWorthOwnSpans = 4 * kSpanBytes;
+  const unsigned size_class = class_of(bytes);
+  if ((built_bytes_[size_class] += static_cast<std::uint32_t>(bytes)) < kWorthOwnSpans) return;
+  built_bytes_[size_class] = 0;
+  tracker_.structures.choose_spans(structure, size_class, Spans::own);
 }
 
 void Writer::end_building() noexcept {

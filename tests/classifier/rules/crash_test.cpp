@@ -94,6 +94,10 @@ void kill_agents_during_rollouts(const ReplicaOptions& options) {
     EXPECT_EQ(domain.barrier(), Status::ok);
     return domain.census().live_blocks;
   };
+  // No barrier waits for the adoption of the killed agents, whose drafts include the roots of their builds.
+  for (const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+       tended.census().draft_blocks != 0 && std::chrono::steady_clock::now() < deadline;)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   EXPECT_LE(blocks(tended), blocks(unharmed.domain) + 6) << "compiled forms and spare indexes may differ";
 }
 

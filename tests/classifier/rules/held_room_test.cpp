@@ -1,4 +1,4 @@
-// While frees are held, a host can apply every record that a coordinator passes.
+// While frees are held, a host can apply every record that a coordinator passes by span_rule.hpp.
 #include "member.hpp"
 
 namespace gracetree::classifier {
@@ -9,6 +9,8 @@ const ReplicaOptions kCompact{.threads = 1, .compact = true};
 // A host that is never told to free, beside a coordinator that keeps starting anew.
 class HeldFrees : public testing::Test {
  protected:
+  HeldFrees() { host_.level = coordinator_.level = cluster::FeatureLevel::k0_7; }
+
   static Conditions conditions(TableId table, HeldRule rule = HeldRule::kOrdinary) {
     return {.room = 50 << 20, .retired_reserve = 8 << 20, .table = table, .held_rule = rule};
   }

@@ -123,9 +123,9 @@ TEST_F(IfUnchanged, AgreesWithAModelOfEveryRulesLastChange) {
 }
 
 TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
-  Options with_overdraft = small_options();
-  with_overdraft.membership = {Membership::State::joining};
-  coordinator_ = AnyMember(Domain::anonymous(with_overdraft), kCompact);
+  Options with_slack = small_options();
+  with_slack.membership = {Membership::State::joining};
+  coordinator_ = AnyMember(Domain::anonymous(with_slack), kCompact);
   const LastEdits pages(coordinator_.domain, SharedState::of(coordinator_.domain).last_edits);
   for (std::uint32_t number = 1; number <= 1000; ++number) {
     EXPECT_EQ(edit_range(Operation::kInsert, number, 1), number);

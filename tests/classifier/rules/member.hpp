@@ -16,7 +16,7 @@ using cluster::Verdict;
 inline constexpr Conditions kAmpleRoom{.room = std::uint64_t{1} << 40};
 
 constexpr Conditions in_table(TableId table, std::uint64_t room = kAmpleRoom.room) {
-  return {.room = room, .retired_reserve = kSmallestTable, .table = table};
+  return {.room = room, .retired_reserve = kSmallLoad, .table = table};
 }
 
 inline Match host_match(std::uint32_t address) { return {.source = address, .source_length = 32}; }
@@ -41,6 +41,7 @@ struct AnyMember {
   Verdict decide(cluster::Record record) {
     record.position = Position{position + 1};
     record.time = time;
+    record.feature_level = std::min(record.feature_level, level);
     const Verdict verdict = replica->decide(record);
     ++position;
     return verdict;
@@ -64,6 +65,7 @@ struct AnyMember {
                            bool is_rollback = false) {
     header = encode_change(conditions);
     staged = {cluster::LoadId{++loads}, image.size(), header, is_rollback, {}, conditions.table, time};
+    staged.feature_level = level;
     std::istringstream in(image);
     return replica->stage(staged, in, {});
   }
@@ -93,6 +95,7 @@ struct AnyMember {
   std::uint64_t position = 0;
   std::uint64_t loads = 0;
   LogTime time{};
+  cluster::FeatureLevel level = cluster::kNewestFeatureLevel;
   std::string header;
   cluster::StagedFile staged;
 };
@@ -124,6 +127,7 @@ inline void restart_now_and_then(AnyMember& coordinator, std::uint64_t period) {
     AnyMember successor(small_domain(), compact);
     successor.restore(coordinator.snapshot());
     successor.position = coordinator.position;
+    successor.level = coordinator.level;
     coordinator = std::move(successor);
   } else if (coordinator.position % 3 == 0) {
     coordinator.replica = make_replica(coordinator.domain, compact);

@@ -191,13 +191,17 @@ class Placements : public testing::Test {
 
 TEST_F(Placements, ATableGrowsOnlyWithinItsAllotmentAndOthersOnlyBesideIt) {
   decide(creation("t", "name=holder"));
-  EXPECT_EQ(edit(1, "insert 1 any"), Rejection::kNoRoom);
+  const auto insert_large = [this](TableId id, std::uint32_t number) {
+    const RuleEdit large{Operation::kInsert, number, host_match(number), {}, {}, kOwnRoom};
+    return decide({encode_change(for_table(id), {&large, 1})});
+  };
+  EXPECT_EQ(insert_large(1, 1), Rejection::kNoRoom);
   EXPECT_EQ(arrange(1, {.kind = LayoutKind::kAllot, .least = {200 * kMiB}}), Rejection::kNoRoom);
   ASSERT_EQ(arrange(1, {.kind = LayoutKind::kAllot, .wanted = {999 * kMiB}}), Rejection::kNone);
   EXPECT_LT(allotted(), 200);
-  EXPECT_EQ(edit(1, "insert 1 any"), Rejection::kNone);
+  EXPECT_EQ(insert_large(1, 1), Rejection::kNone);
   EXPECT_EQ(edit(1, "insert 2 any counter"), Rejection::kTooManyCounters);
-  EXPECT_EQ(edit(kMainTable, "insert 1 any comment large"), Rejection::kNoRoom);
+  EXPECT_EQ(insert_large(kMainTable, 1), Rejection::kNoRoom);
   ASSERT_EQ(arrange(1, {.kind = LayoutKind::kLimit}), Rejection::kNone);
   const std::uint64_t limit = coordinator_.position;
   EXPECT_EQ(edit(1, "insert 2 any comment larger"), Rejection::kNoRoom);
@@ -215,7 +219,7 @@ TEST_F(Placements, EmergenciesOfOneTableTakeHalfOfTheReserve) {
   urgent.held_rule = HeldRule::kEmergency;
   EXPECT_EQ(arrange(1, {.kind = LayoutKind::kAllot, .wanted = {999 * kMiB}}, urgent), Rejection::kNone);
   EXPECT_EQ(arrange(1, {.kind = LayoutKind::kAllot, .wanted = {999 * kMiB}}, urgent), Rejection::kNoRoom);
-  EXPECT_EQ(allotted() - full, emergency_reserve(kRoomy) / 2 / kMiB);
+  EXPECT_EQ(allotted() - full, most_borrowed(kRoomy, 0) / kMiB);
 }
 
 TEST_F(Placements, ATableThatWasEverywhereLeavesAndComesBackToItsOldHandle) {
@@ -225,7 +229,7 @@ TEST_F(Placements, ATableThatWasEverywhereLeavesAndComesBackToItsOldHandle) {
   const std::uint64_t before = SharedState::of(other_.domain).named_bytes;
   EXPECT_EQ(arrange(kMainTable, placing("all")), Rejection::kMalformed);
   ASSERT_EQ(arrange(1, placing("name=holder")), Rejection::kNone);
-  EXPECT_EQ(SharedState::of(other_.domain).named_bytes, before + 2 * kMiB);  // for the layout
+  EXPECT_EQ(SharedState::of(other_.domain).named_bytes, before);
   EXPECT_FALSE(handle.exists());
   EXPECT_THROW(Table::open(other_.domain, "t"), NotHeld);
   EXPECT_EQ(change_tables(TableOperation::kCreate, "t"), Rejection::kTableExists);

@@ -38,11 +38,13 @@ class Quotas : public testing::Test {
     ++last_number_;
     return edit(header, {Operation::kInsert, last_number_, host_match(last_number_), {}, {}, bytes});
   }
-  // With rules that each take half a span.
+  // With ever smaller rules, until not even a plain one fits.
   void fill(const Conditions& header) {
-    Rejection why = Rejection::kNone;
-    while (why == Rejection::kNone) why = insert(header, kMiB);
-    EXPECT_EQ(why, Rejection::kNoRoom);
+    for (std::uint32_t bytes = kMiB; bytes >= kMinRuleBytes; bytes /= 4) {
+      Rejection why = Rejection::kNone;
+      while (why == Rejection::kNone) why = insert(header, bytes);
+      EXPECT_EQ(why, Rejection::kNoRoom);
+    }
   }
   Rejection load(TableId table, std::uint32_t rules) {
     std::vector<RuleLine> lines;
@@ -98,22 +100,36 @@ TEST_F(Quotas, ALaterTableOfTheNameDoesNotInheritOne) {
   EXPECT_EQ(insert(conditions(2)), Rejection::kNone);
 }
 
-TEST_F(Quotas, NoTableCanBlockAnothersEmergencyRule) {
-  for (const char* name : {"hog", "ddos", "late"})
-    ASSERT_EQ(change_tables(TableOperation::kCreate, name), Rejection::kNone);
+TEST_F(Quotas, CountersCountTowardOne) {
+  ASSERT_EQ(change_tables(TableOperation::kCreate, "t", kBytesOfCounter + kRule), Rejection::kNone);
+  ASSERT_EQ(insert(conditions(1)), Rejection::kNone);
+  EXPECT_EQ(edit(conditions(1), parse_edit("replace 1 counter")), Rejection::kOverQuota);
+  ASSERT_EQ(change_tables(TableOperation::kSet, "t", 2 * kBytesOfCounter), Rejection::kNone);
+  EXPECT_EQ(edit(conditions(1), parse_edit("replace 1 counter")), Rejection::kNone);
+  EXPECT_GT(info(1).size_bytes, kBytesOfCounter + kRule);
+}
+
+TEST_F(Quotas, NoTablesCanBlockAnothersEmergencyRule) {
+  constexpr TableId kHogs = 14, kVictim = kHogs + 1;
+  for (TableId table = 1; table <= kVictim; ++table)
+    ASSERT_EQ(change_tables(TableOperation::kCreate, std::to_string(table)), Rejection::kNone);
+  for (TableId table = 2; table <= kVictim; ++table)
+    ASSERT_EQ(insert(conditions(table), 2 * kOwnRoom), Rejection::kNone);
   fill(conditions(1));
   const std::uint64_t within_room = info(1).used_bytes;
   fill(conditions(1, HeldRule::kEmergency));
-  EXPECT_EQ(info(1).used_bytes, within_room + 16 * kMiB);
-  ASSERT_EQ(edit(conditions(1), parse_edit("delete 1")), Rejection::kNone);
+  EXPECT_NEAR(info(1).used_bytes, within_room + 16 * kMiB, kRule);
+  ASSERT_EQ(edit(conditions(1), {Operation::kErase, kVictim}), Rejection::kNone);
   fill(conditions(1, HeldRule::kEmergency));
-  EXPECT_EQ(info(1).used_bytes, within_room + 16 * kMiB) << "a deletion gave it a new share";
+  EXPECT_NEAR(info(1).used_bytes, within_room + 16 * kMiB, kRule) << "a deletion gave it a new share";
+  for (TableId table = 2; table <= kHogs; ++table) fill(conditions(table, HeldRule::kEmergency));
+  EXPECT_NEAR(info(2).used_bytes, 2 * kOwnRoom + 8 * kMiB, 4 * kRule) << "half of what the first has left";
+  EXPECT_NEAR(info(kHogs).used_bytes, 3 * kOwnRoom, 2 * kRule) << "the reserve has an end";
 
   const RuleEdit mitigation =
-      parse_edit("insert 1 dst 2001:db8::9 proto udp sport 53 expires-in 10m counter");
-  EXPECT_EQ(edit(conditions(2), mitigation), Rejection::kNoRoom);
-  EXPECT_EQ(edit(conditions(2, HeldRule::kEmergency), mitigation), Rejection::kNone);
-  EXPECT_EQ(insert(conditions(3, HeldRule::kEmergency)), Rejection::kNoRoom) << "the reserve has an end";
+      parse_edit("insert 99999 dst 2001:db8::9 proto udp sport 53 expires-in 10m counter");
+  EXPECT_EQ(edit(conditions(kVictim), mitigation), Rejection::kNoRoom);
+  EXPECT_EQ(edit(conditions(kVictim, HeldRule::kEmergency), mitigation), Rejection::kNone);
 }
 
 TEST_F(Quotas, AnEmergencyOfTheEarlierLevelKeepsItsVerdict) {

@@ -192,15 +192,18 @@ TEST_F(Rollouts, ARuleKeepsItsCountAndASideCountsFromItsStart) {
 TEST_F(Rollouts, BothSidesMustFitTheRoomAndTheQuota) {
   constexpr std::uint64_t kRule = kMinRuleBytes + kIndexBytesOfRule;
   load(lines_in({"1 src 0.0.0.1"}));
-  conditions_.room = 20 << 20;
-  EXPECT_EQ(stage(lines_in({"1 src 0.0.0.1"})), Rejection::kNoRoom);
-  conditions_.room = 22 << 20;
-  ASSERT_EQ(stage(lines_in({"1 src 0.0.0.1", "2 src 0.0.0.2"})), Rejection::kNone);
-  conditions_.room = 24 << 20;  // A new size of block takes a span on each side.
-  EXPECT_EQ(edit("insert 9 any comment larger"), on_side(rejected(Rejection::kNoRoom, 2), Side::kStaged));
-  EXPECT_EQ(change_tables(TableOperation::kSet, "main", kRule), Rejection::kOverQuota);
-  ASSERT_EQ(change_tables(TableOperation::kSet, "main", 2 * kRule), Rejection::kNone);
-  EXPECT_EQ(edit("insert 9 src 0.0.0.9"), on_side(rejected(Rejection::kOverQuota, 2), Side::kStaged));
+  std::vector<RuleLine> staged;
+  for (std::uint32_t number = 1; number <= 5734; ++number) staged.push_back({{number, host_match(number)}});
+  conditions_.room = 1 << 20;  // Beside the hidden table's own part, that holds as many rules.
+  EXPECT_EQ(stage(staged), Rejection::kNoRoom);
+  staged.resize(5732);
+  ASSERT_EQ(stage(staged), Rejection::kNone);
+  EXPECT_EQ(edit("insert 9999 src 0.0.0.9"), on_side(rejected(Rejection::kNoRoom, 2), Side::kStaged))
+      << "a new rule takes room on each side";
+  conditions_.room = 2 << 20;
+  EXPECT_EQ(change_tables(TableOperation::kSet, "main", 5731 * kRule), Rejection::kOverQuota);
+  ASSERT_EQ(change_tables(TableOperation::kSet, "main", 5732 * kRule), Rejection::kNone);
+  EXPECT_EQ(edit("insert 9999 src 0.0.0.9"), on_side(rejected(Rejection::kOverQuota, 2), Side::kStaged));
   EXPECT_EQ(numbers(Side::kStable), (std::vector{1U}));
 }
 

@@ -192,11 +192,11 @@ TEST(Sets, KeepToTheirQuotaAndShareTheRoomWithTheTables) {
   EXPECT_LE(chunks_of(host.domain) * kExtentUnitBytes, kRoom);
   ASSERT_TRUE(change_set(host, {.name = "a", .room = kRoom}, {.added = scattered(300'000)}).took_effect());
   host.replica = make_replica(host.domain, {.threads = 1});
-  const std::vector insert{parse_edit("insert 1 any")};
-  EXPECT_EQ(rejection_of(host.change(insert, in_table(kMainTable, 16 << 20))), Rejection::kNoRoom);
+  const std::vector<RuleEdit> insert{{Operation::kInsert, 1, Match{}, {}, {}, 1 << 20}};
+  EXPECT_EQ(rejection_of(host.change(insert, in_table(kMainTable, 12 << 20))), Rejection::kNoRoom);
   // A set that is past the room can still shrink.
   EXPECT_TRUE(change_set(host, {.name = "a", .room = 4 << 20}, {scattered(300'000)}).took_effect());
-  EXPECT_TRUE(host.change(insert, in_table(kMainTable, 18 << 20)).took_effect());
+  EXPECT_TRUE(host.change(insert, in_table(kMainTable, 12 << 20)).took_effect());
 }
 
 TEST(Sets, AClusterHasAsManyAsPromised) {

@@ -8,15 +8,16 @@ namespace {
 
 using Kind = LayoutChange::Kind;
 
-// The index grows by whole spans, and other clients' changes may be on their way too.
-Allotment with_margin(const Allotment& use) {
-  const std::uint64_t bytes = std::max(use.bytes, kSmallestTable * (use.second_side ? 2 : 1));
-  return {bytes + bytes / 16 + kExtentUnitBytes, use.counters, use.second_side};
+// Other clients' changes may be on their way too, and a client with many is likely to have such rivals.
+Allotment with_margin(Allotment use, std::uint64_t on_their_way = 0) {
+  constexpr std::uint64_t kLeast = 128 << 10, kMostForRivals = 8 << 20;
+  use.bytes += on_their_way + std::min(8 * on_their_way, kMostForRivals) + std::max(use.bytes / 32, kLeast);
+  return use;
 }
 
 // What is asked for, so that requests are rare.
 Allotment generous(const Allotment& needed) {
-  return {(needed.bytes + needed.bytes / 16) / kExtentUnitBytes * kExtentUnitBytes + kExtentUnitBytes,
+  return {needed.bytes + std::max(needed.bytes / 16, kOwnRoom),
           needed.counters != 0
               ? std::max(needed.counters, std::min(kMaxCounters, needed.counters + needed.counters / 8 + 64))
               : 0,
@@ -49,24 +50,19 @@ AllotmentKeeper::Claim AllotmentKeeper::begin(std::span<const RuleEdit> edits, s
   if (!figures.is_placed() || !needs_room(edits)) return {};
   const unsigned sides = figures.in_rollout() ? 2 : 1;
   Claim claim;
-  std::bitset<host::kSizeClasses> sizes;
   for (const RuleEdit& edit : edits) {
     if (edit.operation == Operation::kErase || keeps_block(edit)) continue;
     claim.bytes += sides * kIndexBytesOfRule;
     claim.counters += has_counter(edit.details.get()) ? sides : 0;
-    sizes.set(host::class_of(largest_given({&edit, 1})));
   }
   if (claim.bytes == 0) return {};
-  claim.bytes += new_blocks;
+  claim.bytes += new_blocks + claim.counters * kBytesOfCounter;
   std::unique_lock lock(mutex_);
   claimed_.bytes += claim.bytes;
   claimed_.counters += claim.counters;
-  sizes_ |= sizes;
   // After the claims, which end only once the table has the changes.
-  Allotment needed = with_margin(use_of(figures));
+  Allotment needed = with_margin(use_of(figures), claimed_.bytes);
   needed.counters += claimed_.counters;
-  needed.bytes += claimed_.bytes + sides * (sizes_.count() - 1) * kExtentUnitBytes;
-  if (claimed_.counters != 0) needed.bytes += sides * footprint_of_counters(claimed_.counters);
   const bool is_asked_for =
       !emergency && last_request_ && !last_request_->is_answered && last_request_->wanted.covers(needed);
   lock.unlock();
@@ -91,18 +87,20 @@ void AllotmentKeeper::end(const Claim& claim) {
   const std::lock_guard lock(mutex_);
   claimed_.bytes -= claim.bytes;
   claimed_.counters -= claim.counters;
-  if (claimed_.bytes == 0) sizes_.reset();
 }
 
 ChangeReceipt AllotmentKeeper::require_for_load(const Allotment& next) {
   const HostFigures& figures = encoder_.host();
   if (!figures.is_placed()) return {.effect = Effect::kApplied};
   const Allotment use = use_of(figures);
-  // A table that has had no change counts as the smallest once a rollout begins.
-  const Allotment least = next.second_side ? Allotment{std::max(use.bytes, kSmallestTable) + next.bytes,
-                                                       use.counters + next.counters, true}
-                                           : Allotment{needed_for_load(use.bytes, next.bytes), next.counters};
-  return submit({.kind = Kind::kAllot, .least = least, .wanted = generous(with_margin(least))});
+  Allotment least = next.second_side ? Allotment{use.bytes + next.bytes, use.counters + next.counters, true}
+                                     : Allotment{needed_for_load(use.bytes, next.bytes), next.counters};
+  const Allotment wanted = generous(with_margin(least));
+  if (next.bytes <= kOwnRoom || least.bytes <= use.bytes) least.bytes = 0;  // Such a load needs no room.
+  const ChangeReceipt receipt = submit({.kind = Kind::kAllot, .least = least, .wanted = wanted});
+  const bool needs_none =
+      receipt.rejection == Rejection::kNoRoom && figures.shared.allotment.ceiling.get().covers(least);
+  return needs_none ? ChangeReceipt{.effect = Effect::kApplied} : receipt;
 }
 
 bool AllotmentKeeper::double_it(Rejection for_lack_of) {
@@ -112,7 +110,7 @@ bool AllotmentKeeper::double_it(Rejection for_lack_of) {
   if (for_lack_of == Rejection::kTooManyCounters) {
     wanted.counters = std::max(4 * least.counters++, 1024U);
   } else {
-    wanted.bytes = 2 * std::max(least.bytes++, 4 * kSmallestTable);
+    wanted.bytes = 2 * std::max(least.bytes++, 4 * kSmallLoad);
   }
   return static_cast<bool>(submit({.kind = Kind::kAllot, .least = least, .wanted = wanted}));
 }

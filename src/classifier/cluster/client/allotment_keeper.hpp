@@ -3,10 +3,7 @@
 // A request for more goes into the log just before the change that needs it, so no change waits for one.
 #pragma once
 
-#include <bitset>
-
 #include "classifier/cluster/client/change_encoder.hpp"
-#include "host/heap/size_classes.hpp"
 
 namespace gracetree::classifier {
 
@@ -49,7 +46,6 @@ class AllotmentKeeper {
   ChangeEncoder& encoder_;
   std::mutex mutex_;  // Guards the rest.
   Claim claimed_;
-  std::bitset<host::kSizeClasses> sizes_;  // of the claims' blocks, since each size may take a span
   std::shared_ptr<Request> last_request_;
 };
 

@@ -17,6 +17,7 @@ struct HostFigures {
   // Of all the tables, and of what they have left to wait for frees.
   std::uint64_t footprint() const;
   std::uint64_t held_bytes() const { return main_shared.held_room.bytes_now(main.domain()); }
+  bool judges_by_size() const { return main_shared.size.get().has_value(); }
   bool is_placed() const { return shared.allotment.is_placed.load(std::memory_order_relaxed); }
   bool in_rollout() const { return shared.hidden_side.load(std::memory_order_relaxed) != kMainTable; }
 

@@ -68,11 +68,14 @@ std::uint32_t counters_left_for(const Table& table) {
 }
 
 std::uint64_t room_left_for(const Table& table, std::uint64_t room) {
-  const TableDirectory* const directory = TableDirectory::find(table.domain());
-  std::uint64_t taken = directory != nullptr ? TableDirectory::footprint(directory->peak) : 0;
-  for (const TableInfo& other : list_tables(table.domain()))
-    taken += other.id != table.id() ? other.used_bytes : 0;
-  return room - std::min(room, taken);
+  const SharedState& main = SharedState::of(table.domain());
+  const SharedState& own = SharedState::of(table);
+  const std::uint64_t all = main.footprint(TableAccess::create(table.domain()).totals()) + main.named_bytes;
+  const std::uint64_t of_own = own.allotment.is_placed ? own.allotment.ceiling.bytes.load()
+                               : table.id() == kMainTable || table.revision() != 0
+                                   ? own.footprint(table.totals())
+                                   : 0;
+  return left_of(room, left_of(all, of_own));
 }
 
 std::vector<const Rule*> find_partners(const RuleClient::Listing& listing, std::span<const RuleLine> lines,

@@ -97,10 +97,8 @@ class ImageReader {
   // The first comes before any piece, and the second after all are decoded.
   void gather_deadlines() { notes_->deadlines.emplace(); }
   std::optional<std::vector<DueKey>> take_deadlines() { return std::exchange(notes_->deadlines, {}); }
-  // Of a table that is built from the image.
-  std::uint64_t footprint() const {
-    return (sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_)).footprint();
-  }
+  // About those of a table that is built from the image.
+  BlockSizes built_sizes() const { return sizes_ ? sizes_->rebuilt() : BlockSizes::of(totals_); }
   // About a millisecond's work to decode. It has no blocks at the end.
   ImagePiece next();
 

@@ -1,7 +1,4 @@
-// What a table's rules take of the heap, by figures that follow from the log alone.
-//
-// A span of the heap holds blocks of one size and one table, and one block keeps it from all others. So a
-// size may hold as many spans as it has ever needed since the table was built, but no more than it has rules.
+// How many of a table's rules have each size of block. Only span_rule.hpp judges by the peaks and held spans.
 #pragma once
 
 #include <span>
@@ -19,14 +16,11 @@ std::uint32_t share_of_span(std::uint32_t bytes);
 // About what a table that has just been built takes of a host's memory. No verdict depends on it.
 std::uint64_t bytes_when_built(const Totals& totals);
 
-// What a table with so many counters counts for them. See counters/layout.hpp.
-std::uint64_t footprint_of_counters(std::uint32_t counters);
-
 // Spans that no live table counts, and that old versions keep until the frees of a record have run.
 struct HeldSpans {
   cluster::Position until{};
   std::uint32_t spans = 0;
-  std::uint32_t block_bytes = 0;  // 0 for those of a whole table
+  std::uint32_t block_bytes = 0;  // of those spans' blocks; for whole tables, the bytes beyond the spans
 
   bool operator==(const HeldSpans&) const = default;
 };
@@ -44,7 +38,6 @@ class BlockSizes {
     std::uint32_t rules = 0;
     std::uint32_t peak = 0;  // the most rules after any change
 
-    std::uint32_t spans() const;
     bool operator==(const Size&) const = default;
   };
 
@@ -63,15 +56,9 @@ class BlockSizes {
   void add(std::uint32_t bytes, std::uint32_t rules = 1);
   void remove(std::uint32_t bytes) { --find(bytes).rules; }
   void end_change();
-  // After that: notes the spans that the change at `position` has left to old versions. `with_old` is
-  // `before` with every block that the change has made.
-  void hold_spans(const BlockSizes& before, const BlockSizes& with_old, cluster::Position position,
-                  cluster::Position reclaimed);
   // The same rules in a table that has just been built.
   BlockSizes rebuilt() const;
 
-  // The most heap that the table takes, even while its index grows.
-  std::uint64_t footprint() const;
   std::uint32_t largest() const { return sizes_.empty() ? kMinRuleBytes : sizes_.back().bytes; }
   // How many more bytes replacements may take than their writers declared, who did not know of the last
   // switch.

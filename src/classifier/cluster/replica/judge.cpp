@@ -1,6 +1,5 @@
 #include "classifier/cluster/replica/judge.hpp"
 
-#include "classifier/cluster/replica/room.hpp"
 #include "classifier/details/details.hpp"
 
 namespace gracetree::classifier {
@@ -23,7 +22,7 @@ constexpr std::size_t kEditsAhead = 16;
   if (!earlier_.keys.empty()) earlier_ = {};
   edits_.clear();
   steps_.clear();
-  with_old_ = sizes_ = sizes;
+  sizes_ = sizes;
   beyond_assumed_ = most_repeats_ = 0;
   namesakes_.assign(2 * edits.size() + kFurtherPlaces, {});
   for (std::uint32_t index = 0; index < edits.size(); ++index) namesakes_of(edits[index].number).last = index;
@@ -39,13 +38,11 @@ constexpr std::size_t kEditsAhead = 16;
     if (const Rejection why = resolve(conditions, edits[index]); why != Rejection::kNone)
       return rejected(why, before.revision, index);
   }
-  if (sizes_ && with_old_) {
-    with_old_->end_change();
+  if (sizes_) {
     sizes_->end_change();
     sizes_->set_undeclared_allowance(sizes_->undeclared_allowance() - undeclared(conditions));
   }
-  if (!fits(conditions, before, sizes) || totals_.rules > Table::kMaxCapacity)
-    return rejected(Rejection::kNoRoom, before.revision);
+  if (totals_.rules > Table::kMaxCapacity) return rejected(Rejection::kNoRoom, before.revision);
   if (most_repeats_ > kMostRepeats) merge_edits();
   return {0, before.revision};
 }
@@ -97,19 +94,6 @@ Judge::Namesakes& Judge::namesakes_of(std::uint32_t number) {
   for (const auto& [key, fate] : fates) {
     if (fate.last) edits_.push_back(*fate.last);
   }
-}
-
-// A change's old versions are freed only after it, so all its new blocks must also fit beside them.
-bool Judge::fits(const Conditions& conditions, const Totals& before,
-                 const std::optional<BlockSizes>& sizes) const {
-  if (!conditions.retired_reserve || !sizes || !sizes_ || !with_old_)
-    return footprint_of(totals_) <= std::max(conditions.room, footprint_of(before));
-  // A table of an earlier release may be past the room already.
-  const auto within = [&old = *sizes](std::uint64_t bytes, std::uint64_t room) {
-    return bytes <= room || bytes <= old.footprint();
-  };
-  return within(sizes_->footprint(), conditions.room) &&
-         within(with_old_->footprint(), conditions.room + *conditions.retired_reserve);
 }
 
 Rejection Judge::resolve(const Conditions& conditions, const RuleEdit& edit) {
@@ -196,7 +180,6 @@ void Judge::note(const std::optional<NewRule>& before, const std::optional<NewRu
     totals_.bytes += after->bytes;
     if (sizes_) sizes_->add(after->bytes);
     if (sizes_) sizes_->notes.add(after->details.get());
-    if (with_old_) with_old_->add(after->bytes);
     if (more_follow_) {
       earlier_.keys.insert(after->rule.key);
       earlier_.rules[after->rule.key] = *after;

@@ -16,20 +16,15 @@ class Judge {
  public:
   explicit Judge(RuleStore& store) : store_(store) {}
 
-  // A verdict of no cause has the revision from before the change. The caller is in a batch, and has
-  // the table's sizes if the record is judged by them.
+  // A verdict of no cause has the revision from before the change, and says nothing of the room. The caller
+  // is in a batch, and has the table's sizes once those are counted.
   cluster::Verdict judge(const Conditions& conditions, std::span<const RuleEdit> edits,
                          const std::optional<BlockSizes>& sizes);
-
-  // Adds what the last change, which has passed, leaves to old versions to sizes()->held.
-  void hold_spans(const BlockSizes& before, const cluster::Record& record) {
-    if (sizes_ && with_old_) sizes_->hold_spans(before, *with_old_, record.position, record.reclaimed);
-  }
 
   // The last change, if it passed.
   JudgedChange change() const { return {edits_, steps_, totals_}; }
   // The table's sizes after that change, if they were given.
-  const std::optional<BlockSizes>& sizes() const { return sizes_; }
+  std::optional<BlockSizes>& sizes() { return sizes_; }
 
  private:
   // The change's edits of one number, and now and then of others that found no place of their own.
@@ -40,7 +35,6 @@ class Judge {
     std::uint32_t repeats : 31 = 0;  // edits of a version that the change itself made
   };
 
-  bool fits(const Conditions& conditions, const Totals& before, const std::optional<BlockSizes>& sizes) const;
   // The bytes that the writer did not count against the cap.
   std::uint64_t undeclared(const Conditions& conditions) const {
     return beyond_assumed_ - std::min<std::uint64_t>(beyond_assumed_, conditions.counted_beyond);
@@ -58,8 +52,7 @@ class Judge {
   // As the edits so far leave them.
   Totals totals_;
   std::optional<BlockSizes> sizes_;
-  std::optional<BlockSizes> with_old_;  // and with the versions that they unlink
-  std::uint64_t beyond_assumed_ = 0;    // what the kept blocks have beyond Conditions::assumed_block
+  std::uint64_t beyond_assumed_ = 0;  // what the kept blocks have beyond Conditions::assumed_block
 
   std::vector<Namesakes> namesakes_;
   Namesakes* own_ = nullptr;  // those of the edit in hand

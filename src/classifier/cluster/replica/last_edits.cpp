@@ -9,8 +9,8 @@
 #include <cstring>
 #include <random>
 
-#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/rule_store.hpp"
+#include "classifier/cluster/replica/tidier.hpp"
 #include "classifier/index/rebuild.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "gracetree/classifier/cluster.hpp"
@@ -173,8 +173,8 @@ void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
     std::memset(domain_.get<std::byte>(block), 0, domain_.block_bytes(block));
   } else {
     const std::shared_ptr<Processor> processor = replica_processor(domain_);
-    // A heap with no overdraft has no span to spare for a second size of page.
-    const bool starts_small = &page == stored_.pages.data() && has_overdraft(domain_);
+    // A heap with no slack has no span to spare for a second size of page.
+    const bool starts_small = &page == stored_.pages.data() && has_slack(domain_);
     const std::uint64_t bytes = starts_small ? kSmallPageBytes : kPageBytes;
     require(processor->replace(page.cells, zeroed_draft(*processor, bytes)));
   }

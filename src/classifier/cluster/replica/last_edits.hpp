@@ -51,7 +51,7 @@ struct StoredLastEdits {
 class LastEdits {
  public:
   static constexpr std::uint64_t kPageBytes = 1 << 20;
-  // Where the heap has an overdraft, a table's first page has only this much until it needs more.
+  // Where the heap has slack, a table's first page has only this much until it needs more.
   static constexpr std::uint64_t kSmallPageBytes = 4 << 10;
 
   enum class Answer : std::uint8_t { kUnchanged, kChanged, kForgotten };
@@ -72,7 +72,7 @@ class LastEdits {
   EditedRules copy();
   void restore(const EditedRules& edited);
 
-  // The heap that the pages take. The room does not count it; see overdraft.hpp.
+  // The heap that the pages take. The room does not count it, so it comes from the heap's slack.
   std::uint64_t bytes() const;
   void free_pages();
 

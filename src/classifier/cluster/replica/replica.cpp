@@ -8,8 +8,6 @@
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/lookup/heap_room.hpp"
-#include "classifier/cluster/replica/overdraft.hpp"
-#include "classifier/cluster/replica/room.hpp"
 #include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
@@ -47,120 +45,9 @@ NoteCounts TableReplica::notes() {
   return sizes ? sizes->notes : NoteCounts{};
 }
 
-// A named table has no blocks until its first change.
-void TableReplica::account() {
-  const std::optional<BlockSizes>& sizes = sizes_.get();
-  const Totals live = totals();
-  charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), sizes);
-  charge_pages();
-}
-
-void TableReplica::charge_pages() {
-  const std::uint64_t bytes = last_edits_.bytes();
-  commons_.page_bytes += bytes - std::exchange(page_bytes_charged_, bytes);  // modulo 2^64
-}
-
-void TableReplica::charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes) {
-  if (is_placed_) [[unlikely]] {
-    counters_charged_ = sizes ? sizes->notes.counters : 0;
-    if (bytes != bytes_charged_) bytes_charged_ = bytes;
-    return note_use();
-  }
-  commons_.held.set_old_blocks(id_, sizes ? sizes->held : std::span<const HeldSpans>());
-  commons_.held.tell_writers(Position{commons_.domain.gate()});
-  const std::uint32_t counters = sizes ? sizes->notes.counters : 0;
-  commons_.counters_used += std::uint64_t{counters} - std::exchange(counters_charged_, counters);
-  if (bytes == bytes_charged_) return;
-  const std::uint64_t more = bytes - bytes_charged_.exchange(bytes);  // modulo 2^64
-  commons_.bytes_used += more;
-  if (id_ != kMainTable) commons_.main.named_bytes += more;
-}
-
-void TableReplica::place(const std::optional<Allotment>& ceiling) {
-  if (ceiling) shared_.allotment.ceiling.set(*ceiling);
-  if (ceiling.has_value() != is_placed_) {
-    charge(0, std::nullopt);
-    is_placed_ = ceiling.has_value();
-    account();
-  }
-  if (shared_.allotment.is_placed != is_placed_) shared_.allotment.is_placed = is_placed_.load();
-}
-
-Allotment TableReplica::use(Position reclaimed) {
-  Allotment sum{.second_side = in_rollout()};
-  for (TableReplica* const table : {this, other_side_}) {
-    if (table == nullptr) continue;
-    const std::optional<BlockSizes>& sizes = table->sizes_.get();
-    sum.bytes += table->bytes_charged_ + (sizes ? bytes_held(sizes->held, reclaimed) : 0);
-    sum.counters += table->counters_charged_;
-  }
-  return sum;
-}
-
-void TableReplica::note_use() {
-  const Allotment used = use(commons_.reclaimed);
-  shared_.allotment.used.set(used);
-  if (!in_rollout()) return;
-  other_side_->shared_.allotment.used.set(used);
-  other_side_->bytes_of_other_side_ = bytes_charged_.load();
-  bytes_of_other_side_ = other_side_->bytes_charged_.load();
-}
-
 void TableReplica::hand_over() {
-  commons_.page_bytes -= std::exchange(page_bytes_charged_, 0);
+  const std::lock_guard lock(commons_.moving);
   if (other_side_ != nullptr) std::exchange(other_side_, nullptr)->other_side_ = nullptr;
-}
-
-std::uint64_t TableReplica::bytes_of_others() const {
-  const std::uint64_t all = commons_.bytes_used;
-  if (is_placed_) return all - std::min(all, shared_.allotment.ceiling.bytes.load()) + bytes_of_other_side_;
-  return all - std::min(all, bytes_charged_.load());
-}
-
-Conditions TableReplica::share_of(Conditions conditions) const {
-  if (is_placed_ && conditions.room != 0) conditions.room = shared_.allotment.ceiling.bytes;
-  conditions.room -= std::min(conditions.room, is_placed_ ? bytes_of_other_side_.load() : bytes_of_others());
-  return conditions;
-}
-
-Conditions TableReplica::share_for(const cluster::Record& record, const Conditions& conditions) const {
-  Conditions share = share_of(conditions);
-  if (is_placed_ || !may_use_reserve(record, conditions)) return share;
-  const std::uint64_t reserve = emergency_reserve(conditions);
-  const std::uint64_t with_reserve = share_of({.room = conditions.room + reserve}).room;
-  const std::uint64_t lent = std::min(with_reserve, within_room(share.room) + reserve / 2) - share.room;
-  share.room += lent;
-  share.retired_reserve = conditions.retired_reserve.value_or(0) - lent;
-  return share;
-}
-
-std::uint64_t TableReplica::within_room(std::uint64_t share) const {
-  return std::max(share,
-                  std::min(bytes_charged_.load(), shared_.limits.within_room.get().value_or(UINT64_MAX)));
-}
-
-// A record with no room says nothing about it.
-void TableReplica::note_use_of_reserve(const cluster::Record& record, const Conditions& conditions,
-                                       std::uint64_t footprint) {
-  if (!conditions.retired_reserve || is_placed_) return;
-  const std::uint64_t share = share_of(conditions).room;
-  if (footprint <= share) {
-    shared_.limits.within_room.set(std::nullopt);
-  } else if (may_use_reserve(record, conditions)) {
-    shared_.limits.within_room.set(within_room(share));
-  }
-}
-
-void TableReplica::set_quota(std::uint64_t bytes) {
-  shared_.limits.quota.set(bytes != kNoQuota ? std::optional(bytes) : std::nullopt);
-}
-
-bool TableReplica::may_have(std::uint32_t counters) const {
-  if (is_placed_) {
-    const std::uint32_t beside = in_rollout() ? other_side_->counters_charged_ : 0;
-    return counters <= counters_charged_ || counters + beside <= shared_.allotment.ceiling.counters;
-  }
-  return commons_.counters_used - counters_charged_ + counters <= kMaxCounters;
 }
 
 // The two sides of a rollout share their counters.
@@ -198,7 +85,6 @@ void TableReplica::end_batch() {
 
 void TableReplica::release(Position through) {
   store_->release(through);
-  if (!commons_.build_overdraws) close_overdraft(commons_.domain, commons_.page_bytes);
   commons_.counters.tend();
 }
 
@@ -224,17 +110,12 @@ bool TableReplica::is_short_again(Position failed) {
 void TableReplica::free_memory(Position failed) {
   drop_uncounted();
   if (!is_short_again(failed)) return;
-  // Packing lists the blocks in private memory, for which a full control group would kill a process.
-  if (host::MemoryLimits().room() >= commons_.domain.counters().heap_used_bytes)
-    commons_.pack_tables(std::nullopt);
+  commons_.tidy(host::Tidying::Aim::kFewestSpans);
 }
 
 void TableReplica::make_room(Position failed) {
   drop_uncounted();
-  if (!is_short_again(failed)) return;
-  commons_.pack_tables(id_);
-  // Nothing bounds what waits only for the readers of a host that is behind, so that host waits too.
-  if (commons_.reclaimed <= Position{commons_.domain.gate()}) open_overdraft(commons_.domain);
+  if (is_short_again(failed)) commons_.tidy(host::Tidying::Aim::kRun);
 }
 
 void TableReplica::drop_uncounted() {
@@ -262,7 +143,6 @@ std::uint64_t TableReplica::take_stock() {
 [[gnu::flatten]] std::uint64_t TableReplica::replace(const cluster::Record& record,
                                                      const Conditions& conditions, const RuleEdit& edit) {
   if (has_taken_effect(record) || (conditions.retired_reserve && !sizes_.get())) return 0;
-  commons_.reclaimed = record.reclaimed;
   const std::uint64_t revision = store_->replace(conditions, edit, record);
   if (revision == 0) return 0;
   tell_observer(record.position, revision);
@@ -322,13 +202,9 @@ std::optional<Verdict> TableReplica::find_changed(const Conditions& conditions,
 void TableReplica::note_edits(const cluster::Record& record, std::span<const RuleEdit> edits,
                               std::uint64_t revision) try {
   if (record.feature_level < cluster::FeatureLevel::k0_8) return;
-  const bool needs_page = last_edits_.needs_page(edits, revision);
-  if (needs_page) [[unlikely]]
+  if (last_edits_.needs_page(edits, revision)) [[unlikely]]
     last_edits_.add_page(revision, side(Side::kStable).store_->totals_in_batch().rules);
-  const bool was_small = last_edits_.is_newest_small();
   last_edits_.note(edits, revision);
-  if (needs_page || was_small != last_edits_.is_newest_small()) [[unlikely]]
-    charge_pages();
 } catch (const HeapFull&) {
   lacked_page_ = true;
   throw;
@@ -375,49 +251,17 @@ std::optional<NewRule> TableReplica::find_expiring(const RuleKey& key) const {
   return several ? std::nullopt : found;
 }
 
-TableReplica::Growth TableReplica::judged_growth(const cluster::Record& record) {
-  const std::optional<BlockSizes>& before = sizes_.get();
-  const std::optional<BlockSizes>& after = judge_.sizes();
-  if (!before || !after) return {};
-  const std::uint64_t had = bytes_charged_ + bytes_held(before->held, record.reclaimed);
-  const std::uint64_t takes = after->footprint() + bytes_held(after->held, record.reclaimed);
-  return {takes - std::min(takes, had),
-          after->notes.counters - std::min(after->notes.counters, counters_charged_)};
-}
-
-bool TableReplica::fits_beside_held(const cluster::Record& record, const Conditions& conditions,
-                                    const Growth& beside) {
-  const std::optional<BlockSizes>& before = sizes_.get();
-  if (conditions.held_rule == HeldRule::kIgnored || !before || !judge_.sizes()) return true;
-  judge_.hold_spans(*before, record);
-  if (is_placed_) {
-    const std::uint64_t more = judged_growth(record).bytes, used = use(record.reclaimed).bytes;
-    return more == 0 || used == bytes_charged_ + bytes_of_other_side_ ||
-           used + beside.bytes + more <= shared_.allotment.ceiling.bytes;
-  }
-  return commons_.held.allows(record, conditions, commons_.bytes_used + beside.bytes,
-                              judged_growth(record).bytes);
-}
-
 Verdict TableReplica::judge_change(const cluster::Record& record, const Conditions& conditions,
                                    std::span<const RuleEdit> edits, const Growth& beside) {
-  Conditions share = share_for(record, conditions);
-  share.room -= std::min(share.room, beside.bytes);
-  const Verdict verdict = judge_.judge(share, edits, sizes_.get());
+  const Verdict verdict = judge_.judge(conditions, edits, sizes_.get());
   if (!verdict.took_effect() || edits.empty()) return verdict;
-  if (!shown().shared_.limits.allow(judge_.change().totals))
-    return rejected(Rejection::kOverQuota, verdict.value);
-  if ((bytes_charged_ == 0 && share.room < kSmallestTable) || !fits_beside_held(record, conditions, beside))
-    return rejected(Rejection::kNoRoom, verdict.value);
-  const std::uint32_t counters = judge_.sizes() ? judge_.sizes()->notes.counters : 0;
-  return may_have(counters + beside.counters) ? verdict
-                                              : rejected(Rejection::kTooManyCounters, verdict.value);
+  const Rejection why = judge_room(record, conditions, beside);
+  return why == Rejection::kNone ? verdict : rejected(why, verdict.value);
 }
 
 void TableReplica::make_change(const cluster::Record& record, const Conditions& conditions) {
   const std::optional<BlockSizes>& sizes = judge_.sizes();
   const NoteCounts after = sizes ? sizes->notes : NoteCounts{};
-  commons_.reclaimed = record.reclaimed;
   const JudgedChange change = judge_.change();
   for (const Edit& edit : change.edits) raise_largest_block(edit.bytes);
   if (commons_.options.before_edit && !is_hidden()) {
@@ -427,11 +271,11 @@ void TableReplica::make_change(const cluster::Record& record, const Conditions& 
   const bool had_counters = counters_charged_ != 0;
   const std::uint64_t revision = change.totals.revision + 1;
   if (after.counters != 0) add_counters(change.steps, revision);
-  if (sizes) note_use_of_reserve(record, conditions, sizes->footprint());
+  note_use_of_reserve(conditions, judged_size());
   sizes_.propose(sizes, revision);
   store_->apply(change, terms_at(record.position, record.gate()));
   sizes_.commit();
-  charge(shared_.footprint(change.totals), sizes);
+  charge({revision, change.totals.rules, change.totals.bytes}, sizes);
   if (had_counters) {
     for (const Step& step : change.steps) commons_.counters.review({shown_as_, step.before.key}, is_counted_);
   }

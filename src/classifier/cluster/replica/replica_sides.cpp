@@ -76,7 +76,7 @@ Verdict TableReplica::judge_sides(const cluster::Record& record, const Condition
                                   const EditsOfSides& edits) {
   TableReplica& stable = side(Side::kStable);
   const Verdict of_stable = stable.judge_change(record, conditions, edits.stable, {});
-  const Growth growth = of_stable.took_effect() ? stable.judged_growth(record) : Growth{};
+  const Growth growth = of_stable.took_effect() ? stable.judged_growth() : Growth{};
   const Verdict of_staged = side(Side::kStaged).judge_change(record, conditions, edits.staged, growth);
   if (of_stable == of_staged) return of_stable;
   return of_stable.took_effect() ? on_side(of_staged, Side::kStaged) : on_side(of_stable, Side::kStable);
@@ -153,8 +153,9 @@ Rejection TableReplica::judge_staging(const cluster::Record& record, std::uint64
     return why;
   if (!stage->rules->finish()) throw Error("the loaded rules must be built again");
   if (!may_have(counters_charged_ + stage->notes.counters)) return Rejection::kTooManyCounters;
-  const std::uint64_t next = stage->footprint + footprint_of_counters(stage->notes.counters);
-  if (shared_.footprint(live) + next + more_bytes > conditions->room) return Rejection::kNoRoom;
+  const std::uint64_t next = size_of(stage->totals.value_or(Totals{}), stage->notes.counters);
+  if (!shared_.limits.allow(next)) return Rejection::kOverQuota;
+  if (!may_take(left_of(conditions->room, bytes_charged_ + more_bytes), 0, next)) return Rejection::kNoRoom;
   set_own_side(Side::kStable);
   shared_.switching_position() = record.position;
   shared_.switching_load() = stage->load;
@@ -166,10 +167,7 @@ void TableReplica::fill_hidden_side(const cluster::Record& record, std::uint64_t
   if (hidden.totals().revision == 0) {
     const std::shared_ptr<Stage> stage = require_stage(record);
     if (!stage->rules->finish()) throw Error("the loaded rules must be built again");
-    BlockSizes sizes = stage->rules->sizes();
-    sizes.notes = stage->notes;
-    sizes.set_undeclared_allowance(undeclared_allowance_after_load(
-        conditions_of(record.update).value_or(Conditions{}), shared_.footprint(totals()), stage->footprint));
+    const BlockSizes sizes = sizes_after_load(conditions_of(record.update).value_or(Conditions{}), *stage);
     for (const RuleKey& key : stage->counted) add_counter(key, revision);
     hidden.set_own_side(Side::kStaged);
     hidden.shared_.largest_block() = sizes.largest();
@@ -248,6 +246,7 @@ void TableReplica::pack_for(const TableReplica& receiver, const cluster::Record&
 
 // The table that readers use comes first.
 void TableReplica::finish_exchange(StoredExchange& exchange) {
+  const std::lock_guard lock(commons_.moving);
   for (TableReplica* const table : {this, other_side_}) {
     const auto& baggage = exchange.baggage[exchange.baggage[0].receiver == table->id_ ? 0 : 1];
     table->raise_largest_block(baggage.largest_block);

@@ -1,16 +1,18 @@
 // Replaces or copies the whole table: loads, rollbacks, snapshots and restores.
 #include "classifier/cluster/replica/applied_position.hpp"
-#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/replica.hpp"
-#include "classifier/cluster/replica/room.hpp"
 #include "classifier/cluster/sets/set_uses.hpp"
-#include "classifier/table/heap_full.hpp"
 
 namespace gracetree::classifier {
 namespace {
 
 using cluster::Position;
 using cluster::Verdict;
+
+// The new table's index needs a run of spans.
+std::function<void()> tidy_for_load(const Commons& commons) {
+  return [&commons] { commons.tidy(host::Tidying::Aim::kRun); };
+}
 
 }  // namespace
 
@@ -39,13 +41,12 @@ void TableReplica::restore(ImageReader& image, const TableList& list, std::optio
     // Only decoding counts the notes, by which later changes are judged.
     for (ImagePiece piece; !is_built && !(piece = image.next()).blocks.empty();) piece.decode();
   } else {
-    if (!gate && store_->make_room_for_snapshot(image.footprint())) sizes_.set(std::nullopt);
+    if (!gate && store_->make_room_for_snapshot(size_of(image.totals(), 0))) sizes_.set(std::nullopt);
     const std::shared_ptr<StagedRules> next = is_built ? built->rules : store_->stage();
     if (!gate) {
       next->build_snapshot(image);
     } else if (!is_built &&
-               !next->build_load(image, {.is_next = [] { return true; },
-                                         .pack_tables = [this] { commons_.pack_tables(id_); }})) {
+               !next->build_load(image, {.is_next = [] { return true; }, .tidy = tidy_for_load(commons_)})) {
       throw Error("the checkpoint's rules must be built again");
     }
     next->finish();
@@ -83,8 +84,8 @@ void TableReplica::build_image(ImageReader& image, std::stop_token stop) try {
   shared_.bytes_beside = bytes_of_others();
   if (image.totals().revision == 0) {
     require_format(image.next().blocks.empty(), "a table that has had no change has rules");
-  } else if (!stage->rules->build_load(
-                 image, {0, std::move(stop), [] { return false; }, [this] { commons_.pack_tables(id_); }})) {
+  } else if (!stage->rules->build_load(image,
+                                       {0, std::move(stop), [] { return false; }, tidy_for_load(commons_)})) {
     throw Error("the table's build was ended");
   }
 } catch (...) {
@@ -93,8 +94,6 @@ void TableReplica::build_image(ImageReader& image, std::stop_token stop) try {
 }
 
 void TableReplica::restore_extras(const TableExtras& extras) {
-  if (const std::uint64_t pages = extras.edited.pages.size(); pages != 0)
-    close_overdraft(commons_.domain, commons_.page_bytes + pages * LastEdits::kPageBytes);
   last_edits_.restore(extras.edited);
   shared_.limits.quota.set(extras.quota);
   shared_.limits.within_room.set(extras.within_room);
@@ -109,20 +108,11 @@ void TableReplica::give_way() {
   account();
 }
 
-void TableReplica::hold_room(const cluster::Record& record, const Conditions& conditions) {
-  const std::optional<BlockSizes>& sizes = sizes_.get();
-  if (conditions.held_rule == HeldRule::kIgnored || is_placed_ || !sizes || totals().revision == 0) return;
-  std::vector<BlockSizes> old{*sizes};
-  if (in_rollout() && !is_hidden()) old.push_back(other_side_->sizes_.get().value_or(BlockSizes{}));
-  commons_.held.add_old_tables(record, old);
-}
-
 void TableReplica::erase(const Disposal& disposal) {
   erasure_.request_stop();
   store_->erase_table(disposal);
   last_edits_.free_pages();
-  charge_pages();
-  charge(0, std::nullopt);
+  set_charge(0, std::nullopt);
   shared_.side_counts.drop(commons_.domain);
   sweep_counters();
 }
@@ -143,7 +133,7 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     if (commons_.options.compact) image.gather_deadlines();
     shared_.bytes_beside = bytes_of_others();
     stage->totals = image.totals();
-    stage->footprint = image.footprint();
+    stage->footprint = span_rule::footprint(image.built_sizes());
     const Totals live = store_->totals();
     const bool switched = shared_.switching_load() == file.load &&
                           shared_.switching_position() == AppliedPosition::unpack(live.mark).position;
@@ -164,14 +154,8 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
       stage->rules->abandon();
       return cluster::Readiness::kReady;
     }
-    std::shared_ptr<void> overdrawing;
-    const auto overdraw = [&] {
-      overdrawing = {nullptr, [this](void* /*unused*/) { commons_.build_overdraws = false; }};
-      commons_.build_overdraws = true;
-      open_overdraft(commons_.domain);
-    };
     const LoadContext context{conditions.value_or(Conditions{}).retired_reserve.value_or(0), std::move(stop),
-                              is_next, [this] { commons_.pack_tables(id_); }, overdraw};
+                              is_next, tidy_for_load(commons_)};
     if (!stage->rules->build_load(image, context)) return cluster::Readiness::kShortOfRoom;
     require_a_rule(image.notes().expired_bytes < image.totals().bytes);
     stage->notes = image.notes().counts;
@@ -184,9 +168,6 @@ cluster::Readiness TableReplica::stage(const cluster::StagedFile& file, std::ist
     }
   } catch (const FormatError&) {
     stage->malformed = true;
-  } catch (const HeapFull&) {
-    if (is_next()) open_overdraft(commons_.domain);
-    throw;
   }
   return cluster::Readiness::kReady;
 }
@@ -206,27 +187,20 @@ void TableReplica::prepare_switch(const cluster::StagedFile& file) {
 }
 
 Rejection TableReplica::judge_load(const std::optional<Conditions>& conditions, const Totals& live,
-                                   const Stage& next) const {
+                                   const Stage& next, std::uint32_t counters) const {
   if (!conditions || !next.totals) return Rejection::kMalformed;
   if (shared_.hidden_side != kMainTable && shared_.switching_load() != next.load)
     return Rejection::kInRollout;
   if (next.is_rollback && shared_.limits.last_abort.get() > shared_.last_switch()) return Rejection::kAborted;
   if (conditions->revision && conditions->revision != live.revision) return Rejection::kOtherRevision;
-  if (!shared_.limits.allow(*next.totals)) return Rejection::kOverQuota;
-  const std::uint64_t room =
-      next.is_rollback ? room_for_rollback(*conditions, next.footprint) : conditions->room;
-  const bool fits = conditions->retired_reserve
-                        ? has_room_for_load(room, shared_.footprint(live), next.footprint)
-                        : footprint_of_load(live, *next.totals) <= conditions->room;
-  return fits ? Rejection::kNone : Rejection::kNoRoom;
+  return judge_room_for_load(*conditions, live, next, counters);
 }
 
 Rejection TableReplica::judge_counters(const std::optional<Conditions>& conditions, const Totals& live,
                                        const Stage& next) const {
   if (!next.rules->finish()) throw Error("the loaded rules must be built again");
   if (!may_have(next.notes.counters)) return Rejection::kTooManyCounters;
-  const std::uint64_t footprint = next.footprint + footprint_of_counters(next.notes.counters);
-  return judge_load(conditions, live, {next.load, next.is_rollback, nullptr, next.totals, footprint});
+  return judge_load(conditions, live, next, next.notes.counters);
 }
 
 Verdict TableReplica::decide_switch(const cluster::Record& record) {
@@ -262,10 +236,7 @@ void TableReplica::switch_to(Stage& stage, const Conditions& conditions, const c
   shared_.switching_position() = position;
   shared_.switching_load() = stage.load;
   if (commons_.options.before_switch) commons_.options.before_switch(position);
-  BlockSizes sizes = stage.rules->sizes();
-  sizes.notes = stage.notes;
-  sizes.set_undeclared_allowance(
-      undeclared_allowance_after_load(conditions, shared_.footprint(store_->totals()), stage.footprint));
+  const BlockSizes sizes = sizes_after_load(conditions, stage);
   // Only a restore loads an image that has a revision, and only into a table that has had no change.
   const bool restores =
       record.feature_level >= cluster::FeatureLevel::k0_8 && conditions.revision == 0 && !stage.is_rollback;

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "classifier/cluster/records/record.hpp"
+#include "classifier/cluster/replica/capacity.hpp"
 #include "classifier/table/upgrade.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/agent/submit/verdicts.hpp"
@@ -14,9 +14,6 @@
 #include "gracetree/cluster_config.hpp"
 
 namespace gracetree::classifier {
-
-inline constexpr std::uint64_t kRoomUnit = 1 << 20;
-inline constexpr std::uint64_t kSmallestTable = 8 * kRoomUnit;
 
 // What the room of a host's table follows from.
 class RoomLimits {
@@ -45,8 +42,8 @@ class RoomLimits {
       return (heap - std::min(heap, bytes)) / kRoomUnit * kRoomUnit;
     };
     const std::uint64_t rest =
-        std::max(cap, std::min(kSmallestTable, heap / 4)) + std::max(3 * kRoomUnit + heap / 64, regions_);
-    const std::uint64_t room = std::max(left_by(rest), std::min(kSmallestTable, left_by(regions_)));
+        std::max(cap, std::min(kSmallLoad, heap / 4)) + std::max(3 * kRoomUnit + heap / 64, regions_);
+    const std::uint64_t room = std::max(left_by(rest), std::min(kSmallLoad, left_by(regions_)));
     return {
         .room = room,
         .retired_reserve = std::min((cap + kRoomUnit - 1) / kRoomUnit * kRoomUnit, left_by(regions_) - room)};
@@ -82,36 +79,6 @@ inline std::uint64_t left_for_old_versions(const Conditions& limits, std::uint64
   const std::uint64_t retired_reserve = limits.retired_reserve.value_or(0);
   const std::uint64_t excess = used - std::min(used, limits.room);
   return std::max(retired_reserve - std::min(retired_reserve, excess), std::min(retired_reserve, kRoomUnit));
-}
-
-// What a load needs, from the two footprints, since both tables exist at its switch. The smallest fits in
-// what is set aside, and so even beside a full table.
-inline std::uint64_t needed_for_load(std::uint64_t live, std::uint64_t next) {
-  return std::max(live, kSmallestTable) + std::max(next, kSmallestTable) - kSmallestTable;
-}
-
-inline bool has_room_for_load(std::uint64_t room, std::uint64_t live, std::uint64_t next) {
-  return needed_for_load(live, next) <= std::max(room, live);
-}
-
-// A table that an earlier release let grow past the room can still be returned to, with half of what is set
-// aside.
-inline std::uint64_t room_for_rollback(const Conditions& rollback, std::uint64_t next) {
-  return rollback.room + (next > rollback.room ? rollback.retired_reserve.value_or(0) / 2 : 0);
-}
-
-// See BlockSizes::undeclared_allowance(). It is of the room that the two tables leave.
-inline std::uint64_t undeclared_allowance_after_load(const Conditions& load, std::uint64_t live,
-                                                     std::uint64_t next) {
-  return std::min(load.retired_reserve.value_or(0) / 2,
-                  load.room - std::min(load.room, needed_for_load(live, next)));
-}
-
-// Records of format 3 are judged by these two, which count only the rules' own bytes.
-inline std::uint64_t footprint_of(const Totals& table) { return Table::footprint(table.rules, table.bytes); }
-
-inline std::uint64_t footprint_of_load(const Totals& live, const Totals& next) {
-  return Table::footprint(live.rules + next.rules, live.bytes + next.bytes) - kRoomUnit;
 }
 
 }  // namespace gracetree::classifier

@@ -4,6 +4,7 @@
 // a shortage throws Error.
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <stop_token>
 
@@ -12,6 +13,7 @@
 #include "classifier/write/exchange.hpp"
 #include "gracetree/classifier/builder.hpp"
 #include "gracetree/classifier/writer.hpp"
+#include "host/heap/tidying.hpp"
 
 namespace gracetree::classifier {
 
@@ -44,12 +46,19 @@ struct LoadContext {
   std::uint64_t retired_reserve = 0;  // as in Conditions
   std::stop_token stop;
   std::function<bool()> is_next;  // as in cluster::StagedFile
-  std::function<void()> pack_tables = {};
-  std::function<void()> overdraw = {};  // If set, opens the overdraft until the build ends.
+  std::function<void()> tidy = {};
 };
 
-// Which of a table's sizes of block are gathered at the bottom of the heap.
-enum class Packing : std::uint8_t { kAll, kScattered };
+// How far a store has come in copying its blocks out of closed spans; see tidier.hpp.
+struct Move {
+  const host::Tidying& plan;
+  Processor& processor;
+  std::uint64_t index = 0;  // the Index::id() that `bucket` is of
+  std::uint32_t bucket = 0;
+  std::uint64_t bytes = 0;                       // that the last step has retired
+  std::bitset<host::kSizeClasses> lacking = {};  // sizes for which the heap had no other block
+  bool is_over = false;
+};
 
 // The calling thread's processor for all the stores of a domain. That thread must also drop it.
 std::shared_ptr<Processor> replica_processor(const Domain& domain);
@@ -94,10 +103,10 @@ class RuleStore {
   virtual RuleSource freeze() { return {}; }
   // The StagedRules before these must have been dropped or abandoned by the time that they are built.
   virtual std::shared_ptr<StagedRules> stage() = 0;
-  // Before a snapshot with this footprint is built. True if the table had to be emptied for it.
+  // Before a snapshot of this size is built. True if the table had to be emptied for it.
   virtual bool make_room_for_snapshot(std::uint64_t footprint) = 0;
   virtual void release(cluster::Position through) = 0;
-  // Frees what a killed agent was building or packing with. Any thread may call it.
+  // Frees what a killed agent was building. Any thread may call it.
   virtual void drop_leftovers() {}
   // Deletes a named table. It may be repeated, and nothing else follows but the end of a build.
   virtual void erase_table(const Disposal& disposal) = 0;
@@ -113,8 +122,10 @@ class RuleStore {
   // After the end of a batch in which a record threw: frees what that try has left. Gives the store's own
   // refusal of the record, if any.
   virtual std::optional<Status> give_back() { return std::nullopt; }
-  // On any thread, outside its batches.
-  virtual void pack(Packing /*which*/) {}
+  // These two are for the Tidier. The first is for use in a section, and may give Structure::none.
+  virtual Structure structure() const = 0;
+  // Makes one step, which holds up the table's changes only briefly.
+  virtual void move_some(Move& move) = 0;
 
   // The rest is for use within a batch.
 

@@ -2,7 +2,6 @@
 
 #include <istream>
 
-#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/sets/feed.hpp"
 #include "classifier/sets/room.hpp"
 #include "classifier/table/heap_full.hpp"
@@ -92,7 +91,6 @@ Verdict SetReplica::decide(const cluster::Record& record) try {
 } catch (const FormatError&) {
   return rejected(Rejection::kMalformed, 0);
 } catch (const HeapFull&) {
-  tables_.commons().reclaimed = record.reclaimed;
   tables_.main().make_room(record.position);
   throw;
 } catch (const Error&) {
@@ -305,10 +303,8 @@ void SetReplica::restore(std::istream& in, bool has_readers, const std::function
     }
     tables_.main().drop_uncounted();
     if (arena_) arena_->shrink();
-    if (std::exchange(restore_was_short_, true)) open_overdraft(domain_);
     throw;
   }
-  restore_was_short_ = false;
   placing.names_changed();
   restore_tables();
   hold_earlier_sets(false);

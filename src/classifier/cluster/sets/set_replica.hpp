@@ -78,7 +78,6 @@ class SetReplica {
       arena_;  // The constructor may not open it, for the reason that TableSet::open() has.
   bool has_looked_for_store_ = false;
   LogTime next_proposal_{};
-  bool restore_was_short_ = false;
 
   std::mutex staged_mutex_;  // Guards staged_.
   std::optional<Staged> staged_;

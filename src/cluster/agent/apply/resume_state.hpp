@@ -55,6 +55,8 @@ struct ResumeState {
   std::atomic<FeatureLevel> feature_level;
   /// This member's, ended by a zero. It is written before the replica gets its first record.
   std::array<char, 64> site;
+  /// That of the last checkpoint. The applier writes it before the replica gets the checkpoint.
+  std::atomic<FeatureLevel> checkpoint_level;
 
   /// The last batch that the replica holds whole.
   [[nodiscard]] protocol::LogPoint point() const { return points[current & 1]; }

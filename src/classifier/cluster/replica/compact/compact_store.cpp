@@ -5,6 +5,7 @@
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/compact/leaf_editor.hpp"
 #include "host/os/clock.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::classifier::compact {
 namespace {
@@ -46,7 +47,7 @@ Root& Store::plant_root(Slot& slot, Processor& processor) {
   Draft draft = processor.make<Root>();
   require(draft.status());
   Root& root = *draft.as<Root>();
-  require(processor.begin_structure(draft, root.structure));
+  require(host::SharedSpans::begin_structure(processor, draft, root.structure));
   Draft leaf = processor.allocate(sizeof(Leaf), root.structure);
   require(leaf.status());
   new (leaf.data()) Leaf{.low = first_key(0)};
@@ -84,6 +85,29 @@ void Store::begin_batch(const std::function<void()>& /*before_waiting*/) {
 }
 
 void Store::end_batch() { processor().collect(); }
+
+Structure Store::structure() const {
+  const Root* const root = header_.live(domain_);
+  return root != nullptr ? root->structure : Structure::none;
+}
+
+// A coordinator has no readers to wait for, so one step does it all. To a listing it is a change of no rule.
+void Store::move_some(Move& move) {
+  move.is_over = true;
+  if (!move.plan.concerns(structure())) return;
+  settle();
+  Root& root = *header_.live(domain_);
+  move.plan.prepare(root.structure);
+  root.step_bytes = 0;
+  root.begin_steps(root.totals());
+  editing([&] {
+    LeafEditor editor(root, directory_, processor(), wanted_frozen());
+    for (Slot* link = &root.first_leaf; link->load(); link = &domain_.get<Leaf>(link->load())->next)
+      editor.move(*link, move.plan);
+    root.end_steps();
+  });
+  processor().collect();
+}
 
 // Two compact tables fit where a host's table does, unless edits have left the live one's leaves half empty.
 bool Store::make_room_for_snapshot(std::uint64_t /*footprint*/) {
@@ -139,7 +163,7 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
     root.step_bytes = bytes_of(change.steps);
     if (const Ref held = root.many_steps.load();
         root.step_bytes > (held ? domain_.block_bytes(held) : root.few_steps.size())) {
-      Draft steps = allocate(processor(), std::max<std::size_t>(root.step_bytes, kExtentUnitBytes), root);
+      Draft steps = allocate(processor(), std::bit_ceil(root.step_bytes), root);
       require(processor().replace(root.many_steps, std::move(steps), {.moved = true}));
     }
     write_steps(change.steps, root.steps(domain_));
@@ -151,10 +175,10 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
   });
 }
 
-// A table's room has a span to spare for steps. More are borrowed from what all the tables have set aside.
+// A table keeps a block for its steps only if that is a small part of its size, and at most a span.
 void Store::drop_many_steps(Root& root) {
   const Ref held = root.many_steps.load();
-  if (held && domain_.block_bytes(held) > kExtentUnitBytes)
+  if (held && domain_.block_bytes(held) > std::min<std::uint64_t>(16 * root.totals().rules, kExtentUnitBytes))
     std::ignore = processor().erase(root.many_steps, held, {.moved = true});
 }
 

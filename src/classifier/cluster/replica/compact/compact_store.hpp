@@ -34,6 +34,8 @@ class Store final : public RuleStore {
 
   void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
+  Structure structure() const override;
+  void move_some(Move& move) override;
 
   void prefetch(std::span<const RuleEdit> edits) override;
   std::optional<NewRule> find(const RuleKey& key) const override;

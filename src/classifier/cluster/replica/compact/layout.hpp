@@ -103,7 +103,7 @@ struct Root {
   Slot first_leaf;
   std::uint64_t step_bytes = 0;
   Slot many_steps;
-  alignas(8) std::array<std::byte, 16 << 10> few_steps;
+  alignas(8) std::array<std::byte, 1 << 10> few_steps;
 };
 
 std::size_t bytes_of(std::span<const Step> steps);

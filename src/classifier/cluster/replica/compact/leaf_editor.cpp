@@ -97,6 +97,28 @@ void LeafEditor::erase(const RuleKey& key) {
   }
 }
 
+void LeafEditor::move(Slot& link, const host::Tidying& plan) {
+  const Domain& domain = processor_.domain();
+  Leaf& leaf = *domain.get<Leaf>(link.load());
+  for (std::uint64_t entries = leaf.in_use(); entries != 0; entries &= entries - 1) {
+    const unsigned entry = std::countr_zero(entries);
+    const Ref details = leaf.details[entry].load();
+    if (!details || !plan.is_closed(details)) continue;
+    before_changing(leaf, std::uint64_t{1} << entry);
+    set_details(leaf.details[entry], domain.get<const PackedDetails>(details), leaf.bytes(entry));
+  }
+  if (!plan.is_closed(link.load())) return;
+  before_changing(leaf);
+  Draft draft = new_leaf(leaf.low, leaf.next_number, leaf.next.load());
+  Leaf& copy = *draft.as<Leaf>();
+  copy_entries(leaf, leaf.in_order(), copy);
+  relink(processor_, [&] {
+    const Status status = processor_.replace(link, link.load(), draft, {.moved = true});
+    if (status == Status::ok) directory_.replace(copy);
+    return status;
+  });
+}
+
 void LeafEditor::set_details(Slot& slot, const PackedDetails* details, std::uint32_t rule_bytes) {
   const Ref old = slot.load();
   if (details == nullptr) {

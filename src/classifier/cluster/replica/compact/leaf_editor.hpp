@@ -21,6 +21,8 @@ class LeafEditor {
 
   void put(const Rule& rule, std::uint32_t bytes, const PackedDetails* details);
   void erase(const RuleKey& key);
+  // Copies the linked leaf and its details, where those lie in closed spans.
+  void move(Slot& link, const host::Tidying& plan);
   // As put(), for the entry that has the rule's key and size.
   static void overwrite(Leaf& leaf, unsigned entry, const Rule& rule, FrozenLeaves* frozen) {
     if (frozen != nullptr) frozen->save(leaf, std::uint64_t{1} << entry);

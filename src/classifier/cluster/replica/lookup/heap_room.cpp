@@ -2,9 +2,8 @@
 
 #include "classifier/cluster/replica/applied_position.hpp"
 #include "classifier/cluster/replica/history.hpp"
-#include "classifier/cluster/replica/lookup/packer.hpp"
-#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/cluster/replica/room.hpp"
+#include "classifier/cluster/replica/tidier.hpp"
 #include "classifier/counters/keeper.hpp"
 #include "classifier/forest/compiler.hpp"
 #include "classifier/table/directory.hpp"
@@ -16,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::Position;
 
-constexpr std::string_view kPackerName = "replica-packer";
+constexpr std::string_view kProcessorName = "replica-room";
 constexpr auto kShortWait = 200ms;
 
 std::uint64_t bytes_in_use(const Domain& domain) {
@@ -47,7 +46,7 @@ std::vector<Table> all_tables(const Table& one) {
 }  // namespace
 
 void drop_compiled_forms(const Table& any) {
-  Processor processor(any.domain(), kPackerName, Admission::exempt);
+  Processor processor(any.domain(), kProcessorName, Admission::exempt);
   for (const Table& table : all_tables(any)) drop_compiled_form(table, processor);
 }
 
@@ -107,7 +106,7 @@ void HeapRoom::await(std::uint64_t next, const LoadContext& load) {
   }
 }
 
-void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
+void HeapRoom::tidy_for(std::uint64_t next, const LoadContext& load) {
   const Domain& domain = table_.domain();
   const bool was_short = build_was_short_.exchange(false);
   const Counters heap = domain.counters();
@@ -115,7 +114,7 @@ void HeapRoom::pack_for(std::uint64_t next, const LoadContext& load) {
   if (!was_short && bytes_in_use(domain) + next <= heap.heap_bytes) return;
   if (domain.barrier(keeps_gate_shut(load) ? kShortWait : 2s) != Status::ok || load.stop.stop_requested())
     return;
-  load.pack_tables();
+  load.tidy();
   (void)domain.barrier(2s);
 }
 
@@ -123,12 +122,12 @@ void HeapRoom::make_for_load(std::uint64_t next, const LoadContext& load) {
   await_old_tables(next, load);
   const Domain& domain = table_.domain();
   const Counters heap = domain.counters();
-  const bool overdraws = load.overdraw && has_overdraft(domain) &&
-                         heap.heap_used_bytes + next > heap.heap_bytes && has_room(next);
-  if (overdraws && domain.barrier(kShortWait) != Status::ok) return load.overdraw();
+  // With slack, a load that has room need not wait for held frees.
+  if (has_slack(domain) && heap.heap_used_bytes + next > heap.heap_bytes && has_room(next) &&
+      domain.barrier(kShortWait) != Status::ok)
+    return;
   await(next, load);
-  pack_for(next, load);
-  if (overdraws) load.overdraw();
+  tidy_for(next, load);
 }
 
 void HeapRoom::note_switch(std::uint64_t gate) {
@@ -138,16 +137,8 @@ void HeapRoom::note_switch(std::uint64_t gate) {
 
 void HeapRoom::settle() {
   const std::lock_guard editing(edit_mutex_);
-  Processor processor(table_.domain(), kPackerName, Admission::exempt);
+  Processor processor(table_.domain(), kProcessorName, Admission::exempt);
   (void)TableAccess::sole_writer(table_, processor).settle();
-}
-
-void HeapRoom::pack(Packing which) {
-  const std::lock_guard editing(edit_mutex_);
-  if (!table_.exists()) return;
-  Processor processor(table_.domain(), kPackerName, Admission::exempt);
-  if (TableAccess::sole_writer(table_, processor).settle() != Status::ok) return;
-  pack_rules(table_, processor, shared_, which);
 }
 
 }  // namespace gracetree::classifier

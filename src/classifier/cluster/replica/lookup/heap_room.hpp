@@ -28,7 +28,6 @@ class HeapRoom {
   // Frees what a failed try has left. The applier's own frees may be queued behind the record itself, so
   // another processor does it.
   void settle();
-  void pack(Packing which);
 
   // Before the live table is retired under this gate.
   void note_switch(std::uint64_t gate);
@@ -47,7 +46,7 @@ class HeapRoom {
   // Whether frees may be behind a gate that only the applier opens, while the applier waits for the build.
   bool keeps_gate_shut(const LoadContext& load) const;
   // A build may also have failed for want of a run of spans, which the figures do not show.
-  void pack_for(std::uint64_t next, const LoadContext& load);
+  void tidy_for(std::uint64_t next, const LoadContext& load);
 
   const Table& table_;
   SharedState& shared_;

@@ -6,7 +6,7 @@
 
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
-#include "classifier/cluster/replica/lookup/packer.hpp"
+#include "classifier/cluster/replica/lookup/mover.hpp"
 #include "classifier/cluster/replica/lookup/staged_table.hpp"
 #include "classifier/cluster/sets/set_uses.hpp"
 #include "classifier/forest/compiler.hpp"
@@ -58,7 +58,7 @@ class LookupStore::Staged final : public StagedRules {
   explicit Staged(LookupStore& store) : table(store.table_, store.options_.threads), store_(store) {}
 
   bool build_load(ImageReader& image, const LoadContext& context) override try {
-    store_.room_.make_for_load(image.footprint(), context);
+    store_.room_.make_for_load(size_of(image.totals(), 0), context);
     return table.build(image, context.stop);
   } catch (const OutOfRoom&) {
     store_.room_.note_short_load();
@@ -110,8 +110,10 @@ LookupStore::~LookupStore() { thread_writers.erase(id_); }
 
 ThreadWriter& LookupStore::thread_writer() { return thread_writers.try_emplace(id_, table_).first->second; }
 
-// No section is needed: rules are packed only between batches, for a load that is being built.
+// Outside a batch, the section keeps a rule that a Tidier moves.
 bool LookupStore::is_counted(const RuleKey& key) {
+  std::optional<Guard> section;
+  if (in_batch_ == nullptr) section.emplace(thread_writer().processor);
   const Rule* const rule = table_.find(key);
   return rule != nullptr && has_counter(details_of(*rule));
 }
@@ -143,7 +145,6 @@ std::shared_ptr<LookupStore::Staged> LookupStore::staged() {
 // unlinked has been released cluster-wide. The empty table in between is that of revision 0.
 bool LookupStore::make_room_for_snapshot(std::uint64_t footprint) {
   const std::lock_guard editing(edit_mutex_);
-  free_fillers(table_.domain(), shared_);
   if (room_.surely_fits(footprint)) return false;
   release(AppliedPosition::unpack(table_.totals().mark).position);
   TableBuilder empty(table_, 0, {.threads = 1});
@@ -167,8 +168,24 @@ void LookupStore::release(Position through) {
   thread_writer().processor.open_gate(static_cast<std::uint64_t>(through));
 }
 
-// Nothing edits or packs before the tables are open, and the caller's lock comes after edit_mutex_.
-void LookupStore::drop_leftovers() { free_fillers(table_.domain(), shared_); }
+// An agent of release 0.7.0 may have been killed while it held a list of blocks, each with the Ref of the
+// next.
+void LookupStore::drop_leftovers() {
+  while (const Ref filler = Ref::from_bits(shared_.last_filler())) {
+    shared_.last_filler() = *table_.domain().get<std::uint64_t>(filler);
+    (void)table_.domain().free_now(filler);
+  }
+}
+
+Structure LookupStore::structure() const {
+  const TableRoot* const root = TableAccess::header(table_).root_in(table_.domain().base());
+  return root != nullptr ? root->structure : Structure::none;
+}
+
+void LookupStore::move_some(Move& move) {
+  const std::lock_guard editing(edit_mutex_);
+  if (move_blocks(table_, move) && compiler_) compiler_->notify();
+}
 
 template <typename Work>
 void LookupStore::edit_whole(const Table& table, Work work) {
@@ -184,9 +201,8 @@ void LookupStore::edit_whole(const Table& table, Work work) {
 
 void LookupStore::erase_table(const Disposal& disposal) {
   if (const auto next = staged()) next->abandon();
-  compiler_.reset();
   const std::lock_guard editing(edit_mutex_);
-  free_fillers(table_.domain(), shared_);
+  compiler_.reset();
   if (table_.index()) room_.note_switch(disposal.gate);
   const Table vacant = TableAccess::vacate(table_);
   edit_whole(vacant, [&](Editor& editor, Processor& processor) {
@@ -198,9 +214,8 @@ void LookupStore::erase_table(const Disposal& disposal) {
 
 // A new compiler starts no thread until it is notified.
 HeldRules LookupStore::lend() {
-  compiler_ = std::make_unique<Compiler>(table_);
   const std::lock_guard editing(edit_mutex_);
-  free_fillers(table_.domain(), shared_);
+  compiler_ = std::make_unique<Compiler>(table_);
   HeldRules rules;
   edit_whole(table_, [&](Editor& editor, Processor& /*processor*/) { return editor.lend(rules); });
   return rules;
@@ -223,7 +238,6 @@ void LookupStore::begin_batch(const std::function<void()>& before_waiting) {
     editing.lock();
   }
   end_edits();
-  free_fillers(table_.domain(), shared_);
   part_from_set_changes(TableAccess::header(table_));
   in_batch_ = &thread_writer();
   in_batch_->section.emplace(in_batch_->processor);

@@ -44,7 +44,8 @@ class LookupStore final : public RuleStore {
   void begin_batch(const std::function<void()>& before_waiting) override;
   void end_batch() override;
   std::optional<Status> give_back() override;
-  void pack(Packing which) override { room_.pack(which); }
+  Structure structure() const override;
+  void move_some(Move& move) override;
 
   Totals totals_in_batch() const override;
   void prefetch(std::span<const RuleEdit> edits) override;
@@ -85,7 +86,8 @@ class LookupStore final : public RuleStore {
   RecentEdits recent_edits_ = SharedState::recent_edits(table_);
   std::unique_ptr<Compiler> compiler_ = std::make_unique<Compiler>(table_);
 
-  // Held for a batch or a snapshot, so that the staging thread can pack the rules between them.
+  // Held for a batch or a snapshot, so that a Tidier can move the rules between them. It guards compiler_
+  // too.
   std::mutex edit_mutex_;
   HeapRoom room_{table_, shared_, edit_mutex_};
 
