@@ -53,7 +53,7 @@ static int count_and_watch(gracetree_rules* rules, gracetree_rules* named) {
   const char* const text = "insert 3 any counter";
   CHECK(gracetree_rules_change_text(named, &text, 1, NULL).revision == 1);
   CHECK(gracetree_rules_set_quota(rules, "ddos", 100).rejection == GRACETREE_REJECTED_OVER_QUOTA);
-  CHECK(gracetree_rules_set_quota(rules, "ddos", 1000).effect == GRACETREE_CHANGE_APPLIED);
+  CHECK(gracetree_rules_set_quota(rules, "ddos", 3000).effect == GRACETREE_CHANGE_APPLIED);
   gracetree_domain* domain = gracetree_open(gracetree_rules_domain(named), NULL);
   gracetree_processor* self = gracetree_register(domain, "forwarder");
   gracetree_table* table = gracetree_table_open_named(domain, "ddos");

@@ -8,6 +8,7 @@ A module may define any of these:
                 records that change none of the other tables in `own_records`
   WRITES        {op: function(history, step)} for requests that change a common table in a way of their own, one for each caller.
                 The function gives the table afterwards, or None if the step is wrong
+  HEAP          the members' heap, in place of 2GB
   begin(run)    called once the cluster is up, before the load
   end(run)      called once the clients have ended, while the cluster still runs
   JUDGES        functions of a check.History, which call its expect()
