@@ -62,6 +62,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Applying records quickly](classifier-replicas.md)
 - [A room that every replica can keep](room.md)
 - [Quotas, and a reserve for emergencies](quotas.md)
+- [One rule for capacity](capacity.md)
 - [Labels and staged rollouts](rollouts.md)
 - [Placing tables on some hosts](placement.md)
 - [Knowing whether a rule has changed since a revision](conditional-edits.md)

@@ -16,11 +16,9 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Reports | Held tables count neither as retired bytes nor as used ones, so no alert warns of them, and a dry run may not count them |
 | Table | If all members share a `/dev/shm` that is smaller than their heaps, a switch that was not built when staged may hold them all. A load that plainly does not fit is refused |
 | Table | The model of the turn leaves out spare desks and switches |
-| Table | In 126 random histories near the room, two loads that had room were refused for a full heap of 48 or 64 MiB |
 | Protocol | A relay's slow uplink may still have large records resent from below it. A root that drops large packets kept its seat for 10 s |
-| Table | A kill during packing may pin a span |
-| Table | The room does not count the pages of remembered edits, and a domain with no overdraft takes them from its heap. If that is full, a change as large as the cap that also rebuilds an index may never fit |
-| Table | A host whose control group has little room packs no scattered rules. A count may restart before a change that waits for memory |
+| Table | The room does not count the pages of remembered edits, and a domain with no slack takes them from its heap. If that is full, a change as large as the cap that also rebuilds an index may never fit |
+| Table | A count may restart before a change that waits for memory |
 | Remote | A load through two servers ended as unknown while the first one's disk hung |
 | Client | A withdrawal after 16,384 spans of clients may give a false `kUnknown` |
 | Client | During a revocation, some refusals said that no root can be reached. Two later tries did not show it |
@@ -63,7 +61,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Placement | A table cannot cease to be placed |
 | History | A watch's two replays are not counted in a server's memory budget |
 | Sets | `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
-| Placement | When many small placed tables fill the room, the refusal says to shrink one that is at the least size. 100,000 pipelined insertions of many sizes left an allotment of 120 MB for a size of 22 MB |
 | Placement | `bench/placement/run` with 100 tables of a million rules had not ended when it was stopped at 380 s. After a restore, `rollout status` names a later revision as the one that began the rollout |
 | Not run | A rollout or a placed table near a full heap, or with `reclaim = "host"` and a holder away. A killed restore of either. A move that is refused for a host's memory |
 | Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes`. Sets on a small heap, or across an upgrade |

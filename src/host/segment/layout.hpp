@@ -51,6 +51,8 @@ enum class Use : std::uint8_t { free, draft, live, freeing };
 
 // A block's word in the side table: version 63..19, holder 18..2, use 1..0. Every change raises the
 // version, so a compare-and-swap from a given state succeeds at most once, however late it is tried.
+// In a span that structures share, the version's top 15 bits name the block's structure. A late swap there
+// could succeed only after a multiple of a billion changes to that one block.
 class BlockState {
  public:
   constexpr BlockState() = default;
@@ -59,16 +61,25 @@ class BlockState {
   constexpr Use use() const { return static_cast<Use>(bits_ & 3); }
   constexpr ActorId holder() const { return static_cast<ActorId>(bits_ >> 2 & kActorMask); }
   constexpr BlockState then(Use use, ActorId holder = {}) const {
-    constexpr unsigned kVersionShift = kActorBits + 2;
     return BlockState{((bits_ >> kVersionShift) + 1) << kVersionShift | std::uint64_t{index_of(holder)} << 2 |
                       static_cast<std::uint64_t>(use)};
   }
+  // For a new draft. Its count stays far enough from a carry for the few changes until it is free again.
+  constexpr BlockState owned_by(std::uint32_t owner) const {
+    constexpr std::uint64_t kLastCount = bit(kOwnerShift) - bit(kVersionShift + 16);
+    const std::uint64_t rest = bits_ % bit(kOwnerShift);
+    return BlockState{std::uint64_t{owner} << kOwnerShift | (rest < kLastCount ? rest : rest - kLastCount)};
+  }
+  constexpr std::uint32_t owner() const { return static_cast<std::uint32_t>(bits_ >> kOwnerShift); }
   // A live block has no holder, so that field can say that the sweep of its structure must leave it.
   static constexpr ActorId kSetApart{1};
   constexpr bool set_apart() const { return use() == Use::live && holder() == kSetApart; }
   constexpr bool operator==(const BlockState&) const = default;
 
  private:
+  static constexpr unsigned kVersionShift = kActorBits + 2;
+  static constexpr unsigned kOwnerShift = 49;
+
   std::uint64_t bits_ = 0;
 };
 
@@ -234,7 +245,7 @@ struct Shape {
   std::uint32_t cores;
   std::uint16_t fanout;
   // 1 if the domain was made for a cluster's member, whose cap can rise to a quarter of its heap, and 1
-  // more for each whole quarter that `spans` has as an overdraft. Since version 5.
+  // more for each whole quarter that `spans` has as slack. Since version 5.
   std::uint16_t cap_may_rise;
   BootId boot;  // its times, thread ids and death marks mean nothing after a reboot
 };

@@ -56,12 +56,12 @@ bool is_unlimited(int resource) {
 }
 
 // A limit that was set for the heap alone must not keep the domain from being made.
-std::uint32_t overdraft_spans(const Options& options, std::uint32_t spans) {
+std::uint32_t slack_spans(const Options& options, std::uint32_t spans) {
   constexpr std::uint32_t kMostSpans = kMaxHeapBytes / kSpanBytes;
   const bool is_members = options.membership.state != Membership::State::standalone;
   if (!is_members || !is_unlimited(RLIMIT_AS) || !is_unlimited(RLIMIT_FSIZE)) return 0;
-  constexpr std::uint32_t kMostDoubled = (1 << 30) / kSpanBytes;
-  return std::min(std::max(std::min(spans, kMostDoubled), (spans + 3) / 4), kMostSpans - spans);
+  constexpr std::uint32_t kFewest = (1 << 30) / kSpanBytes;
+  return std::min(std::max(kFewest, (spans + 3) / 4), kMostSpans - spans);
 }
 
 [[noreturn]] void throw_unmapped(std::size_t bytes) {
@@ -249,9 +249,9 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   const bool is_placed = !lean && purpose != Purpose::default_domain;
   const std::vector<unsigned> cores = is_placed ? cores_in_topology_order() : cores_in_cheap_order();
   Shape shape = shape_for(options, path.empty(), cores.size());
-  const std::uint32_t overdraft = overdraft_spans(options, shape.spans);
-  if (overdraft != 0) shape.cap_may_rise = static_cast<std::uint16_t>(1 + 4 * overdraft / shape.spans);
-  shape.spans += overdraft;
+  const std::uint32_t slack = slack_spans(options, shape.spans);
+  if (slack != 0) shape.cap_may_rise = static_cast<std::uint16_t>(1 + 4 * slack / shape.spans);
+  shape.spans += slack;
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
@@ -263,7 +263,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   if (!lean && !commit_records()) throw_errno(what, errno);
   initialise(shape, options, cores);
   holdings.header->purpose = purpose;
-  holdings.header->overdraft_spans = overdraft;
+  holdings.header->slack_spans = slack;
   if (path.empty()) return true;
   mark_in_use();
   begin_use(path, purpose);

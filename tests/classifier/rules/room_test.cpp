@@ -1,4 +1,5 @@
-// What the room accepts, a replica with the configured heap can apply.
+// Records from before feature level 0.8 keep the verdicts of span_rule.hpp. What those accept, a replica can
+// apply even if its heap has no slack.
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -30,6 +31,7 @@ struct SizedMember : Member {
                                   .retired_limit = heap_bytes / 4,
                                   .max_processors = 64,
                                   .log_reports = false})) {
+    level = cluster::FeatureLevel::k0_7;
     cluster::Config config;
     config.heap_bytes = heap_bytes;
     room = room_for(domain, config);

@@ -204,7 +204,8 @@ TEST_P(Tables, NamesAndTheirCountAreJudged) {
   EXPECT_TRUE(member_.create("more").took_effect());
 }
 
-TEST_P(Tables, ShareTheRoom) {
+TEST_P(Tables, ShareTheRoomByTheEarlierRule) {
+  member_.level = cluster::FeatureLevel::k0_7;
   const std::vector edits = {parse_edit("insert 1 ipv4")};
   for (const char* name : {"a", "b", "c"}) member_.create(name);
   const std::uint64_t room = 20 * kRoomUnit;  // `main` takes 6, the directory 4, and a table with a rule 8

@@ -179,18 +179,23 @@ class RuleClient::Impl {
     const std::size_t kept_counters = options.stage ? local_counts(current.domain(), current.id()).size() : 0;
     if (counts.counters + kept_counters > counters_left_for(current))
       return refusal(Rejection::kTooManyCounters, live.revision);
-    if (const auto quota = SharedState::of(current).limits.quota.get();
-        quota && size_of(contents->totals) > *quota) {
+    const std::uint64_t size = size_of(contents->totals, counts.counters);
+    if (const auto quota = SharedState::of(current).limits.quota.get(); quota && size > *quota) {
       return refusal(Rejection::kOverQuota, live.revision,
                      fmt::format("the {} rules have a size of {} bytes, and the table's quota is {}; raise "
                                  "it with `gracetree tables set`",
-                                 contents->totals.rules, size_of(contents->totals), *quota));
+                                 contents->totals.rules, size, *quota));
     }
     const std::uint64_t used = SharedState::of(current).footprint(live);
-    const std::uint64_t next = contents->sizes.footprint() + footprint_of_counters(counts.counters);
+    const bool by_size = encoder.host().judges_by_size();
+    const std::uint64_t next =
+        by_size ? size
+                : span_rule::footprint(contents->sizes) + span_rule::footprint_of_counters(counts.counters);
     const std::uint64_t room = room_left_for(current, encoder.host().limits.now().room);
-    const std::uint64_t needed = options.stage ? used + next : needed_for_load(used, next);
-    if (options.stage ? needed > room : !has_room_for_load(room, used, next)) {
+    const std::uint64_t needed = options.stage ? used + next
+                                 : by_size     ? needed_for_load(used, next)
+                                               : span_rule::needed_for_load(used, next);
+    if (options.stage ? !may_take(left_of(room, used), 0, next) : !may_take(room, used, needed)) {
       const std::string holder = name_holder_of_room(encoder.host());
       return refusal(
           Rejection::kNoRoom, live.revision,

@@ -11,6 +11,7 @@
 #include "classifier/table/heap_full.hpp"
 #include "cluster/agent/apply/replica_failure.hpp"
 #include "cluster/agent/submit/unknown_verdict.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -40,6 +41,7 @@ class DomainReplica final : public InspectableReplica {
 
   void begin_batch(std::span<const cluster::Record> records) override {
     end_batch();
+    if (!records.empty()) tables_.tidier().note_records(records.back().reclaimed);
     edits_.clear();
     next_record_ = fetched_ = 0;
     next_skipped_ = 0;
@@ -77,6 +79,7 @@ class DomainReplica final : public InspectableReplica {
     if (alone) begin_batch({&record, 1});
     if (decoded_.empty()) return kNotKnown;
     try {
+      tables_.follow(record.feature_level);
       const Verdict verdict = route(record, decoded_[next_record_++]);
       if (alone) end_batch();
       return verdict;
@@ -103,6 +106,7 @@ class DomainReplica final : public InspectableReplica {
   void release(Position through) override {
     tables_.main().release(through);
     sets_.release();
+    tables_.tidier().note_release();
   }
 
   void snapshot(std::ostream& out) override {
@@ -144,6 +148,7 @@ class DomainReplica final : public InspectableReplica {
                            std::stop_token stop) override {
     if (is_set_record(file.header)) return sets_.stage(file, contents);
     if (decode_header(file.header).operation == TableOperation::kDelete) return cluster::Readiness::kReady;
+    if (judges_by_size(file.feature_level)) host::SharedSpans::allow(tables_.domain());
     const std::shared_ptr<TableReplica> table = tables_.share(file.part);
     if (!table) return cluster::Readiness::kReady;
     // The next new table waits for an erased one's build, which therefore must not wait for its file.

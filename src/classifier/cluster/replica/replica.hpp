@@ -25,18 +25,23 @@ struct Commons {
   Domain domain;
   ReplicaOptions options;
   SharedState& main;
-  // Packs all the rules of the needy table, and the scattered rules of the others.
-  std::function<void(std::optional<TableId> needy)> pack_tables;
+  std::function<void(host::Tidying::Aim)> tidy;  // as Tidier::tidy()
   History history{domain};
   CounterKeeper counters{domain};
-  HeldRoom held{main.held_room};
+  // Whether the last record was judged by capacity.hpp, and not by span_rule.hpp. The sums follow that.
+  std::atomic<bool> by_size = false;
+  HeldRoom held{main.held_room, by_size};
+  // Held for each step of the Tidier's, and while rules pass from one TableReplica to another.
+  std::mutex moving{};
   // Sums over all the tables, as of the last record. The staging thread reads the bytes.
   std::atomic<std::uint64_t> bytes_used = 0;
   std::uint64_t counters_used = 0;
-  std::atomic<std::uint64_t> page_bytes = 0;  // of LastEdits
-  std::atomic<bool> build_overdraws = false;  // The staging thread writes it.
-  cluster::Position reclaimed{};              // of the last record that needed heap
-  cluster::Position short_at{};               // the last record that found the heap or the memory full
+  cluster::Position short_at{};  // the last record that found the heap or the memory full
+
+  // For what is no table's own. `more` is modulo 2^64.
+  void charge(std::uint64_t more);
+  // Whether a record may take `more` bytes for that.
+  bool has_room(const cluster::Record& record, const Conditions& conditions, std::uint64_t more) const;
 };
 
 // The calls are as in cluster::Replica.
@@ -53,8 +58,10 @@ class TableReplica {
   // With a ceiling the table is placed. It is then judged by that alone, and is no part of the common sums.
   void place(const std::optional<Allotment>& ceiling);
   bool is_placed() const { return is_placed_; }
-  // Of both sides, with the spans that they hold until frees pass `reclaimed`.
-  Allotment use(cluster::Position reclaimed);
+  // Of both sides.
+  Allotment use() const;
+  // As in capacity.hpp.
+  std::uint64_t size() { return size_of(totals(), notes().counters); }
   // Comes before another TableReplica takes over the stored table, which is placed.
   void hand_over();
   void drop_leftovers() { store_->drop_leftovers(); }
@@ -93,7 +100,7 @@ class TableReplica {
   void make_room(cluster::Position failed);
   // The same, if the heap had room and the memory behind it had none.
   void free_memory(cluster::Position failed);
-  void pack(Packing which) { store_->pack(which); }
+  RuleStore& store() const { return *store_; }
   // Frees what a host holds for any table and the room does not count. Not for use within a batch.
   void drop_uncounted();
   void release(cluster::Position through);
@@ -192,7 +199,7 @@ class TableReplica {
     std::shared_ptr<StagedRules> rules;
     // stage() sets these before it returns.
     std::optional<Totals> totals = {};  // from the file's header, unless that is malformed
-    std::uint64_t footprint = 0;
+    std::uint64_t footprint = 0;        // by span_rule.hpp, without its counters
     bool malformed = false;
     bool is_of_checkpoint = false;
     NoteCounts notes = {};
@@ -220,21 +227,38 @@ class TableReplica {
   std::uint64_t take_stock();
   void raise_largest_block(std::uint32_t bytes);
   NoteCounts notes();
-  void charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes);
+
+  // In replica_room.cpp.
+
+  // Follows each change of the table, which then has these totals and sizes.
+  void charge(const Totals& live, const std::optional<BlockSizes>& sizes);
+  void set_charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes);
   // For a placed table, after what either side is charged has changed.
   void note_use();
-  // Any thread may ask these two.
+  // Any thread may ask these three.
   std::uint64_t bytes_of_others() const;
   // The conditions, with the room that the other tables leave.
   Conditions share_of(Conditions conditions) const;
-  // The same for a change, which in an emergency may also use the table's share of the reserve.
-  Conditions share_for(const cluster::Record& record, const Conditions& conditions) const;
-  // How much of the table's footprint counts as within the room, if the other tables leave it `share`.
+  // `share` is as share_of() gives it. The counters are known only once the load is built.
+  Rejection judge_room_for_load(const Conditions& share, const Totals& live, const Stage& next,
+                                std::uint32_t counters) const;
+  // The sizes of the table that a staged load gives.
+  BlockSizes sizes_after_load(const Conditions& share, const Stage& next);
+  // How much of the table's size counts as within the room, if the other tables leave it `share`.
   std::uint64_t within_room(std::uint64_t share) const;
-  // Comes before the change that gives the table this footprint. The change's verdict stays the same.
-  void note_use_of_reserve(const cluster::Record& record, const Conditions& conditions,
-                           std::uint64_t footprint);
+  // Comes before the change that gives the table this size. The change's verdict stays the same.
+  void note_use_of_reserve(const Conditions& conditions, std::uint64_t size);
+  // These are for a change that the judge has passed.
+  Rejection judge_room(const cluster::Record& record, const Conditions& conditions, const Growth& beside);
+  std::uint64_t judged_size();
+  Growth judged_growth();
+  bool fits_by_size(const cluster::Record& record, const Conditions& conditions, std::uint64_t beside);
+  // Also notes the spans that the change leaves held.
+  bool fits_by_spans(const cluster::Record& record, const Conditions& conditions);
   bool may_have(std::uint32_t counters) const;
+
+  // In replica.cpp.
+
   // Comes before the change that gives this revision.
   void add_counter(const RuleKey& key, std::uint64_t revision);
   // The same for a change's steps. A count that one step ends and a later one begins starts from 0.
@@ -251,19 +275,15 @@ class TableReplica {
   // Follows the change that has given `revision`, but precedes an expiry, whose edits could not be found
   // again if it were interrupted after taking effect. It may be repeated.
   void note_edits(const cluster::Record& record, std::span<const RuleEdit> edits, std::uint64_t revision);
-  void charge_pages();
   cluster::Verdict judge_and_make(const cluster::Record& record, const Conditions& conditions,
                                   std::span<const RuleEdit> edits);
   // The two halves of that. make_change() makes the change that judge_change() has last passed.
   cluster::Verdict judge_change(const cluster::Record& record, const Conditions& conditions,
                                 std::span<const RuleEdit> edits, const Growth& beside);
   void make_change(const cluster::Record& record, const Conditions& conditions);
-  Growth judged_growth(const cluster::Record& record);
   static void fix_deadlines(const cluster::Record& record, std::span<RuleEdit> edits);
   // The erasures of those of an expiry's rules that are due, in order of key.
   std::vector<RuleEdit> find_due(const cluster::Record& record, std::span<const RuleEdit> erasures) const;
-  // For a change that the judge has passed. Also notes the spans that it leaves held.
-  bool fits_beside_held(const cluster::Record& record, const Conditions& conditions, const Growth& beside);
   // The rule that an expiry's key names.
   std::optional<NewRule> find_expiring(const RuleKey& key) const;
   void tell_observer(cluster::Position position, std::uint64_t revision) const;
@@ -273,8 +293,8 @@ class TableReplica {
   // In replica_switch.cpp.
 
   // A load is judged by its header and by the file's, so one that fails need not be built.
-  Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live,
-                       const Stage& next) const;
+  Rejection judge_load(const std::optional<Conditions>& conditions, const Totals& live, const Stage& next,
+                       std::uint32_t counters = 0) const;
   // The rest of the verdict, which needs the build.
   Rejection judge_counters(const std::optional<Conditions>& conditions, const Totals& live,
                            const Stage& next) const;
@@ -320,7 +340,6 @@ class TableReplica {
   std::uint32_t counters_charged_ = 0;
   std::atomic<bool> is_placed_ = false;
   std::atomic<std::uint64_t> bytes_of_other_side_ = 0;  // if it is placed
-  std::uint64_t page_bytes_charged_ = 0;
   bool in_batch_ = false;
   bool lacked_page_ = false;  // The record in hand found the heap full for one.
 

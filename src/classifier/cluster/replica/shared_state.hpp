@@ -10,6 +10,7 @@
 #include "classifier/cluster/replica/quota.hpp"
 #include "classifier/cluster/replica/recent_edits.hpp"
 #include "classifier/cluster/replica/side_counts.hpp"
+#include "classifier/cluster/replica/span_rule.hpp"
 #include "classifier/table/directory.hpp"
 #include "gracetree/cluster.hpp"
 #include "gracetree/domain.hpp"
@@ -27,7 +28,7 @@ struct StoredSizes {
     std::array<BlockSizes::Size, BlockSizes::kMost> sizes;
   };
 
-  std::atomic<std::uint64_t> footprint;  // 0 until counting has begun
+  std::atomic<std::uint64_t> footprint;  // by span_rule.hpp; 0 until counting has begun
   std::atomic<unsigned> state;           // which copy counts, and whether the other is proposed
   std::array<Copy, 2> copies;
 };
@@ -139,7 +140,7 @@ struct SharedState {
   StoredSizes& sizes() const { return blocks().sizes; }
   // For the changes that will follow a switch.
   std::atomic<std::uint32_t>& largest_staged_block() const { return blocks().largest_staged_block; }
-  std::atomic<std::uint64_t>& last_filler() const { return blocks().last_filler; }  // see packer.cpp
+  std::atomic<std::uint64_t>& last_filler() const { return blocks().last_filler; }  // of release 0.7.0
 
   std::array<std::byte, 32> end_of_full_start;
   OldTables old_tables;                   // Those of `main` stand for every table's.
@@ -165,12 +166,14 @@ struct SharedState {
   StoredSideCounts side_counts;
   std::atomic<bool> has_named_sets;  // false only if no rule of the table names one
   alignas(64) StoredAllotment allotment;
+  StoredLimit size;                  // as in capacity.hpp, while records are judged by that
   std::atomic<bool> has_small_slot;  // This comes last.
 
-  // The most heap that the live table takes, which has these totals. Any thread may ask.
+  // What the live table, which has these totals, takes of the room. Any thread may ask.
   std::uint64_t footprint(const Totals& live) const {
+    if (const std::optional<std::uint64_t> bytes = size.get()) return *bytes;
     const std::uint64_t counted = sizes().footprint.load(std::memory_order_relaxed);
-    return counted != 0 ? counted : BlockSizes::of(live).footprint();
+    return counted != 0 ? counted : span_rule::footprint(BlockSizes::of(live));
   }
 
   static constexpr std::string_view kRegion = "classifier.replica.2";

@@ -1,5 +1,6 @@
 #include "classifier/cluster/replica/stored_layout.hpp"
 
+#include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/protocol/invariant.hpp"
 
 namespace gracetree::classifier {

@@ -51,9 +51,6 @@ HostProfile own_profile(const Domain& domain, const Layout& layout, const std::s
 // For the applier's thread, but for the static calls.
 class StoredLayout {
  public:
-  // What a layout counts for in the room. Stored records are judged by it, so it must never change.
-  static constexpr std::uint64_t kFootprint = kExtentUnitBytes;
-
   // For any thread or process. It is empty if the cluster has never had a label or a rollout.
   static Layout read(const Domain& domain);
   // These two are much quicker among many tables. They give the labels, and what there is of one table.

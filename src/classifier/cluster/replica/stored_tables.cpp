@@ -30,6 +30,10 @@ const TableSlot* slot_of(const Domain& domain, TableId id) {
   return directory != nullptr ? directory->slot_of(id) : nullptr;
 }
 
+std::uint64_t size_in(const SharedState* shared, const Totals& table) {
+  return (shared != nullptr ? shared->size.get() : std::nullopt).value_or(size_of(table, 0));
+}
+
 void add_layout(const Domain& domain, std::vector<TableInfo>& tables) {
   const Layout layout = StoredLayout::read(domain);
   for (const auto& [id, rollout] : layout.rollouts) {
@@ -37,7 +41,7 @@ void add_layout(const Domain& domain, std::vector<TableInfo>& tables) {
     const TableSlot* const hidden = slot_of(domain, rollout.second);
     if (table == tables.end() || hidden == nullptr) continue;
     table->staged_on = rollout.selector_texts();
-    table->used_bytes += SharedState::of(block_of(domain, *hidden)).sizes().footprint;
+    table->used_bytes += SharedState::of(block_of(domain, *hidden)).size.get().value_or(0);
   }
   for (const auto& [id, placement] : layout.placements) {
     auto table = std::ranges::find(tables, id, &TableInfo::id);
@@ -131,8 +135,8 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
   const Totals totals = main ? main->totals() : compact->totals(domain);
   const SharedState* const shared = SharedState::find(domain);
   tables.push_back({std::string(kMainTableName), kMainTable, totals.revision, totals.rules,
-                    shared != nullptr ? shared->footprint(totals) : BlockSizes::of(totals).footprint(),
-                    size_of(totals), shared != nullptr ? shared->limits.quota.get() : std::nullopt});
+                    shared != nullptr ? shared->footprint(totals) : size_of(totals, 0),
+                    size_in(shared, totals), shared != nullptr ? shared->limits.quota.get() : std::nullopt});
   tables.front().unfinished_restore = shared != nullptr && shared->restore_mark != 0;
   TableDirectory* const directory = TableDirectory::find(domain);
   if (directory == nullptr) return tables;
@@ -145,8 +149,8 @@ std::vector<TableInfo> list_tables(const Domain& domain) {
     const Totals own =
         main ? TableAccess::in_slot(*main, slot, id).totals() : compact_header(block).totals(domain);
     tables.push_back({std::string(name.view()), id, own.revision, own.rules,
-                      own.revision != 0 ? SharedState::of(block).footprint(own) : 0, size_of(own),
-                      SharedState::of(block).limits.quota.get()});
+                      own.revision != 0 ? SharedState::of(block).footprint(own) : 0,
+                      size_in(&SharedState::of(block), own), SharedState::of(block).limits.quota.get()});
     tables.back().unfinished_restore = tables.front().unfinished_restore;
   }
   if (has_hidden || directory->may_have_placements) add_layout(domain, tables);
@@ -164,8 +168,7 @@ std::optional<TableStatus> table_status(const Domain& domain, const cluster::Con
   if (tables.empty()) return std::nullopt;
   const SharedState* const shared = SharedState::find(domain);
   const TableInfo& main = tables.front();
-  const std::uint64_t own =
-      shared != nullptr && !main.staged_on.empty() ? shared->sizes().footprint.load() : main.used_bytes;
+  const std::uint64_t own = shared != nullptr && !main.staged_on.empty() ? main.size_bytes : main.used_bytes;
   return TableStatus{main.revision, main.rules, own + (shared != nullptr ? shared->named_bytes.load() : 0),
                      room_for(domain, config).room};
 }

@@ -5,11 +5,11 @@
 #include "classifier/cluster/records/legacy.hpp"
 #include "classifier/cluster/records/placed_sections.hpp"
 #include "classifier/cluster/replica/applied_position.hpp"
-#include "classifier/cluster/replica/overdraft.hpp"
 #include "classifier/sets/moment.hpp"
 #include "classifier/sets/room.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "host/os/clock.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::classifier {
 
@@ -17,19 +17,17 @@ TableSet::TableSet(const Domain& domain, ReplicaOptions options)
     : TableSet(domain, open_main_table(domain, options), options) {}
 
 TableSet::TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options)
-    : commons_{domain, std::move(options), main.shared, std::bind_front(&TableSet::pack, this)},
+    : commons_{domain, std::move(options), main.shared, std::bind_front(&Tidier::tidy, &tidier_)},
       main_(std::make_shared<TableReplica>(commons_, std::move(main))),
-      tables_{{kMainTable, main_}} {
-  close_overdraft(domain);
-}
+      tables_{{kMainTable, main_}} {}
 
 void TableSet::open() {
   const std::lock_guard lock(mutex_);
   if (is_open_) return;
+  commons_.by_size = host::SharedSpans::are_allowed(domain());  // until a record says
   main_->account();
-  if (tables_.size() == 1)
-    commons_.main.named_bytes = directory_bytes_ + layout_bytes_ + set_bytes_ + allotted_.bytes;
-  charge_layout();
+  if (tables_.size() == 1) commons_.main.named_bytes = directory_bytes_ + set_bytes_ + allotted_.bytes;
+  charge_allotments();
   if (const sets::Moment sets(sets::SetStore::find(domain())); sets) charge_sets(footprint(sets.root()));
   if (TableDirectory* const directory = TableDirectory::find(domain())) {
     charge_directory(directory->peak);
@@ -49,20 +47,6 @@ void TableSet::adopt(const TableSlot& slot) {
   const std::lock_guard lock(mutex_);
   tables_.emplace(slot.id(), std::move(table)).first->second->account();
   pair_sides();
-}
-
-void TableSet::charge_directory(std::uint32_t peak) {
-  const std::uint64_t bytes = TableDirectory::footprint(peak);
-  const std::uint64_t more = bytes - std::exchange(directory_bytes_, bytes);  // modulo 2^64
-  commons_.bytes_used += more;
-  commons_.main.named_bytes += more;
-}
-
-void TableSet::charge_sets(std::uint64_t bytes) {
-  if (bytes == set_bytes_) return;
-  const std::uint64_t more = bytes - std::exchange(set_bytes_, bytes);  // modulo 2^64
-  commons_.bytes_used += more;
-  commons_.main.named_bytes += more;
 }
 
 const TableSet::Tables& TableSet::all() {
@@ -98,13 +82,12 @@ Rejection TableSet::judge(const cluster::Record& record, const Conditions& condi
   if (exists) return Rejection::kTableExists;
   const std::optional<std::uint64_t> more = bytes_for_one_more_table(record);
   if (!more) return Rejection::kTooManyTables;
-  if (conditions.layout.empty())
-    return has_room(record, conditions, *more) ? Rejection::kNone : Rejection::kNoRoom;
+  if (!commons_.has_room(record, conditions, *more)) return Rejection::kNoRoom;
+  if (conditions.layout.empty()) return Rejection::kNone;
   const std::optional<LayoutChange> change = LayoutChange::decode(conditions.layout);
   if (!change || change->kind != LayoutChange::Kind::kPlace) return Rejection::kMalformed;
   if (change->selector.text().size() > Layout::kMostBytesOfPlacement) return Rejection::kTooManyLabels;
-  return has_room(record, conditions, *more + StoredLayout::kFootprint - layout_bytes_) ? Rejection::kNone
-                                                                                        : Rejection::kNoRoom;
+  return Rejection::kNone;
 }
 
 std::uint32_t TableSet::count_named() {
@@ -123,13 +106,7 @@ std::optional<std::uint64_t> TableSet::bytes_for_one_more_table(const cluster::R
   const std::size_t most =
       record.feature_level < cluster::FeatureLevel::k0_8 ? kMaxFullSlotTables : kMaxNamedTables;
   if (named > most || (directory != nullptr && directory->last_id + 1 == kVacant)) return std::nullopt;
-  return std::max(TableDirectory::footprint(named), directory_bytes_) - directory_bytes_;
-}
-
-bool TableSet::has_room(const cluster::Record& record, const Conditions& conditions,
-                        std::uint64_t more) const {
-  return commons_.held.allows(record, conditions, commons_.bytes_used, more) &&
-         (more == 0 || commons_.bytes_used + more <= conditions.room);
+  return left_of(bytes_of_slots(commons_.by_size, named), directory_bytes_);
 }
 
 // A table never has more than its quota, so one that is too low is refused.
@@ -140,7 +117,7 @@ cluster::Verdict TableSet::set(const Conditions& conditions) {
   if (slot == nullptr && conditions.table_name != kMainTableName) return rejected(Rejection::kNoTable, 0);
   TableReplica& table = slot != nullptr ? *tables_.at(slot->id()) : *main_;
   const Totals totals = table.totals();
-  if (std::max(size_of(table.side(Side::kStable).totals()), size_of(table.side(Side::kStaged).totals())) >
+  if (std::max(table.side(Side::kStable).size(), table.side(Side::kStaged).size()) >
       conditions.quota.value_or(kNoQuota))
     return rejected(Rejection::kOverQuota, totals.revision);
   if (conditions.quota) table.set_quota(*conditions.quota);
@@ -184,7 +161,6 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   tables_.at(id)->set_quota(conditions.quota.value_or(kNoQuota));
   return {};
 } catch (const HeapFull&) {
-  commons_.reclaimed = record.reclaimed;
   main_->make_room(record.position);
   throw;
 } catch (const Error&) {
@@ -192,8 +168,16 @@ cluster::Verdict TableSet::decide(const cluster::Record& record, const Condition
   throw;
 }
 
-void TableSet::pack(std::optional<TableId> needy) {
-  for (const auto& [id, table] : share_all()) table->pack(id == needy ? Packing::kAll : Packing::kScattered);
+Tidier::Tables TableSet::tables_to_tidy() {
+  const auto ids = [this] {
+    std::vector<TableId> found;
+    for (const auto& [id, table] : share_all()) found.push_back(id);
+    return found;
+  };
+  return {ids, [this](TableId id) {
+            const std::shared_ptr<TableReplica> table = share(id);
+            return table ? std::shared_ptr<RuleStore>(table, &table->store()) : nullptr;
+          }};
 }
 
 void TableSet::add_table(TableDirectory& directory, TableId id, std::string_view name) {
@@ -423,6 +407,7 @@ void TableSet::restore(std::istream& in, std::optional<cluster::Position> gate) 
   all();
   commons_.history.forget();
   TableList list = TableList::read(in);
+  follow_checkpoint(list);
   become(list, gate);
   std::vector ids{kMainTable};
   for (const auto& [id, name] : list.names) ids.push_back(id);

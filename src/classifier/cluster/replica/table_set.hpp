@@ -7,6 +7,7 @@
 #include "classifier/cluster/records/table_list.hpp"
 #include "classifier/cluster/replica/ended_sessions.hpp"
 #include "classifier/cluster/replica/replica.hpp"
+#include "classifier/cluster/replica/tidier.hpp"
 
 namespace gracetree::classifier {
 
@@ -14,6 +15,9 @@ namespace gracetree::classifier {
 struct UnseenTable {
   std::shared_ptr<TableReplica> shown, hidden;
 };
+
+// What so many named tables take of the room beside their rules.
+std::uint64_t bytes_of_slots(bool by_size, std::uint32_t tables);
 
 // For the applier's thread, but for main() and the two calls that share.
 class TableSet {
@@ -26,6 +30,12 @@ class TableSet {
   TableReplica& main() const { return *main_; }
   EndedSessions& ended_sessions() { return ended_sessions_; }
   Commons& commons() { return commons_; }
+  Tidier& tidier() { return tidier_; }
+  // Comes before each record, and makes the sums those of the rule that judges it.
+  void follow(cluster::FeatureLevel level) {
+    if (judges_by_size(level) != commons_.by_size || !is_open_) [[unlikely]]
+      change_rule(judges_by_size(level));
+  }
   // The address sets share the room, and now take this much of it.
   void charge_sets(std::uint64_t bytes);
   const Tables& all();
@@ -73,8 +83,9 @@ class TableSet {
   // Gives nothing if `image_of` does.
   using WriteImage = std::function<void(std::ostream&)>;
   WriteImage writer_of_snapshot(const std::function<WriteImage(TableReplica&)>& image_of);
-  // Any table's scattered rules may have the spans that another needs, and a new index needs a run of them.
-  void pack(std::optional<TableId> needy);
+  Tidier::Tables tables_to_tidy();
+  void follow_checkpoint(const TableList& list);
+  void change_rule(bool by_size);
   void adopt(const TableSlot& slot);
   void charge_directory(std::uint32_t peak);
   Rejection judge(const cluster::Record& record, const Conditions& conditions);
@@ -82,7 +93,10 @@ class TableSet {
   std::uint32_t count_named();
   // What the directory then takes more. Nothing if there are too many tables.
   std::optional<std::uint64_t> bytes_for_one_more_table(const cluster::Record& record);
-  bool has_room(const cluster::Record& record, const Conditions& conditions, std::uint64_t more) const;
+  // How many of the `wanted` further bytes a placed table gets, if the record also takes `beside`. It brings
+  // Placement::borrowed up to date.
+  std::uint64_t more_to_allot(const cluster::Record& record, const Conditions& conditions,
+                              std::uint64_t wanted, std::uint64_t beside, std::uint64_t& borrowed) const;
   cluster::Verdict set(const Conditions& conditions);
   // Creates the table with the next id. It may be repeated.
   void add_table(TableDirectory& directory, TableId id, std::string_view name);
@@ -101,11 +115,9 @@ class TableSet {
   void pair_sides();
   void finish_exchange();
   void set_layout(std::optional<Layout> layout, LayoutDecision decision);
-  void charge_layout();
   cluster::Verdict arrange(const cluster::Record& record, const Conditions& conditions);
   // Unless they refuse the record, these three store the new layout and the steps to it.
-  Rejection decide_labels(const cluster::Record& record, const Conditions& conditions,
-                          const LayoutChange& change);
+  Rejection decide_labels(const cluster::Record& record, const LayoutChange& change);
   Rejection decide_staging(const cluster::Record& record, const Conditions& conditions,
                            const LayoutChange& change);
   Rejection decide_step(const cluster::Record& record, const Conditions& conditions,
@@ -130,8 +142,7 @@ class TableSet {
   cluster::Verdict arrange_placement(const cluster::Record& record, const Conditions& conditions,
                                      const LayoutChange& change);
   // Unless they refuse the record, these two change the placement.
-  Rejection place(const cluster::Record& record, const Conditions& conditions, const LayoutChange& change,
-                  Placement& placement);
+  Rejection place(TableId id, const LayoutChange& change, Placement& placement);
   Rejection allot(const cluster::Record& record, const Conditions& conditions, const LayoutChange& change,
                   Placement& placement);
   // These two are for a record that has passed, and may be repeated.
@@ -165,7 +176,6 @@ class TableSet {
   EndedSessions ended_sessions_{commons_.domain};
   StoredLayout layout_{commons_.domain};
   std::uint64_t directory_bytes_ = 0;
-  std::uint64_t layout_bytes_ = 0;
   std::uint64_t set_bytes_ = 0;
   Allotment allotted_;  // to all the placed tables
   std::vector<TableId> awaited_;
@@ -178,6 +188,7 @@ class TableSet {
   std::atomic<bool> is_open_ = false;
   std::recursive_mutex mutex_;  // Held to change tables_, and by other threads to read it.
   Tables tables_;
+  Tidier tidier_{commons_.domain, tables_to_tidy(), commons_.options.compact, commons_.moving};
 };
 
 }  // namespace gracetree::classifier

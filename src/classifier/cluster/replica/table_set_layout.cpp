@@ -39,14 +39,6 @@ void TableSet::finish_exchange() {
 
 void TableSet::set_layout(std::optional<Layout> layout, LayoutDecision decision) {
   layout_.set(std::move(layout), std::move(decision));
-  charge_layout();
-}
-
-void TableSet::charge_layout() {
-  const std::uint64_t bytes = layout_.get() ? StoredLayout::kFootprint : 0;
-  const std::uint64_t more = bytes - std::exchange(layout_bytes_, bytes);  // modulo 2^64
-  commons_.bytes_used += more;
-  commons_.main.named_bytes += more;
   charge_allotments();
 }
 
@@ -61,9 +53,8 @@ Verdict TableSet::arrange(const cluster::Record& record, const Conditions& condi
   TableReplica* const table = find(id);
   if (table == nullptr || table->is_hidden()) return rejected(Rejection::kNoTable, 0);
   finish_exchange();
-  commons_.reclaimed = record.reclaimed;
   if (!record.interrupted || layout_.last_decision().position != record.position) {
-    const Rejection why = change->kind == Kind::kLabel   ? decide_labels(record, conditions, *change)
+    const Rejection why = change->kind == Kind::kLabel   ? decide_labels(record, *change)
                           : change->kind == Kind::kStage ? decide_staging(record, conditions, *change)
                                                          : decide_step(record, conditions, *change);
     if (why != Rejection::kNone) return rejected(why, table->totals().revision);
@@ -75,14 +66,12 @@ Verdict TableSet::arrange(const cluster::Record& record, const Conditions& condi
   return verdict;
 }
 
-Rejection TableSet::decide_labels(const cluster::Record& record, const Conditions& conditions,
-                                  const LayoutChange& change) {
+Rejection TableSet::decide_labels(const cluster::Record& record, const LayoutChange& change) {
   Layout layout = layout_.get().value_or(Layout{});
   const HostProfile before = layout.profile_of(change.host, {});
   layout.relabel(change.host, change.labels);
   const HostProfile after = layout.profile_of(change.host, {});
   if (!Layout::fit(layout.labels)) return Rejection::kTooManyLabels;
-  if (!has_room(record, conditions, StoredLayout::kFootprint - layout_bytes_)) return Rejection::kNoRoom;
   LayoutDecision decision{record.position};
   for (const auto& [id, rollout] : layout.rollouts) {
     const auto matters = [&, &asking = rollout](const LabelChange& label) {
@@ -111,9 +100,8 @@ Rejection TableSet::decide_staging(const cluster::Record& record, const Conditio
       (directory != nullptr ? directory->last_id.load() : kMainTable) + 1, revision, {change.selector}};
   if (placement != nullptr) layout.rollouts[id].second = placement->second;
   if (!layout.rollouts[id].fits()) return Rejection::kTooManyLabels;
-  const std::uint64_t more = *for_slot + StoredLayout::kFootprint - layout_bytes_;
-  if (!commons_.held.allows(record, conditions, commons_.bytes_used, more)) return Rejection::kNoRoom;
-  if (const Rejection why = table.judge_staging(record, more); why != Rejection::kNone) return why;
+  if (!commons_.has_room(record, conditions, *for_slot)) return Rejection::kNoRoom;
+  if (const Rejection why = table.judge_staging(record, *for_slot); why != Rejection::kNone) return why;
   set_layout(std::move(layout), {record.position, {{id, revision, std::nullopt}}});
   return Rejection::kNone;
 }

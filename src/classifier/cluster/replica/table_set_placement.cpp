@@ -70,8 +70,7 @@ void TableSet::charge_allotments() {
     }
   }
   is_divided_ = layout && !layout->placements.empty();
-  commons_.bytes_used += sum.bytes - allotted_.bytes;  // all modulo 2^64
-  commons_.main.named_bytes += sum.bytes - allotted_.bytes;
+  commons_.charge(sum.bytes - allotted_.bytes);  // both modulo 2^64
   commons_.counters_used += std::uint64_t{sum.counters} - allotted_.counters;
   allotted_ = sum;
 }
@@ -144,7 +143,7 @@ Verdict TableSet::arrange_placement(const cluster::Record& record, const Conditi
   if (!record.interrupted || layout_.last_decision().position != record.position) {
     Layout layout = layout_.get().value_or(Layout{});
     Placement& placement = layout.placements[id];
-    const Rejection why = change.kind == Kind::kPlace ? place(record, conditions, change, placement)
+    const Rejection why = change.kind == Kind::kPlace ? place(id, change, placement)
                                                       : allot(record, conditions, change, placement);
     if (why != Rejection::kNone) return rejected(why, 0);
     directory.may_have_placements = true;
@@ -157,14 +156,11 @@ Verdict TableSet::arrange_placement(const cluster::Record& record, const Conditi
 }
 
 // A table that was on every host is allotted what it has.
-Rejection TableSet::place(const cluster::Record& record, const Conditions& conditions,
-                          const LayoutChange& change, Placement& placement) {
+Rejection TableSet::place(TableId id, const LayoutChange& change, Placement& placement) {
   if (change.selector.text().size() > Layout::kMostBytesOfPlacement) return Rejection::kTooManyLabels;
-  if (!has_room(record, conditions, StoredLayout::kFootprint - layout_bytes_)) return Rejection::kNoRoom;
   if (placement.selectors.empty()) {
-    const TableId id = conditions.table;
     placement.name = TableDirectory::make(domain()).slot_of(id)->occupant().name.view();
-    placement.ceiling = placement.allotted = tables_.at(id)->use(record.reclaimed);
+    placement.ceiling = placement.allotted = tables_.at(id)->use();
     placement.second = rollout_of(id) != nullptr ? rollout_of(id)->second : kMainTable;
     placement.selectors.emplace_back();
   }
@@ -191,23 +187,16 @@ Rejection TableSet::allot(const cluster::Record& record, const Conditions& condi
     return Rejection::kNone;
   }
   const Allotment wanted = change.wanted.at_least(change.least).at_least(allotted);
-  std::uint64_t used = commons_.bytes_used;
+  std::uint64_t beside = 0;
   if (wanted.second_side && !allotted.second_side) {
     const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table(record);
     if (!for_slot) return Rejection::kTooManyTables;
-    if (!has_room(record, conditions, *for_slot)) return Rejection::kNoRoom;
-    used += *for_slot;
+    if (!commons_.has_room(record, conditions, *for_slot)) return Rejection::kNoRoom;
+    beside = *for_slot;
     placement.second = TableDirectory::make(domain()).last_id + 1;
   }
-  const auto left_of = [&](std::uint64_t limit) { return limit - std::min(limit, used); };
-  if (used <= conditions.room) placement.borrowed = 0;
-  const std::uint64_t reserve = may_use_reserve(record, conditions) ? emergency_reserve(conditions) : 0;
-  const std::uint64_t in_room = left_of(conditions.room);
-  const std::uint64_t may_borrow = reserve / 2 - std::min(reserve / 2, placement.borrowed);
-  std::uint64_t more =
-      std::min({wanted.bytes - allotted.bytes, in_room + may_borrow, left_of(conditions.room + reserve)});
-  while (!commons_.held.allows(record, conditions, used, more))
-    more -= std::max(more / 16, std::min(more, kRoomUnit));
+  const std::uint64_t more =
+      more_to_allot(record, conditions, wanted.bytes - allotted.bytes, beside, placement.borrowed);
   const std::uint64_t counters_left =
       kMaxCounters - std::min<std::uint64_t>(kMaxCounters, commons_.counters_used);
   const Allotment given{
@@ -217,7 +206,6 @@ Rejection TableSet::allot(const cluster::Record& record, const Conditions& condi
   if (given.counters < change.least.counters) return Rejection::kTooManyCounters;
   if (given.bytes < change.least.bytes || (given == placement.ceiling && given != wanted))
     return Rejection::kNoRoom;
-  placement.borrowed += more - std::min(more, in_room);
   placement.ceiling = allotted = given;
   return Rejection::kNone;
 }

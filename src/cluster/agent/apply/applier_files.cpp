@@ -430,6 +430,7 @@ void Applier::replace_replica(const CheckpointFile& checkpoint, const FileFetche
   if (gainer_) gainer_->cancel();
   const auto restore = [&](const CheckpointHeader& header, std::istream& snapshot) {
     resume_.restoring = 1;
+    resume_.checkpoint_level = header.feature_level;
     if (readers == Readers::kPresent) {
       resume_.started = position.value;
       replica_.advance_to(snapshot, to_public(position));

@@ -42,7 +42,8 @@ class Run:
             "fence_after_ms": 30_000,
             **settings,
         }
-        self.cluster = c = rig(1 if single else hosts + 1, 1 if single else coordinators, heap="2GB", **self.settings)
+        heap = [*modules.each("HEAP"), "2GB"][0]
+        self.cluster = c = rig(1 if single else hosts + 1, 1 if single else coordinators, heap=heap, **self.settings)
         self.witness = c.coordinators[0] if single else c.hosts[-1]
         self.hosts = [name for name in c.hosts if name != self.witness]
         self.mortals = c.coordinators + self.hosts
