@@ -18,7 +18,8 @@ A larger heap's overdraft holds the cap, but may not hold new indexes and tables
 **On the way.** [room.md](../room.md) has why a true bound on spreading leaves no room. Packing early loses the race with a stall that follows another at once.
 A heap that is simply larger is spread over in the same way.
 
-**Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment is longer by a hole. During such a hold a host takes
-more memory than `heap_bytes`, but at most half of what its control group has free. A domain that is kept from an earlier release has no overdraft until it is made anew,
-nor has one that is made under `ulimit -v` or `-f`. A kept heap cannot grow under its readers, and a longer segment may pass the limit.
-The cases `change-waits-in-a-domain-kept-from-0-6` and `change-waits-in-a-domain-made-under-ulimit` are expected to fail.
+**Since then.** [Slack and a tidier](../capacity.md) have replaced the overdraft and the packing.
+
+**Cost.** After such a load, writers are refused sooner until its frees have run. A member's segment is longer by a hole, and during such a hold a host takes
+more memory than `heap_bytes`. A domain that is kept from 0.6.0 has no slack until it is made anew, since a heap cannot grow under its readers. Nor has one whose `ulimit` is too tight for it.
+The case `change-waits-in-a-domain-kept-from-0-6` is expected to fail.

@@ -2,7 +2,10 @@
 #include <cstring>
 #include <set>
 
+#include "host/heap/tidying.hpp"
+#include "host/segment/attachment.hpp"
 #include "host/support.hpp"
+#include "host/write/shared_spans.hpp"
 
 namespace gracetree::test {
 namespace {
@@ -16,7 +19,7 @@ class Structures : public ::testing::Test {
  protected:
   Draft begin() {
     Draft root = self.make<Root>();
-    EXPECT_EQ(self.begin_structure(root, root.as<Root>()->structure), Status::ok);
+    EXPECT_EQ(host::SharedSpans::begin_structure(self, root, root.as<Root>()->structure), Status::ok);
     return root;
   }
   // Publishes a structure with a block in each slot, and `extra` more.
@@ -118,6 +121,57 @@ TEST_F(Structures, ARootsHandlerCanStillReadTheStructure) {
   ASSERT_EQ(self.barrier(), Status::ok);
   EXPECT_EQ(seen, 108);
   EXPECT_EQ(live(), 0);
+}
+
+TEST_F(Structures, ThousandsShareSpansAndEachTakesOnlyItsOwnBlocksWithIt) {
+  constexpr std::size_t kCount = 3 * kMaxStructures;
+  host::SharedSpans::allow(domain);
+  std::vector<Ref> roots;
+  for (std::size_t index = 0; index < kCount; ++index) roots.push_back(self.keep(begin()));
+  for (std::size_t place = 0; place < 8; ++place) {
+    for (const Ref root : roots) {
+      const Ref block = self.keep(self.allocate(64 << place % 2, domain.get<Root>(root)->structure));
+      *domain.get<Ref>(block) = root;
+      new (&domain.get<Root>(root)->slots[place]) Slot(block);
+    }
+  }
+  EXPECT_LT(host::Tidying::occupied_bytes(host::Attachment::of(domain).tracker.heap), 10 << 20);
+  for (std::size_t index = 0; index < kCount; index += 3) ASSERT_EQ(self.retire(roots[index]), Status::ok);
+  ASSERT_EQ(self.barrier(), Status::ok);
+  EXPECT_EQ(live(), kCount / 3 * 2 * 9);
+  // A successor takes the first record and the free blocks, and ends too.
+  {
+    const Draft root = begin();
+    Builder builder(self, root.as<Root>()->structure);
+    for (std::size_t i = 0; i < 4 * kCount; ++i) std::memset(builder.add(64 << i % 2).data, 0, 64);
+  }
+  ASSERT_EQ(self.barrier(), Status::ok);
+  EXPECT_EQ(live(), kCount / 3 * 2 * 9);
+  for (std::size_t index = 0; index < kCount; ++index) {
+    if (index % 3 == 0) continue;
+    for (const Slot& own : domain.get<Root>(roots[index])->slots)
+      ASSERT_EQ(*domain.get<Ref>(own.load()), roots[index]);
+  }
+}
+
+TEST_F(Structures, OneThatSharesSpansKeepsABlockWhoseOwnFreeIsGated) {
+  host::SharedSpans::allow(domain);
+  Root& root = publish(40'000);  // It has spans of its own too.
+  ASSERT_EQ(self.erase(root.slots[0], root.slots[0].load(), {.disposal = {.gate = 5}}), Status::ok);
+  ASSERT_EQ(self.erase(slot, slot.load()), Status::ok);
+  EXPECT_EQ(self.barrier(std::chrono::milliseconds(100)), Status::timed_out);
+  EXPECT_GE(live(), 40'008);
+  self.open_gate(5);
+  ASSERT_EQ(self.barrier(), Status::ok);
+  EXPECT_EQ(live(), 0);
+}
+
+TEST(BlockStates, KeepTheirOwnerWhenTheirCountComesRound) {
+  const host::BlockState last{(std::uint64_t{1} << 49) - (std::uint64_t{2} << 19)};
+  host::BlockState state = last.then(host::Use::draft, host::ActorId{3}).owned_by(1234);
+  EXPECT_EQ(state.use(), host::Use::draft);
+  for (int change = 0; change < 1000; ++change) state = state.then(host::Use::freeing);
+  EXPECT_EQ(state.owner(), 1234);
 }
 
 TEST_F(Structures, ABuilderAndADraftOutlastTheRoot) {

@@ -8,16 +8,18 @@ namespace {
 
 using Kind = LayoutChange::Kind;
 
-// Other clients' changes may be on their way too, and a client with many is likely to have such rivals.
+// Other clients' changes may be on their way too, and a client with many is likely to have such rivals. A
+// table that is well within its own room needs no allotment.
 Allotment with_margin(Allotment use, std::uint64_t on_their_way = 0) {
-  constexpr std::uint64_t kLeast = 128 << 10, kMostForRivals = 8 << 20;
-  use.bytes += on_their_way + std::min(8 * on_their_way, kMostForRivals) + std::max(use.bytes / 32, kLeast);
+  constexpr std::uint64_t kMostForRivals = 8 << 20;
+  use.bytes += on_their_way + std::min(8 * on_their_way, kMostForRivals);
+  use.bytes = use.bytes > kOwnRoom / 2 ? use.bytes + std::max(use.bytes / 32, kOwnRoom) : 0;
   return use;
 }
 
 // What is asked for, so that requests are rare.
 Allotment generous(const Allotment& needed) {
-  return {needed.bytes + std::max(needed.bytes / 16, kOwnRoom),
+  return {needed.bytes != 0 ? needed.bytes + std::max(needed.bytes / 16, kOwnRoom) : 0,
           needed.counters != 0
               ? std::max(needed.counters, std::min(kMaxCounters, needed.counters + needed.counters / 8 + 64))
               : 0,
@@ -97,6 +99,7 @@ ChangeReceipt AllotmentKeeper::require_for_load(const Allotment& next) {
                                      : Allotment{needed_for_load(use.bytes, next.bytes), next.counters};
   const Allotment wanted = generous(with_margin(least));
   if (next.bytes <= kOwnRoom || least.bytes <= use.bytes) least.bytes = 0;  // Such a load needs no room.
+  if (wanted == Allotment{}) return {.effect = Effect::kApplied};
   const ChangeReceipt receipt = submit({.kind = Kind::kAllot, .least = least, .wanted = wanted});
   const bool needs_none =
       receipt.rejection == Rejection::kNoRoom && figures.shared.allotment.ceiling.get().covers(least);

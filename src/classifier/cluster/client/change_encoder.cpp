@@ -10,8 +10,7 @@ namespace gracetree::classifier {
 
 // Every change asks, so the totals, which the applier keeps writing, are read only if need be.
 std::uint64_t HostFigures::footprint() const {
-  const std::uint64_t counted =
-      main_shared.size.get().value_or(main_shared.sizes().footprint.load(std::memory_order_relaxed));
+  const std::uint64_t counted = main_shared.sizes().footprint.load(std::memory_order_relaxed);
   return (counted != 0 || judges_by_size() ? counted : main_shared.footprint(main.totals())) +
          main_shared.named_bytes.load(std::memory_order_relaxed) + held_bytes();
 }

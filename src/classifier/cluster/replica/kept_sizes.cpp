@@ -49,7 +49,6 @@ const std::optional<BlockSizes>& KeptSizes::get() {
 
 void KeptSizes::use(unsigned copy) {
   load(stored_.copies[copy], shared_.note_counts[copy], shared_.held_spans[copy].get(), sizes_);
-  stored_.footprint.store(sizes_ ? span_rule::footprint(*sizes_) : 0, std::memory_order_relaxed);
   stored_.state.store(copy, std::memory_order_release);
   known_ = true;
 }

@@ -35,9 +35,16 @@ void TableReplica::account() { charge(totals(), sizes_.get()); }
 
 // By the earlier rule, a named table has no blocks until its first change.
 void TableReplica::charge(const Totals& live, const std::optional<BlockSizes>& sizes) {
-  shared_.size.set(commons_.by_size ? std::optional(size_of(live, counters_in(sizes))) : std::nullopt);
-  const bool is_unchanged = id_ != kMainTable && live.revision == 0;
-  set_charge(is_unchanged ? 0 : shared_.footprint(live), sizes);
+  std::atomic<std::uint64_t>& footprint = shared_.sizes().footprint;
+  if (commons_.by_size) {
+    const std::uint64_t size = size_of(live, counters_in(sizes));
+    shared_.size.set(size);
+    footprint.store(size, std::memory_order_relaxed);  // Clients of release 0.7.0 price their changes by it.
+    return set_charge(size, sizes);
+  }
+  shared_.size.set(std::nullopt);
+  footprint.store(sizes ? span_rule::footprint(*sizes) : 0, std::memory_order_relaxed);
+  set_charge(id_ != kMainTable && live.revision == 0 ? 0 : shared_.footprint(live), sizes);
 }
 
 void TableReplica::set_charge(std::uint64_t bytes, const std::optional<BlockSizes>& sizes) {

@@ -88,11 +88,11 @@ def mix(number, rule):
 def least_size(rules):
     """Of a table with these rules, as its quota counts it. A block may be rounded up, or left from a larger version."""
     has_details = lambda rule: "::" in rule.match or rule.until or rule.counter or rule.comment
-    return sum(160 + (64 + len(rule.comment or "") if has_details(rule) else 0) for _, rule in rules)
+    return sum(160 + (64 + len(rule.comment or "") if has_details(rule) else 0) + 2048 * bool(rule.counter) for _, rule in rules)
 
 
 def most_size(rules):
-    return sum(608 if number < MANY else least_size([(number, rule)]) * 5 // 4 for number, rule in rules)
+    return sum(608 + 2048 * bool(rule.counter) if number < MANY else least_size([(number, rule)]) * 5 // 4 for number, rule in rules)
 
 
 class Part(dict):

@@ -77,6 +77,7 @@ class LookupStore::Staged final : public StagedRules {
   void abandon() override { table.abandon(); }
 
   bool finish() override {
+    const std::optional<Guard> section = store_.section_outside_batch();
     store_.pass_on_edited();
     return table.builder() != nullptr;
   }
@@ -110,10 +111,13 @@ LookupStore::~LookupStore() { thread_writers.erase(id_); }
 
 ThreadWriter& LookupStore::thread_writer() { return thread_writers.try_emplace(id_, table_).first->second; }
 
-// Outside a batch, the section keeps a rule that a Tidier moves.
+std::optional<Guard> LookupStore::section_outside_batch() {
+  if (in_batch_ != nullptr) return std::nullopt;
+  return std::optional<Guard>(std::in_place, thread_writer().processor);
+}
+
 bool LookupStore::is_counted(const RuleKey& key) {
-  std::optional<Guard> section;
-  if (in_batch_ == nullptr) section.emplace(thread_writer().processor);
+  const std::optional<Guard> section = section_outside_batch();
   const Rule* const rule = table_.find(key);
   return rule != nullptr && has_counter(details_of(*rule));
 }

@@ -60,6 +60,8 @@ class LookupStore final : public RuleStore {
   class Staged;
 
   ThreadWriter& thread_writer();
+  // Between batches, a Tidier may move the rules and the index that the applier is reading.
+  std::optional<Guard> section_outside_batch();
   Replacer& replacer() { return replacer_ ? *replacer_ : begin_run(); }
   Replacer& begin_run();
   NewRule copy_of(const Rule& rule) const { return {rule, table_.bytes_of(rule), Details::of(rule)}; }

@@ -179,7 +179,7 @@ void StagedTable::note_edited(std::span<const Match> matches) {
   if (abandoned_) return;
   backlog_.insert(backlog_.end(), matches.begin(), matches.end());
   if (!builder_) return;
-  // No section is needed: only this thread retires rules.
+  // The caller is in a section, or keeps all others from retiring rules.
   if (!given_.empty())
     for_each_sorted_part(backlog_, [&](std::span<const Match> part) { resolve_again(*builder_, part); });
   backlog_.clear();
