@@ -50,18 +50,18 @@ Shape shape_for(const Options& options, bool anonymous, std::size_t cores) {
           .cap_may_rise = options.membership.state != Membership::State::standalone};
 }
 
-bool is_unlimited(int resource) {
+std::uint64_t limit_on(int resource) {
   rlimit limit{};
-  return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+  return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : 0;
 }
 
-// A limit that was set for the heap alone must not keep the domain from being made.
-std::uint32_t slack_spans(const Options& options, std::uint32_t spans) {
-  constexpr std::uint32_t kMostSpans = kMaxHeapBytes / kSpanBytes;
-  const bool is_members = options.membership.state != Membership::State::standalone;
-  if (!is_members || !is_unlimited(RLIMIT_AS) || !is_unlimited(RLIMIT_FSIZE)) return 0;
-  constexpr std::uint32_t kFewest = (1 << 30) / kSpanBytes;
-  return std::min(std::max(kFewest, (spans + 3) / 4), kMostSpans - spans);
+// A member's shape with its slack.
+Shape with_slack(Shape shape) {
+  constexpr std::uint32_t kFewest = (1 << 30) / kSpanBytes, kMostSpans = kMaxHeapBytes / kSpanBytes;
+  const std::uint32_t slack = std::min(std::max(kFewest, (shape.spans + 3) / 4), kMostSpans - shape.spans);
+  shape.cap_may_rise = static_cast<std::uint16_t>(1 + 4 * slack / shape.spans);
+  shape.spans += slack;
+  return shape;
 }
 
 [[noreturn]] void throw_unmapped(std::size_t bytes) {
@@ -249,9 +249,11 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   const bool is_placed = !lean && purpose != Purpose::default_domain;
   const std::vector<unsigned> cores = is_placed ? cores_in_topology_order() : cores_in_cheap_order();
   Shape shape = shape_for(options, path.empty(), cores.size());
-  const std::uint32_t slack = slack_spans(options, shape.spans);
-  if (slack != 0) shape.cap_may_rise = static_cast<std::uint16_t>(1 + 4 * slack / shape.spans);
-  shape.spans += slack;
+  const std::uint32_t heap_spans = shape.spans;
+  // A limit that was set for the heap alone must keep neither the domain from being made, nor a reader out.
+  if (options.membership.state != Membership::State::standalone && heap_spans != 0 &&
+      lay_out(with_slack(shape)) + kHoleBytes <= std::min(limit_on(RLIMIT_FSIZE), limit_on(RLIMIT_AS) / 2))
+    shape = with_slack(shape);
   const std::string what = path.empty() ? "cannot create a domain" : "cannot create " + path.string();
   if (!path.empty()) {
     shape.boot = boot_id();
@@ -263,7 +265,7 @@ bool Segment::create(const std::filesystem::path& path, const Options& options, 
   if (!lean && !commit_records()) throw_errno(what, errno);
   initialise(shape, options, cores);
   holdings.header->purpose = purpose;
-  holdings.header->slack_spans = slack;
+  holdings.header->slack_spans = shape.spans - heap_spans;
   if (path.empty()) return true;
   mark_in_use();
   begin_use(path, purpose);

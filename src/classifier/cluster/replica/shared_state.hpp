@@ -28,7 +28,7 @@ struct StoredSizes {
     std::array<BlockSizes::Size, BlockSizes::kMost> sizes;
   };
 
-  std::atomic<std::uint64_t> footprint;  // by span_rule.hpp; 0 until counting has begun
+  std::atomic<std::uint64_t> footprint;  // what the table takes of the room, or 0 if that is not counted
   std::atomic<unsigned> state;           // which copy counts, and whether the other is proposed
   std::array<Copy, 2> copies;
 };
