@@ -20,8 +20,8 @@ later removes it as its own former member. The same seat lets three of five serv
 
 ## The operator's word
 
-`vouch` restarted a folder in place, which gives no quorum if that member had been removed. We tried letting a majority of whole disks restart as all three
-do, and later took that out: they recorded a generation, and the most advanced started alone. A majority shares a disk with every write and every quorum.
+`vouch` restarted a folder in place, which gives no quorum if that member had been removed. So a majority of whole disks may restart as all three
+do: they record a generation, and the most advanced starts alone. A majority shares a disk with every write and every quorum.
 
 The simulator found what we had overlooked:
 
@@ -34,9 +34,35 @@ The simulator found what we had overlooked:
 Reading found two more. A disk that has recorded a later generation must not help an earlier one to begin serving. And a disk that is ahead of a
 restart which left it out must keep its folder until it has joined, since the next word may need it.
 
+## The voter that is left out
+
+That first version could lose a confirmed write, once in about 1,900 seeds (133085433 at c10db451), and was taken out for a while.
+
+1. Coordinator 0 restarts alone in a new generation, and is cut off before anybody has joined it.
+2. Coordinators 1 and 2 restart on the operator's word in a later generation, and confirm writes.
+3. The disk of coordinator 2 is put back, which is the one loss that three must survive. It joins coordinator 0, and those two serve without the writes.
+
+A restart of all cannot do this, since it shows that no lone voter is left. The kind `left-out` of `restart-sim` plays these steps, and the first version failed it for 8 seeds of 8.
+
+| Option | Verdict |
+|---|---|
+| No restart on a word while a lone voter may exist | The word then fails if a coordinator dies during a restart of all |
+| The lone voter accepts only the agents that agreed to its generation | Safe for three, but a joiner whose agent has restarted could never get in, and the sponsor may run 0.7.0 |
+| A joiner trusts its memory of having agreed to that generation | Wrong. It can agree to a stale proposal after it has forgotten a later one |
+| **A joiner must know that it has agreed to no later restart** | Chosen. It knows from a whole disk, or from two rounds in which all the others answered. A quorum that serves needs no such check |
+
+The rule costs nothing in an ordinary restart of all, where every coordinator has heard all the others anyway. If one then dies and another's agent restarts before it has joined, that one now needs the word.
+
+There was a second way to the same loss. In a later restart of all, the lone voter's disk and the old one were a majority on one side of a fork, and outvoted the disk with the writes. Only the wall clock
+stood against that. A restart on a word now lists every generation that its disks have agreed to, so the lone voter's is an ancestor and no fork. That was not yet enough (seed 801256309 of `vouched`): a disk could agree
+to one restart, and then to a rival that had been drawn up just before. So a disk now remembers the restarts that a later one has displaced, and the proposer draws its list up again if it lacks one.
+
+The simulator then found three ways to get stuck. A joiner that missed its sponsor's answer kept a stale ancestry, so it now waits for that answer. A disk that had proposed a rival restart was set aside
+whole, and so could take no side. And such a disk counted for neither side of a fork.
+
+One loss remains, with a word and an old disk, and it needs no such restart: [a seal outlives the word](bugs/seal-outlives-a-vouch.md).
+
 ## What is checked
 
 `restart-sim` runs three voters, five, and changes between three and six. It requires each write on two disks of three, or three of five, and in every later
 leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late.
-
-**The restart on the operator's word was taken out again,** because [it could lose a confirmed write](bugs/vouch-fails-after-a-kill-in-the-rejoin.md).

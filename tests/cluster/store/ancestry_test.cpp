@@ -37,6 +37,35 @@ TEST_F(EtcdAncestry, TwoDisksOutvoteABackupOfALongerHistory) {
   EXPECT_EQ(choose_disk({wednesday_, yet_to_join, restored_}), 2);
 }
 
+TEST_F(EtcdAncestry, ADiskThatHasProposedARivalRestartStillTakesItsSide) {
+  PeerState left_out = restored_;
+  left_out.outdated = true;
+  left_out.agreed = restarted(restored_, 5, 500).ancestry;
+  EXPECT_EQ(choose_disk({wednesday_, left_out, restarted(restored_, 6, 500)}), 2);
+}
+
+TEST_F(EtcdAncestry, ARestartThatLeavesOutALoneVoterIsNoFork) {
+  PeerState agreed = monday_;
+  agreed.outdated = true;
+  agreed.agreed = restored_.ancestry;
+  const Generation later = next(restored_.generation);
+  const PeerState in_use{
+      .end = {first_term(later) + 1, monday_.end.index + 1},
+      .ancestry = extended(extended(monday_.ancestry, passed_over({agreed, agreed}, 0).at(0)),
+                           {later, 5, monday_.end, 400})};
+  EXPECT_EQ(choose_disk({restored_, agreed, in_use}), 2);
+  EXPECT_TRUE(supersedes(in_use.ancestry, {.end = monday_.end, .ancestry = monday_.ancestry}));
+  EXPECT_FALSE(supersedes(in_use.ancestry, {.end = restored_.end, .ancestry = restored_.ancestry}));
+}
+
+TEST_F(EtcdAncestry, ADiskRemembersARestartThatARivalHasDisplaced) {
+  const DiskSummary disk{.end = monday_.end, .ancestry = monday_.ancestry, .agreed = restored_.ancestry};
+  EXPECT_TRUE(displaced_by(restarted(restored_, 5).ancestry, disk).empty());
+  PeerState agreed = monday_;
+  agreed.displaced = displaced_by(wednesday_.ancestry, disk);
+  EXPECT_EQ(passed_over({monday_, agreed}, 0), Ancestry{restored_.ancestry.back()});
+}
+
 TEST_F(EtcdAncestry, AnyOtherForkIsLeftToTheOperator) {
   EXPECT_EQ(choose_disk({wednesday_, restored_, {}}), std::nullopt);
   EXPECT_EQ(choose_disk({wednesday_, restored_, monday_}), std::nullopt);

@@ -1,5 +1,7 @@
 // Runs RestartMachines over the model of etcd, through kills, pauses, partitions, and lost, old and full
-// disks. Usage: restart-sim FIRST_SEED COUNT [three|five|resized] [trace]
+// disks. Usage: restart-sim FIRST_SEED COUNT [KIND] [trace]. KIND is three, five or resized. The kinds
+// vouched and left-out run only the scenarios with the operator's word, among three, or with -of-five among
+// five.
 //
 // At most one disk of three, or two of five, are lost or old until all serve again. It checks that an
 // acknowledged write is on two disks of three or three of five, and in every later leader's log, and that all
@@ -7,10 +9,10 @@
 // or both, a killed agent, or a crash of etcd. Five must keep serving when two are away, and when one is gone
 // and another reboots or loses its disk. When the authority changes they must restart one at a time, though
 // answers come late, and must also do so while one is away. A true word of the operator must lose nothing at
-// any moment, and must let a majority of a calm cluster serve. Once all disks have been put
-// back, a backup of the history that was given up counts as an old disk. After a power loss, enough must
-// serve soon though one never catches up, and all must serve though each is slow to. Voters are added and
-// removed amid the same faults.
+// any moment, and must let a majority serve, whenever the others were killed, and a lone voter that this
+// leaves out must never serve. Once all disks have been put back, a backup of the history that was given up
+// counts as an old disk. After a power loss, enough must serve soon though one never catches up, and all must
+// serve though each is slow to. Voters are added and removed amid the same faults.
 #include "cluster/store/restart_world.hpp"
 
 namespace gracetree::cluster::etcd::model {
@@ -20,9 +22,14 @@ class Scenarios : public World {
  public:
   using World::World;
 
-  void run(bool resizes) {
+  void run(std::string_view kind) {
     settle("after the first start");
-    if (resizes) return resize();
+    if (kind == "resized") return resize();
+    if (kind.starts_with("vouched")) {
+      vouch_for_whole_disks();
+      return vouch_for_whole_disks();
+    }
+    if (kind.starts_with("left-out")) return leave_out_a_lone_voter();
     for (int round = 0; round < 4; ++round) inject_faults();
     write_past_a_dead_end();
     if (size() == 3) {
@@ -149,6 +156,7 @@ class Scenarios : public World {
       if (voters == 6 || (voters > 3 && draw(2) == 0)) leaving = any();
       if (leaving && draw(2) == 0) take_away(*leaving);
       change_list(leaving);
+      operator_vouches_ = draw(2) == 0;
       if (draw(3) == 0) await_write("stuck after a change of voters");
       draw(2) == 0 ? inject_faults() : settle("after a change of voters");
       gone_.clear();
@@ -236,22 +244,68 @@ class Scenarios : public World {
     starved_ = false;
   }
 
-  /// A minority of a calm cluster goes for good, and others reboot.
+  /// A minority goes for good, at any moment of the others' rejoins.
   void vouch_for_whole_disks() {
     operator_vouches_ = true;
     inject_faults();
     for (int round = 0; round < 3; ++round) {
       operator_vouches_ = false;
       run_for(2s);
+      if (draw(4) == 0) lose_power();
+      for (auto reboots = draw(3); reboots > 0; --reboots) kill(any());
+      start_all();
+      run_for(kTick * draw(100));
+      const bool was_calm = is_whole();
       while (gone_.size() < size() / 2) take_away(any_present());
       for (auto reboots = 1 + draw(3); reboots > 0; --reboots) kill(any_present());
       for (Coordinator each = 0; each < size(); ++each) heal(each);
       operator_vouches_ = true;
-      await([&] { return is_whole(); }, size() == 3 ? 20s : 40s, "stuck though the operator vouches");
+      await([&] { return is_whole(); }, was_calm && size() == 3 ? 20s : 40s,
+            "stuck though the operator vouches");
       run_for(1s);
       bring_back("after the operator vouched");
     }
     operator_vouches_ = false;
+  }
+
+  /// One restarts alone, and is cut off before anybody has joined it. A majority restarts on the operator's
+  /// word, and takes writes. Then as many of its disks as may be are put back, and meet the lone voter.
+  void leave_out_a_lone_voter() {
+    lose_power();
+    start_all();
+    Coordinator alone = 0;
+    await([&] { return raft_.awake(alone = (alone + 1) % size()) != nullptr; }, 20s,
+          "stuck in a cold restart");
+    for (Coordinator each = 0; each < size(); ++each) {
+      if (each == alone) continue;
+      kill(each);
+      machines_[each].backups = {machines_[each].disk};
+    }
+    gone_.insert(alone);
+    while (gone_.size() < size() / 2) gone_.insert(any_present());
+    const std::set<Coordinator> left_out = gone_;
+    for (Coordinator each = 0; each < size(); ++each) {
+      if (each != alone) raft_.toggle_link(alone, each);
+      heal(each);
+    }
+    operator_vouches_ = true;
+    await([&] { return is_whole(); }, 40s, "stuck though the operator vouches");
+    await_write("stuck after the operator vouched");
+    operator_vouches_ = draw(2) == 0;
+
+    const Coordinator remembers = any_present();
+    for (Coordinator each = 0; each < size(); ++each) {
+      if (left_out.contains(each)) continue;
+      kill(each);
+      if (each != remembers && draw(4) != 0)
+        replace_disk(each, draw(2) == 0 ? Disk{} : machines_[each].backups[0]);
+    }
+    if (draw(2) == 0) kill(alone);
+    gone_ = {remembers};
+    raft_.cut = {};
+    for (Coordinator each = 0; each < size(); ++each) heal(each);
+    run_for(kTick * draw(1000));
+    bring_back("after a lone voter was left out");
   }
 
   void restore_a_backup_of_an_abandoned_history() {
@@ -328,8 +382,8 @@ int main(int count, char** words) {
   std::size_t writes = 0;
   for (auto seed = first; seed < first + seeds; ++seed) {
     try {
-      gracetree::cluster::etcd::model::Scenarios world(seed, kind == "five" ? 5 : 3, count > 4);
-      world.run(kind == "resized");
+      gracetree::cluster::etcd::model::Scenarios world(seed, kind.ends_with("five") ? 5 : 3, count > 4);
+      world.run(kind);
       writes += world.acknowledged();
     } catch (const std::exception& error) {
       fmt::print("violation: {} (seed {})\n", error.what(), seed);

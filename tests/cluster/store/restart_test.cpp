@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/store/etcd/ancestry.hpp"
+
 namespace gracetree::cluster::etcd {
 namespace {
 
@@ -41,7 +43,7 @@ TEST_F(EtcdDecisions, ALoneMemberStopsAtOnceIfTheLearnerThatItPromotedHasRestart
   EXPECT_EQ(step(), Kind::kInspect);
 }
 
-TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll) {
+TEST_F(EtcdDecisions, ADiskThatHasAgreedToARestartOfAllNeverResumesOnTheOperatorsWord) {
   EXPECT_EQ(machine_.take_operators_word(), Vouching::kNotYet);
   ASSERT_EQ(step(), Kind::kInspect);
   let_peers_wait();
@@ -51,8 +53,23 @@ TEST_F(EtcdDecisions, TheOperatorCannotVouchForADiskThatHasAgreedToARestartOfAll
   machine_.finish(record, {}, seen_.now);
   seen_.peers = {};
   EXPECT_EQ(step(), Kind::kNothing);
-  EXPECT_EQ(machine_.take_operators_word(), Vouching::kOutdated);
+  EXPECT_EQ(machine_.take_operators_word(), Vouching::kTaken);
   EXPECT_EQ(step(), Kind::kNothing);
+}
+
+TEST_F(EtcdDecisions, ARestartOnAWordListsARivalThatAPeerAgreedToMeanwhile) {
+  machine_.finish(machine_.decide(seen_), {.disk = {.end = {1, 9}, .has_left = true}}, seen_.now);
+  ASSERT_EQ(machine_.take_operators_word(), Vouching::kTaken);
+  auto& peer = seen_.peers[1] = {.phase = Phase::kWaiting, .whole = true};
+  ASSERT_EQ(step(), Kind::kRecord);
+  const Ancestor rival{Generation{1}, 7};
+  peer->generation = machine_.state().generation;
+  peer->agreed = machine_.answer({.from = 1, .waits = true}).agreed;
+  peer->displaced = {rival};
+  ASSERT_EQ(step(), Kind::kRecord);
+  peer->agreed = machine_.answer({.from = 1, .waits = true}).agreed;
+  EXPECT_TRUE(lists(peer->agreed, rival));
+  EXPECT_EQ(step(), Kind::kStartAlone);
 }
 
 TEST_F(EtcdDecisions, TheOperatorsWordDoesNotPassToAnotherFolder) {

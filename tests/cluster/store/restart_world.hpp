@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <list>
+#include <span>
 #include <utility>
 
 #include "cluster/store/etcd/ancestry.hpp"
@@ -26,6 +27,7 @@ struct Disk {
   Generation generation{};
   LogEnd end_when_recorded;
   Ancestry agreed;
+  Ancestry displaced;
   VoterList list;
 };
 
@@ -75,6 +77,14 @@ struct Machine {
   bool restarting = false;  // For its trust, and it has not served since.
   std::optional<Agent> agent;
 };
+
+/// The last few generations, each with the end of its name.
+inline std::string spell(const Ancestry& ancestry) {
+  std::string text;
+  for (const Ancestor& each : std::span(ancestry).last(std::min<std::size_t>(ancestry.size(), 6)))
+    text += fmt::format(" {}/{:02x}", static_cast<std::uint32_t>(each.generation), each.name % 256);
+  return text;
+}
 
 class World {
  public:
@@ -321,9 +331,12 @@ class World {
     return Call{*leader, *index, raft_.awake(*leader)->log.back(), now_ + kCallTimeout};
   }
 
+  /// A leader that has restarted alone has committed its whole log, but answers no earlier call.
   [[nodiscard]] bool has_committed(const Call& call) const {
     const auto* folder = raft_.awake(call.leader);
-    return folder != nullptr && folder->committed >= call.index && folder->log[call.index - 1] == call.entry;
+    return folder != nullptr && folder->committed >= call.index &&
+           folder->log[call.index - 1] == call.entry &&
+           generation_of(folder->end()) == generation_of({call.entry.term});
   }
 
   // One write is in flight at a time, as the root's are, so they are acknowledged in the log's order.
@@ -344,7 +357,9 @@ class World {
       return std::ranges::any_of(each.disk.folders,
                                  [&](const Folder& folder) { return folder.holds(writes_); });
     });
-    require(std::cmp_greater(copies, agent.machine.list().least_voters() / 2) || disk_replaced_,
+    // A removed coordinator drops its copy, perhaps before this one has heard that fewer are needed.
+    const std::size_t least_voters = std::min(agent.machine.list().least_voters(), list_.least_voters());
+    require(std::cmp_greater(copies, least_voters / 2) || disk_replaced_,
             "a write was acknowledged from too few disks");
     call.reset();
   }
@@ -356,6 +371,8 @@ class World {
     const auto leader = raft_.leader_of(target);
     if (!leader) return {Probe::Result::kNoQuorum};
     raft_.replicate(*leader, target, true);  // A linearizable read waits until the member has caught up.
+    const auto* own = raft_.awake(target)->find(raft_.awake(target)->id);
+    if (own != nullptr && own->learner) return {Probe::Result::kNoQuorum};  // A learner refuses that read.
     return {Probe::Result::kQuorum, raft_.awake(target)->members, !starved_ && (draw(50) == 0 || bloated_),
             raft_.awake(target)->doomed, leader == target};
   }
@@ -459,7 +476,8 @@ class World {
       case Kind::kInspect: {
         auto& found = agent.result.disk = {.generation = disk.generation,
                                            .end_when_recorded = disk.end_when_recorded,
-                                           .agreed = disk.agreed};
+                                           .agreed = disk.agreed,
+                                           .displaced = disk.displaced};
         const Folder* const held = std::exchange(agent.held, nullptr);
         for (auto& folder : disk.folders) {
           if (!folder.has_voted() || folder.has_own(Entry::Kind::kRemove) || folder.end() <= found.end)
@@ -478,23 +496,29 @@ class World {
                           mark->term == agent.held->term && mark->end == found.end &&
                           mark->is_sealed == found.seal.has_value();
         tidy();
+        if (trace_) note(at, "its log has been through" + spell(found.ancestry));
         break;
       }
       case Kind::kRecord:
+        if (trace_) note(at, "it agrees to" + spell(action.ancestry));
         disk.generation = action.generation;
         disk.end_when_recorded = action.end;
         disk.agreed = action.ancestry;
+        disk.displaced = action.displaced;
         break;
       case Kind::kAbandon:
-        abandoned_whole_disk_ |= !spoiled_.contains(at);
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
         agent.held = nullptr;
         disk = {.list = disk.list};
         break;
       case Kind::kGiveUp:
-        abandoned_whole_disk_ |= !spoiled_.contains(at);
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
         if (agent.held != nullptr) agent.held->is_given_up = true;
         break;
       case Kind::kStartAlone:
+        has_left_out_a_disk_ |= operator_vouches_ && std::ranges::any_of(machines_, [&](const Machine& each) {
+                                  return each.disk.agreed != action.ancestry;
+                                });
         if (agent.held == nullptr) {
           const auto id = ++ids_;
           agent.held = &disk.folders.emplace_back(Folder{
@@ -569,7 +593,8 @@ class World {
   std::set<Coordinator> spoiled_;  // Their disks have been lost or old since all last served.
   std::set<Coordinator> gone_;     // They are not started again.
   bool is_resizing_ = false;
-  bool disk_replaced_ = false;  // Since the last write began.
+  bool has_left_out_a_disk_ = false;  // A restart on the operator's word has, and that disk may be ahead.
+  bool disk_replaced_ = false;        // Since the last write began.
   bool abandoned_whole_disk_ = false;
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.

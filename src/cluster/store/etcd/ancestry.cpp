@@ -9,25 +9,35 @@ namespace gracetree::cluster::etcd {
 namespace {
 
 constexpr std::size_t kMostAncestors = 100;
-
-/// Generations without a name can only be compared by their numbers.
-bool lists(const Ancestry& ancestry, const Ancestor& sought) {
-  return std::ranges::any_of(ancestry, [&](const Ancestor& each) {
-    return each.name == sought.name && each.generation >= sought.generation;
-  });
-}
+/// A restart whose coordinator stays away is listed by the next few proposals.
+constexpr std::size_t kMostDisplaced = 16;
 
 /// A disk that has agreed to a restart is on that restart's side, even before it has joined.
 const Ancestry& side_of(const PeerState& disk) { return disk.outdated ? disk.agreed : disk.ancestry; }
 
+/// `side` may end in a restart that was only proposed, and so have forked from both.
+bool is_nearer(const Ancestry& side, const Ancestry& near, const Ancestry& far) {
+  const auto is_only_near = [&](const Ancestor& each) { return lists(near, each) && !lists(far, each); };
+  return have_forked(side, far) && (!have_forked(side, near) || std::ranges::any_of(side, is_only_near));
+}
+
 bool outvotes(const PeerState& winner, const PeerState& loser, const std::vector<PeerState>& disks) {
   const auto sides_with_winner = [&](const PeerState& disk) {
-    return &disk == &winner || (&disk != &loser && have_forked(side_of(disk), loser.ancestry) &&
-                                !have_forked(side_of(disk), winner.ancestry));
+    return &disk == &winner || (&disk != &loser && is_nearer(side_of(disk), winner.ancestry, loser.ancestry));
   };
   return have_forked(winner.ancestry, loser.ancestry) &&
          2 * std::ranges::count_if(disks, sides_with_winner) > std::ssize(disks) &&
          loser.ancestry.back().wall_ms <= winner.ancestry.back().wall_ms;
+}
+
+/// Adds, in order, the generations after `known` that the disk has agreed to.
+void add_later(Ancestry& later, const auto& disk, Generation known) {
+  for (const Ancestry* part : {&disk.displaced, &disk.agreed}) {
+    for (const Ancestor& each : *part) {
+      if (each.generation > known && !lists(later, each))
+        later.insert(std::ranges::upper_bound(later, each.generation, {}, &Ancestor::generation), each);
+    }
+  }
 }
 
 // Among equal logs the earliest release of etcd starts, since it raises the cluster's version least.
@@ -40,6 +50,13 @@ std::uint32_t checksum_of(std::string_view bytes) {
 }
 
 }  // namespace
+
+// Generations without a name can only be compared by their numbers.
+bool lists(const Ancestry& ancestry, const Ancestor& sought) {
+  return std::ranges::any_of(ancestry, [&](const Ancestor& each) {
+    return each.name == sought.name && each.generation >= sought.generation;
+  });
+}
 
 Ancestry ancestry_at(Ancestry listed, LogEnd end) {
   const Generation reached = generation_of(end);
@@ -82,6 +99,21 @@ std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks) {
   }
   if (candidates.empty()) return std::nullopt;
   return std::ranges::max(candidates, {}, [&](std::size_t each) { return rank_of(disks[each]); });
+}
+
+Ancestry passed_over(const std::vector<PeerState>& disks, std::size_t chosen) {
+  Ancestry later;
+  for (const PeerState& disk : disks) add_later(later, disk, last_generation(disks[chosen].ancestry));
+  for (Ancestor& each : later) each.base = disks[chosen].end;  // The log has nothing of them.
+  return later;
+}
+
+Ancestry displaced_by(const Ancestry& proposal, const DiskSummary& disk) {
+  Ancestry later;
+  add_later(later, disk, generation_of(disk.end));
+  std::erase_if(later, [&](const Ancestor& each) { return lists(proposal, each); });
+  if (later.size() > kMostDisplaced) later.erase(later.begin(), later.end() - kMostDisplaced);
+  return later;
 }
 
 std::string encode_ancestry(const Ancestry& ancestry) {

@@ -30,9 +30,16 @@ bool supersedes(const Ancestry& ancestry, const DiskSummary& disk);
 /// start without their data disks.
 bool ignores(const Ancestry& ancestry, const DiskSummary& disk);
 
-/// Of every coordinator's disk, the place of one that has every acknowledged write. Empty if the disks have
-/// forked, and do not show which side is in use.
+/// Of every coordinator's disk, or a majority that are whole, the place of one that has every acknowledged
+/// write. Empty if the disks have forked, and do not show which side is in use.
 std::optional<std::size_t> choose_disk(const std::vector<PeerState>& disks);
+/// For a restart from `disks[chosen]` that leaves some coordinators out: the generations after that disk's
+/// that any of `disks` has agreed to. The restart must list them. An absent disk may have begun one, and must
+/// not pass for a fork, since an old disk could then side with it.
+Ancestry passed_over(const std::vector<PeerState>& disks, std::size_t chosen);
+/// What the disk must go on remembering for that, once it has agreed to `proposal`.
+Ancestry displaced_by(const Ancestry& proposal, const DiskSummary& disk);
+bool lists(const Ancestry& ancestry, const Ancestor& sought);
 
 /// With a checksum.
 std::string encode_ancestry(const Ancestry& ancestry);

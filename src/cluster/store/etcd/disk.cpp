@@ -38,6 +38,7 @@ DiskSummary read_record(const fs::path& file) {
   try {
     std::string_view rest = text.view().substr(text.view().find('\n') + 1);
     summary.agreed = take_ancestry(rest);
+    if (!rest.empty()) summary.displaced = take_ancestry(rest);  // Release 0.7.0 ignores it.
   } catch (const Malformed&) {
     // The disk takes no side in a fork. Releases before 0.7.0 wrote only the first line.
   }
@@ -137,11 +138,11 @@ void Disk::remove(const fs::path& folder) const try {
   set_aside(folder, damage.what());
 }
 
-void Disk::record(Generation generation, LogEnd end, const Ancestry& agreed) {
+void Disk::record(Generation generation, LogEnd end, const Ancestry& agreed, const Ancestry& displaced) {
   agreed_ = agreed;
   replace_file(beside(".generation"),
                fmt::format("{} {} {}\n", static_cast<std::uint32_t>(generation), end.term, end.index) +
-                   encode_ancestry(agreed));
+                   encode_ancestry(agreed) + encode_ancestry(displaced));
 }
 
 void Disk::list_ancestry(const Ancestry& ancestry) const {

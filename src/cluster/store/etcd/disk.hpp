@@ -31,7 +31,7 @@ class Disk {
   /// Flush what DiskSummary's fields of these names say of the held folder.
   void note_left() const;
   void note_given_up() const;
-  void record(Generation generation, LogEnd end, const Ancestry& agreed);
+  void record(Generation generation, LogEnd end, const Ancestry& agreed, const Ancestry& displaced);
   /// Before the held folder's log enters the last of these generations.
   void list_ancestry(const Ancestry& ancestry) const;
   /// Readies the folder that inspect() chose to restart alone in `generation`, which was the last recorded.

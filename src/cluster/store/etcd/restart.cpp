@@ -38,8 +38,9 @@ Query RestartMachine::query() const {
 
 milliseconds RestartMachine::ask_timeout(const Probe& probe, Time now) const {
   if (stage_ == Stage::kInspect || stage_ == Stage::kResume) return 0ms;
-  if (stage_ == Stage::kLaunch) return kQuickAskTimeout;
+  if (stage_ == Stage::kLaunch) return now - advanced_at_ < kQuickAskTimeout ? kQuickAskTimeout : kAskTimeout;
   if (probe.result != Result::kQuorum) return stage_ == Stage::kMakeRoom ? 0ms : kAskTimeout;
+  if (stage_ == Stage::kWait && is_held_back_) return kAskTimeout;
   // Among more than three, a joiner may have to act for another that is absent.
   if (stage_ != Stage::kVote)
     return stage_ != Stage::kLearn && list_.needs_dooming() ? kQuickAskTimeout : 0ms;
@@ -57,6 +58,7 @@ PeerState RestartMachine::full_state() const {
   state.outdated = is_outdated();
   state.ancestry = ancestry_;
   state.agreed = disk_.agreed;
+  state.displaced = disk_.displaced;
   return state;
 }
 
@@ -85,7 +87,6 @@ Vouching RestartMachine::take_operators_word() {
   if (state_.phase == Phase::kBusy) return Vouching::kNotYet;
   if (state_.phase == Phase::kJoining || state_.quorum) return Vouching::kNotNeeded;
   if (state_.phase == Phase::kWaiting && disk_.end == LogEnd{}) return Vouching::kNoCopy;
-  if (state_.phase == Phase::kWaiting && is_outdated()) return Vouching::kOutdated;
   state_.whole = state_.has_word = true;
   return Vouching::kTaken;
 }
@@ -185,6 +186,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
       state_.generation = action.generation;
       disk_.end_when_recorded = action.end;
       disk_.agreed = action.ancestry;
+      disk_.displaced = action.displaced;
       state_.proposes = action.via == self_;
       delay_ = kPoll;
       return;
@@ -200,6 +202,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
       joined_ = result.members;
       note_voters(joined_, {});
       for (const auto& member : joined_) id_ = member.coordinator == self_ ? member.id : id_;
+      advanced_at_ = now;
       stage_ = Stage::kLaunch;
       return;
     case Kind::kStartLearner:
@@ -223,7 +226,8 @@ void RestartMachine::take_disk(const ActionResult& result) {
   reading_ = random_();
   state_.generation = std::max(disk_.generation, generation_of(disk_.end));
   state_.whole = state_.whole && disk_.was_held;
-  state_.has_word = false;
+  state_.has_word = state_.has_word && state_.whole;
+  resumes_on_word_ = !state_.has_word;
   for (const auto& [peer, token] : disk_.witnessed) inherited_[peer] = {.token = token};
   disk_.seal || disk_.is_marked ? enter(Stage::kPresentSeal, Phase::kBusy) : start_waiting();
 }
@@ -272,6 +276,7 @@ Action RestartMachine::vote(const Observation& seen) {
 
   mute_from_.reset();
   stuck_since_.reset();
+  word_heard_since_.reset();
   detail_ = serving_          ? ""
             : voters_.empty() ? "etcd waits for a second member"
                               : "etcd waits for more members";
@@ -298,6 +303,10 @@ Action RestartMachine::vote_without_quorum(const Observation& seen) {
   if (is_stranded(seen.peers)) return stop("stopping etcd, whose quorum needs a member that has stopped");
   if (seen.stale_trust && has_lasted(no_quorum_since_, seen.now))
     return resume("restarting etcd in place, to trust the authorities now in ca.crt");
+  if (stops_for_word(seen)) {
+    state_.has_word = true;
+    return stop("stopping etcd, to restart with the disks for which the operator vouches");
+  }
 
   // A member answers clients only once it has applied its own first proposal. A newcomer often gets that
   // inside the leader's snapshot, misses it, and tries again after 6 s. Starting it again is quicker, but is
@@ -333,6 +342,22 @@ Action RestartMachine::vote_without_quorum(const Observation& seen) {
     return stop("stopping etcd, which stays out of any quorum though enough coordinators are here");
   if (hangs) answered_at_.reset();
   return {};
+}
+
+// Whole disks may be unable to make a quorum in place, as when one was removed from etcd as it began to
+// rejoin.
+bool RestartMachine::stops_for_word(const Observation& seen) {
+  if (count(seen.peers, &PeerState::quorum) > 0) {
+    word_heard_since_.reset();
+    return false;
+  }
+  if (!state_.whole || count(seen.peers, &PeerState::whole) + 1 < list_.majority() ||
+      (!state_.has_word && count(seen.peers, &PeerState::has_word) == 0))
+    return false;
+  if (!word_heard_since_) word_heard_since_ = seen.now;
+  const auto has_given_up = [](const PeerState& state) { return state.has_word && is_waiting(state); };
+  const auto patience = count(seen.peers, has_given_up) > 0 ? kResumePatience : kWordPatience;
+  return seen.now - *word_heard_since_ >= patience;
 }
 
 bool RestartMachine::may_be_mute(Time now) const { return mute_from_ && now >= *mute_from_; }
@@ -412,7 +437,7 @@ void RestartMachine::enter(Stage stage, Phase phase) {
   tokens_ = {};
   sponsorship_ = {};
   mute_from_ = stuck_since_ = answered_at_ = no_quorum_since_ = std::nullopt;
-  lacks_seat_since_.reset();
+  word_heard_since_ = lacks_seat_since_ = std::nullopt;
   away_since_ = out_since_ = {};
   failed_runs_ = 0;
 }

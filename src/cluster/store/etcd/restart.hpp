@@ -20,6 +20,10 @@
 //    generation, and the others join it as above. Recording a generation gives up any proof. Logs that have
 //    forked are not compared by their ends: see ancestry.hpp.
 //    Empty disks begin a log only if each may: see config/founding.hpp.
+//  - On the operator's word, a majority of whole disks restarts in the same way. It shares a disk with every
+//    write and every quorum. A voter of an earlier generation may be left out, and go on alone. So nobody
+//    joins a quorum that is too small to serve unless it knows that it has agreed to no later restart: from a
+//    whole disk, or from all the others' answers.
 //  - Otherwise it waits.
 // A member serves only among VoterList::least_voters() or more. Members leave by way of Doomed, so that so
 // many remain. An absent coordinator that has no member is given a vacant seat: a voter that never runs.
@@ -77,7 +81,7 @@ struct Action {
   enum class Kind : std::uint8_t {
     kNothing,
     kInspect,       ///< Stop etcd, check that it could start, hold the best folder, and remove its seal.
-    kRecord,        ///< Flush `generation`, `end` and `ancestry`, as `via` proposes.
+    kRecord,        ///< Flush `generation`, `end`, `ancestry` and `displaced`, as `via` proposes.
     kAbandon,       ///< Leave the held folder to the operator, and forget the recorded generation.
     kGiveUp,        ///< Have kTidy do that to the held folder. Until then it counts as a copy.
     kStartAlone,    ///< From the held folder, or a new one if there is none, in `generation`.
@@ -97,7 +101,8 @@ struct Action {
   Generation generation{};
   LogEnd end;
   Members members;
-  Ancestry ancestry;  ///< For kRecord, and for the folder of kStartAlone or kStartLearner.
+  Ancestry ancestry;   ///< For kRecord, and for the folder of kStartAlone or kStartLearner.
+  Ancestry displaced;  ///< For kRecord.
   Doomed doomed_before;
   Doomed doomed;
   Coordinator absent = 0;
@@ -123,7 +128,7 @@ enum class Vouching : std::uint8_t {
   kNotNeeded,  ///< The member votes, or is joining a quorum.
   kNotYet,     ///< It has yet to read its disk.
   kNoCopy,     ///< No folder of the disk has voted.
-  kOutdated,   ///< The disk has since agreed to a restart of all coordinators.
+  kOutdated,   ///< Only release 0.7.0 says it: the disk has since agreed to a restart of all coordinators.
 };
 
 class RestartMachine {
@@ -202,10 +207,14 @@ class RestartMachine {
   // restart_waiting.cpp
   Action wait(const Observation& seen);
   Action resume_with_proof(std::string_view proof);
+  void note_generations(const Peers& peers);
+  [[nodiscard]] Generation newest_generation(const Peers& peers) const;
+  bool may_join(const Probe& probe);
+  Action hold_back(const Observation& seen);
   Action begin_to_join(const Observation& seen);
   void choose_via(const Observation& seen);
   Action agree_on_cold_restart(const Observation& seen);
-  Action propose_cold_restart(const std::vector<PeerState>& disks, const Observation& seen);
+  Action propose_cold_restart(const std::vector<PeerState>& disks, Ancestry passed, const Observation& seen);
   Action record(Coordinator proposer, const Ancestry& ancestry);
   [[nodiscard]] bool is_vouched_for(const Peers& peers) const;
   [[nodiscard]] bool is_outdated() const;
@@ -232,6 +241,7 @@ class RestartMachine {
   void take_disk(const ActionResult& result);
   Action vote(const Observation& seen);
   Action vote_without_quorum(const Observation& seen);
+  bool stops_for_word(const Observation& seen);
   Action restart_if_wanted(const Observation& seen);
   Action resume(std::string why);
   Action stop(std::string why);
@@ -241,9 +251,6 @@ class RestartMachine {
   void enter(Stage stage, Phase phase);
   [[nodiscard]] bool is_any_joining(const Peers& peers, std::optional<Coordinator> except = {}) const;
   [[nodiscard]] bool may_be_mute(Time now) const;
-  [[nodiscard]] Generation log_generation() const {
-    return ancestry_.empty() ? Generation{} : ancestry_.back().generation;
-  }
   /// How many of the other coordinators have answered, and so that `holds`.
   [[nodiscard]] std::size_t count(const Peers& peers, const auto& holds) const {
     return static_cast<std::size_t>(std::ranges::count_if(
@@ -268,12 +275,18 @@ class RestartMachine {
   std::size_t standing_ = 0;                    // The listed voters that are not doomed, as last seen.
   bool has_listed_members_ = false;
   bool needs_word_ = false;
+  // This coordinator has agreed to no later restart, whatever has become of its disk. Empty until it knows.
+  std::optional<Generation> agreed_through_;
+  std::optional<Generation> newest_heard_;  // In the last round in which every other coordinator answered.
+  std::set<std::uint64_t> own_proposals_;   // Their names.
 
   // While it waits.
   DiskSummary disk_;
+  bool resumes_on_word_ = true;        // False once it has stopped in spite of a word.
   std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
   std::optional<Coordinator> via_;     // The peer that claims a quorum.
   Ancestry ancestry_via_;              // Of that quorum.
+  bool is_held_back_ = false;          // That quorum does not serve, and this member may not help it to.
   int joiners_before_ = 0;             // Coordinators with lower ids that may want to join too.
   bool others_are_newer_ = false;      // Each peer that votes has a later release of etcd.
   std::chrono::milliseconds join_delay_{};
@@ -302,7 +315,8 @@ class RestartMachine {
   std::optional<Time> no_quorum_since_;
   std::map<Coordinator, std::optional<Time>> away_since_;  // The peer has not been heard to vote.
   std::map<Coordinator, std::optional<Time>> out_since_;   // Nor to have a quorum.
-  bool has_counted_ = false;  // It has seen enough voters, and nobody has doomed one since.
+  std::optional<Time> word_heard_since_;  // While a majority is whole, and yet has no quorum.
+  bool has_counted_ = false;              // It has seen enough voters, and nobody has doomed one since.
   Time looked_at_;
   Time shrink_after_;
   int failed_runs_ = 0;  // Since it last served.

@@ -110,7 +110,11 @@ const ListedMember* RestartMachine::find_removed(const Members& members) const {
 // The sponsor may have restarted in a later generation just before it added this member.
 Action RestartMachine::launch(const Observation& seen) {
   const auto sponsor = via_ ? seen.peers[*via_] : std::nullopt;
-  if (sponsor && is_voting(*sponsor) && sponsor->ancestry != ancestry_) {
+  if (!sponsor || !is_voting(*sponsor)) {
+    if (!sponsor && seen.now - advanced_at_ < kQuorumPatience) return {};
+    return stop("etcd lost its quorum before this member could join");
+  }
+  if (sponsor->ancestry != ancestry_) {
     if (!supersedes(sponsor->ancestry, disk_) && !disk_.is_given_up)
       return stop("etcd restarted before this member could join");
     ancestry_ = sponsor->ancestry;
@@ -163,7 +167,7 @@ Action RestartMachine::learn(const Observation& seen) {
 // For a voter that has a quorum, and may not serve yet.
 Action RestartMachine::gather_voters(const Observation& seen) {
   const auto is_past_it = [this](const PeerState& state) {
-    return state.generation > log_generation() && (is_waiting(state) || state.quorum);
+    return state.generation > last_generation(ancestry_) && (is_waiting(state) || state.quorum);
   };
   if (standing_ >= list_.least_voters()) return doom(std::nullopt, self_, seen.probe);
   if (count(seen.peers, is_past_it) > 0) return stop("stopping etcd, since a later restart has begun");

@@ -35,6 +35,8 @@ inline constexpr milliseconds kResumePatience = 1s;
 inline constexpr milliseconds kQuorumPatience = 3s;
 /// Longer than etcd takes to reconnect after a partition.
 inline constexpr milliseconds kHangPatience = 15s;
+/// For members that restart in place on the operator's word, before they give that up and restart together.
+inline constexpr milliseconds kWordPatience = 8s;
 /// Counted from the last bytes of the database. It doubles after each failure, since the log that follows may
 /// be slow to come too.
 inline constexpr milliseconds kLearnerPatience = 60s;

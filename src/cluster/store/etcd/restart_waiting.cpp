@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <numeric>
 #include <utility>
 
 #include "cluster/store/etcd/ancestry.hpp"
@@ -18,13 +19,18 @@ Action RestartMachine::wait(const Observation& seen) {
     delay_ = kAbsentPoll;
     return {};
   }
+  note_generations(seen.peers);
   const bool can_join = via_ || count(seen.peers, &PeerState::quorum) > 0;
   if (disk_.is_marked && !disk_.seal) return resume_with_proof("this machine has kept its folder");
   if (is_vouched_for(seen.peers)) return resume_with_proof("a peer vouches for this disk");
-  if (state_.has_word && !is_outdated() && !can_join)
+  // A folder that receives its own removal can no longer restart alone.
+  if (state_.has_word && resumes_on_word_ && !disk_.has_left && !is_outdated() && !can_join)
     return resume_with_proof("the operator vouches for this disk");
   if (stage_ == Stage::kPresentSeal) start_waiting();
-  if (via_ && seen.probe.result == Result::kQuorum) return begin_to_join(seen);
+  const bool has_found_quorum = via_ && seen.probe.result == Result::kQuorum;
+  is_held_back_ = has_found_quorum && !may_join(seen.probe);
+  if (is_held_back_) return hold_back(seen);
+  if (has_found_quorum) return begin_to_join(seen);
   choose_via(seen);
   return agree_on_cold_restart(seen);
 }
@@ -34,27 +40,52 @@ Action RestartMachine::resume_with_proof(std::string_view proof) {
   disk_.is_marked = false;
   voters_ = {others_.begin(), others_.end()};
   enter(Stage::kResume, Phase::kVoting);
-  has_served_ = true;
+  has_served_ = state_.whole = true;
   return resume(fmt::format("restarting etcd in place, since {}", proof));
 }
 
+// A disk that is not whole may have forgotten a generation that it recorded. But a majority recorded that, so
+// one of the others remembers. It takes two rounds, since one may record it just after it was asked, and
+// another forget it just before.
+void RestartMachine::note_generations(const Peers& peers) {
+  if (state_.whole) agreed_through_ = state_.generation;
+  const auto has_read_its_disk = [](const PeerState& state) { return state.phase != Phase::kBusy; };
+  if (count(peers, has_read_its_disk) < others_.size()) return;
+  const Generation newest = newest_generation(peers);
+  if (const auto before = std::exchange(newest_heard_, newest))
+    agreed_through_ = std::min(agreed_through_.value_or(kLastGeneration), std::max(*before, newest));
+}
+
+Generation RestartMachine::newest_generation(const Peers& peers) const {
+  Generation newest = state_.generation;
+  for (const auto peer : others_) newest = std::max(newest, peers[peer] ? peers[peer]->generation : newest);
+  return newest;
+}
+
+// A quorum with enough voters shows that no later restart has begun, since it shares a disk with any
+// majority. A smaller one may have been left out of such a restart.
+bool RestartMachine::may_join(const Probe& probe) {
+  if (probe.members) note_voters(*probe.members, probe.doomed);
+  if (probe.members && standing_ >= list_.least_voters()) return true;
+  return agreed_through_ && std::max(*agreed_through_, state_.generation) <= last_generation(ancestry_via_);
+}
+
+Action RestartMachine::hold_back(const Observation& seen) {
+  if (!seen.asked) return {};
+  choose_via(seen);
+  const bool is_any_silent = count(seen.peers, has_answered) < others_.size();
+  needs_word_ = is_any_silent && !state_.whole && disk_.end != LogEnd{};
+  delay_ = is_any_silent ? kAbsentPoll : kPoll;
+  return {};
+}
+
 Action RestartMachine::begin_to_join(const Observation& seen) {
-  const Generation joined = ancestry_via_.empty() ? Generation{} : ancestry_via_.back().generation;
-  if (joined < state_.generation && is_outdated()) {
-    // The restart that this disk has recorded is known to be called off only if the others can serve.
-    if (seen.probe.members) note_voters(*seen.probe.members, seen.probe.doomed);
-    if (!seen.probe.members || standing_ < list_.least_voters()) {
-      choose_via(seen);
-      delay_ = kAbsentPoll;
-      return {};
-    }
-  }
   disk_.seal.reset();
   inherited_.clear();
   state_.whole = state_.has_word = false;
   if (!supersedes(ancestry_via_, disk_) && !disk_.is_given_up) {
-    // This disk took no part in that restart, and stays a copy until its member has joined.
-    if (state_.generation < joined) return {Kind::kGiveUp};
+    // A restart on the operator's word may have left this disk out, which may then be needed for the next.
+    if (generation_of(disk_.end) < last_generation(ancestry_via_)) return {Kind::kGiveUp};
     enter(Stage::kInspect, Phase::kBusy);
     return {Kind::kAbandon};
   }
@@ -77,7 +108,7 @@ void RestartMachine::choose_via(const Observation& seen) {
       via_ = peer;
       ancestry_via_ = state->ancestry;
     }
-    if (!state || (state->quorum && peer == tried)) absent.push_back(list_.names.at(peer));
+    if (!state || (state->quorum && peer == tried && !is_held_back_)) absent.push_back(list_.names.at(peer));
   }
   joiners_before_ = static_cast<int>(std::ranges::count_if(others_, [&](Coordinator peer) {
     return peer < self_ && !(seen.peers[peer] && is_voting(*seen.peers[peer]));
@@ -132,11 +163,15 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
   const bool all_wait = count(seen.peers, takes_part) == others_.size();
   std::vector<PeerState> disks;
   std::size_t own_place = 0;
-  for (const auto& [each, name] : list_.names) {
-    const auto state = each == self_ ? std::optional(full_state()) : seen.peers[each];
-    if (each == self_) own_place = disks.size();
-    if (state && takes_part(*state)) disks.push_back(*state);
-  }
+  const auto gather = [&](bool only_whole) {
+    disks.clear();
+    for (const auto& [each, name] : list_.names) {
+      const auto state = each == self_ ? std::optional(full_state()) : seen.peers[each];
+      if (each == self_) own_place = disks.size();
+      if (state && takes_part(*state) && (state->whole || !only_whole)) disks.push_back(*state);
+    }
+  };
+  gather(false);
   const bool may_found = !disk_.why_not_found_log || list_.awaits_lone_log;
   if (all_wait && !may_found && std::ranges::count(disks, LogEnd{}, &PeerState::end) == std::ssize(disks)) {
     state_.proposes = false;
@@ -145,11 +180,18 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
     return {};
   }
   constexpr std::size_t kNone = SIZE_MAX;
-  const std::size_t chosen = all_wait ? choose_disk(disks).value_or(kNone) : kNone;
+  std::size_t chosen = all_wait ? choose_disk(disks).value_or(kNone) : kNone;
+  const bool is_on_word = chosen == kNone && state_.whole && count(seen.peers, &PeerState::quorum) == 0;
+  if (is_on_word) {
+    gather(true);
+    if (disks.size() >= list_.majority() && std::ranges::any_of(disks, &PeerState::has_word))
+      chosen = choose_disk(disks).value_or(kNone);
+  }
   std::vector<std::uint64_t> spells(disks.size());
   std::ranges::transform(disks, spells.begin(), &PeerState::spell);
   if (std::exchange(spells_, spells) != spells) state_.proposes = false;
-  if (chosen == own_place) return propose_cold_restart(disks, seen);
+  if (chosen == own_place)
+    return propose_cold_restart(disks, is_on_word ? passed_over(disks, own_place) : Ancestry(), seen);
   state_.proposes = false;
   if (all_wait && chosen == kNone) {
     detail_ =
@@ -167,16 +209,19 @@ Action RestartMachine::agree_on_cold_restart(const Observation& seen) {
   return {};
 }
 
-Action RestartMachine::propose_cold_restart(const std::vector<PeerState>& disks, const Observation& seen) {
+Action RestartMachine::propose_cold_restart(const std::vector<PeerState>& disks, Ancestry passed,
+                                            const Observation& seen) {
   const auto agrees = [this](const PeerState& disk) { return disk.agreed == disk_.agreed; };
   const auto may_agree = [&](const PeerState& disk) {
     return disk.generation < state_.generation || agrees(disk);
   };
-  if (!state_.proposes || !std::ranges::all_of(disks, may_agree)) {
-    Generation newest = state_.generation;
-    for (const auto peer : others_)
-      newest = std::max(newest, seen.peers[peer] ? seen.peers[peer]->generation : Generation{});
-    return record(self_, extended(ancestry_, {next(newest), random_() | 1, disk_.end, seen.wall_ms}));
+  // No other disk can have begun what this one proposed.
+  std::erase_if(passed, [this](const Ancestor& each) { return own_proposals_.contains(each.name); });
+  const auto is_listed = [this](const Ancestor& each) { return lists(disk_.agreed, each); };
+  if (!state_.proposes || !std::ranges::all_of(disks, may_agree) || !std::ranges::all_of(passed, is_listed)) {
+    passed.push_back({next(newest_generation(seen.peers)), random_() | 1, disk_.end, seen.wall_ms});
+    own_proposals_.insert(passed.back().name);
+    return record(self_, std::accumulate(passed.begin(), passed.end(), ancestry_, extended));
   }
   if (!std::ranges::all_of(disks, agrees)) return {};
   // The same spells twice running show that there was a moment when all of them were stopped.
@@ -195,11 +240,13 @@ Action RestartMachine::record(Coordinator proposer, const Ancestry& ancestry) {
   disk_.is_marked = false;
   inherited_.clear();
   via_.reset();
+  if (agreed_through_) agreed_through_ = std::max(*agreed_through_, last_generation(ancestry));
   return {.kind = Kind::kRecord,
           .via = proposer,
-          .generation = ancestry.back().generation,
+          .generation = last_generation(ancestry),
           .end = disk_.end,
-          .ancestry = ancestry};
+          .ancestry = ancestry,
+          .displaced = displaced_by(ancestry, disk_)};
 }
 
 }  // namespace gracetree::cluster::etcd

@@ -465,7 +465,7 @@ ActionResult Supervisor::perform(const Action& action) {
         result.release = static_cast<std::uint8_t>(process_.release());
         break;
       case Kind::kRecord:
-        disk_.record(action.generation, action.end, action.ancestry);
+        disk_.record(action.generation, action.end, action.ancestry, action.displaced);
         break;
       case Kind::kAbandon:
         note_abandoned_log(config_.directory_of(place_));

@@ -48,6 +48,7 @@ struct LogEnd {
 /// which the disks that take part record before it is used, and which becomes the upper half of its terms.
 enum class Generation : std::uint32_t {};
 
+inline constexpr Generation kLastGeneration{UINT32_MAX};
 inline constexpr int kGenerationShift = 32;
 
 constexpr std::uint64_t first_term(Generation generation) {
@@ -74,6 +75,10 @@ struct Ancestor {
 /// Oldest first. See ancestry.hpp.
 using Ancestry = std::vector<Ancestor>;
 
+inline Generation last_generation(const Ancestry& ancestry) {
+  return ancestry.empty() ? Generation{} : ancestry.back().generation;
+}
+
 /// A random number that one coordinator, the witness, keeps in memory for another. Zero is none.
 enum class Token : std::uint64_t {};
 
@@ -91,8 +96,9 @@ struct DiskSummary {
   /// `end` as it was when `generation` was recorded, if that is known. A folder that is past it has joined
   /// since.
   std::optional<LogEnd> end_when_recorded;
-  Ancestry ancestry;                             ///< Of that folder.
-  Ancestry agreed;                               ///< Recorded with `generation`, which is its last.
+  Ancestry ancestry;   ///< Of that folder.
+  Ancestry agreed;     ///< Recorded with `generation`, which is its last.
+  Ancestry displaced;  ///< Restarts that it agreed to before, and that neither of those lists.
   std::optional<std::string> why_not_found_log;  ///< If it is empty, and may take no part in a first start.
   bool has_left = false;     ///< That folder's member may have been removed, at its own request.
   bool is_given_up = false;  ///< That folder is to be set aside, and not deleted, once a later one serves.
@@ -159,7 +165,8 @@ struct PeerState {
   Ancestry agreed;           ///< As in DiskSummary.
   std::uint64_t list = 0;    ///< The version of its VoterList.
   bool whole = false;        ///< Its disk is known to hold every write that it has ever acknowledged.
-  bool has_word = false;     ///< The operator has vouched for it.
+  bool has_word = false;     ///< The operator has vouched for it, or for a member for whose sake it stopped.
+  Ancestry displaced;        ///< As in DiskSummary.
   bool operator==(const PeerState&) const = default;
 };
 
