@@ -6,7 +6,8 @@
 
 **Cause.** Only the cluster file tells that disk that it is no longer alone, and a snapshot of the machine puts the file back too.
 
-**Fix.** None has been made. Neither machine has anything that shows the growth. The growth could wait for every joined host, and hosts could refuse a root with an older list of coordinators.
+**Why it is open.** Those two machines have exactly the state that they had before the growth, when they had to serve. The growth could wait until every joined host has stored the new list,
+but a host that has left, or that loses its disk, would still be such a partner. A lone coordinator could wait for its hosts after each reboot, but that would stop every cluster that never grows.
 
 **Test.** The case of this name, which is expected to fail.
 

@@ -1,4 +1,4 @@
-# A disk from before the growth stops every writer (open)
+# A disk from before the growth stops every writer
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The founder becomes a lone root and commits entries of its own, which its replica applies. It later sets that log aside as `outgrown-log`, but keeps the replica.
 
-**Fix.** None has been made. The founder could drop its replica together with that log.
+**Fix.** The checkpoints and the replica go with that log, which stays on the disk. The folder records the domain's id, and an agent refuses that domain. `gracetree agent` then makes a new one by itself.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

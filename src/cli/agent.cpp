@@ -15,6 +15,7 @@
 #include "cluster/io/files.hpp"
 #include "cluster/io/names.hpp"
 #include "cluster/local/first_start.hpp"
+#include "cluster/store/growing_store.hpp"
 #include "gracetree/classifier/cluster.hpp"
 #include "gracetree/classifier/table.hpp"
 #include "gracetree/domain.hpp"
@@ -125,7 +126,13 @@ void run_agent(const std::string& file, const std::string& name) {
     const auto self = name.empty() ? find_self(config) : config.index_of(name);
     cluster::refuse_shared_disk(config, file, self);
     failure = kExitBroken;
-    run_member(config, file, self);
+    for (;;) {
+      try {
+        return run_member(config, file, self);
+      } catch (const cluster::OutgrownReplica&) {
+        Domain::remove(config.members[self].domain);
+      }
+    }
   } catch (const std::exception& error) {
     host::write_last_words(error.what());
     throw CLI::RuntimeError(failure);

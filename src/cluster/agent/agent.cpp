@@ -197,6 +197,9 @@ class Agent::Impl {
   }
 
   void poll() {
+    // The store may have to end this agent before its replica meets the other coordinators' root.
+    if (coordinator_ && is_lone_ != transport_.coordinators().is_lone()) coordinator_->log_store().tend();
+    is_lone_ = transport_.coordinators().is_lone();
     if (proposer_) proposer_->poll();
     if (upgrader_) upgrader_->poll();
     auto next = host_.poll();
@@ -332,6 +335,7 @@ class Agent::Impl {
   bool poll_posted_ = false;
   bool stopping_ = false;
   Transport transport_;
+  bool is_lone_ = transport_.coordinators().is_lone();  // As of the last poll.
   Requests requests_{io_, transport_};
   DomainClaim claim_;
   bool awaits_store_ = folder_.identity().lineage != 0 && claim_.resume.point().batches == 0;

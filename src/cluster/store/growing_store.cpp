@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "cluster/agent/context.hpp"
+#include "cluster/files/abandoned_log.hpp"
 #include "cluster/files/unused_name.hpp"
 #include "cluster/io/stop_flag.hpp"
 #include "cluster/protocol/log/log_store.hpp"
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 using protocol::Head;
 
 constexpr const char* kMark = "log-moved";
+/// Has the id of the domain that was in use when a lone log was set aside.
+constexpr const char* kOutgrownFile = "outgrown-replica";
 constexpr std::size_t kCoordinatorsForEtcd = 3;
 constexpr auto kPause = 20ms;
 constexpr auto kRestAfterFailure = 500ms;
@@ -96,6 +99,7 @@ class GrowingStore final : public Store {
  public:
   explicit GrowingStore(Context& context)
       : context_(context), folder_(context.config.directory_of(context.self)) {
+    refuse_outgrown_replica();
     if (has_moved_lone_log(folder_)) {
       start_etcd();
       leave_lone_log();
@@ -164,6 +168,8 @@ class GrowingStore final : public Store {
       if (!is_lone) return give_way_to_etcd();
       start_etcd();
       if (!copier_.joinable()) copier_ = start_thread("gt-log-copy", [this] { run(); });
+    } catch (const OutgrownReplica&) {
+      throw;
     } catch (const std::runtime_error& error) {
       rested_at_ = now() + 5s;
       explain(fmt::format("cannot start etcd: {}", error.what()));
@@ -206,11 +212,24 @@ class GrowingStore final : public Store {
       const auto aside = unused_name(folder_ / "outgrown-log");
       context_.log.warn("the cluster has more coordinators than this disk knew of; its log is kept as {}",
                         aside.string());
+      replace_file(folder_ / kOutgrownFile, context_.domain_id);
+      note_abandoned_log(folder_);
       rename_durably(folder_ / "log", aside);
     }
     replace_file(folder_ / kMark, {});
+    refuse_outgrown_replica();
     start_etcd();
     leave_lone_log();
+  }
+
+  void refuse_outgrown_replica() const {
+    if (fs::exists(folder_ / kOutgrownFile) && read_file(folder_ / kOutgrownFile) == context_.domain_id) {
+      throw OutgrownReplica(
+          fmt::format("domain {} may have followed a log from before the cluster grew; remove it, and start "
+                      "the agent again",
+                      context_.member().domain));
+    }
+    remove_file(folder_ / kOutgrownFile);
   }
 
   void leave_lone_log() {
