@@ -1,4 +1,4 @@
-# The growth to three never ends if the founder's archive has a gap (open)
+# The growth to three never ends if the founder's archive has a gap
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `Archiver::evict` counts the newcomers as etcd's voters, so batches leave etcd once those two have archived them. `ArchiveLinks` asks only the voters of the list of coordinators, where the founder is still alone.
 
-**Fix.** None has been made. The archive could ask every listed coordinator, or the founder's own lone log.
+**Fix.** An archive asks the learners too, after the voters.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

@@ -59,6 +59,15 @@ class Successes {
   std::atomic<std::size_t> count_{0};
 };
 
+/// The voters, and then the learners. While one coordinator grows to three, those count as copies too.
+std::vector<MemberId> sources_from(const protocol::Coordinators& coordinators, MemberId first) {
+  std::vector<MemberId> sources = coordinators.round_from(first);
+  for (const MemberId each : coordinators.all()) {
+    if (!coordinators.votes(each)) sources.push_back(each);
+  }
+  return sources;
+}
+
 }  // namespace
 
 ArchiveLinks::ArchiveLinks(Context& context, const StopFlag& stop, Own own)
@@ -90,7 +99,7 @@ std::unique_ptr<Stream> ArchiveLinks::ask(MemberIndex peer, Ask what, std::strin
 
 bool ArchiveLinks::fetch(std::uint64_t after, std::uint64_t through, const Take& take,
                          const std::optional<protocol::LogPoint>& proof) {
-  for (const MemberId peer : context_.coordinators().round_from(source_)) {
+  for (const MemberId peer : sources_from(context_.coordinators(), source_)) {
     if (peer == context_.id() || (proof && !holds(peer, *proof))) continue;
     if (fetch_from(peer, after, through, take) == after) continue;
     source_ = peer;
@@ -124,10 +133,11 @@ std::uint64_t ArchiveLinks::fetch_from(MemberIndex peer, std::uint64_t after, st
 }
 
 std::future<protocol::Frame> ArchiveLinks::try_peers(
-    std::size_t needed, const std::function<protocol::Frame(MemberIndex)>& attempt) {
+    const std::vector<MemberId>& peers, std::size_t needed,
+    const std::function<protocol::Frame(MemberIndex)>& attempt) {
   const auto outcome = std::make_shared<Successes>(needed);
   auto result = outcome->result();
-  for (const MemberId peer : context_.coordinators().round_from(context_.id())) {
+  for (const MemberId peer : peers) {
     if (peer == context_.id()) continue;
     const std::lock_guard lock(askers_mutex_);
     Workers& workers = askers_.try_emplace(peer, 3).first->second;
@@ -144,7 +154,7 @@ std::future<protocol::Frame> ArchiveLinks::try_peers(
 
 // Frees may be waiting for it, and the peer that hangs may be the last root.
 protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
-  auto frame = try_peers(1, [this, point](MemberIndex peer) {
+  auto frame = try_peers(context_.coordinators().all(), 1, [this, point](MemberIndex peer) {
     const auto batch = receive_batch(*ask(peer, Ask::kFile, name_of(point)));
     if (batch->point != point) throw Error("it gave another batch");
     return batch->frame;
@@ -154,7 +164,7 @@ protocol::Frame ArchiveLinks::fetch_file(const protocol::LogPoint& point) {
 
 std::future<protocol::Frame> ArchiveLinks::deposit(const std::shared_ptr<const protocol::Batch>& batch) {
   const std::size_t others = std::max<std::size_t>(context_.coordinators().majority() - 1, 1);
-  return try_peers(others, [this, batch](MemberIndex peer) {
+  return try_peers(context_.coordinators().voters(), others, [this, batch](MemberIndex peer) {
     deposit_with(peer, *batch);
     return batch->frame;
   });

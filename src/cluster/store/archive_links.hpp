@@ -41,7 +41,7 @@ class ArchiveLinks {
 
   std::unique_ptr<Stream> ask(MemberIndex peer, Ask what, std::string_view details);
   /// Each `attempt` has a thread of its own, and throws if it fails.
-  std::future<protocol::Frame> try_peers(std::size_t needed,
+  std::future<protocol::Frame> try_peers(const std::vector<MemberId>& peers, std::size_t needed,
                                          const std::function<protocol::Frame(MemberIndex)>& attempt);
   void deposit_with(MemberIndex peer, const protocol::Batch& batch);
   std::uint64_t fetch_from(MemberIndex peer, std::uint64_t after, std::uint64_t through, const Take& take);
