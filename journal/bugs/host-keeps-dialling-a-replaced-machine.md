@@ -1,4 +1,4 @@
-# A host keeps dialling a replaced coordinator's old machine (open)
+# A host keeps dialling a replaced coordinator's old machine
 
 **Found by** a tester of the fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** By reading, `Transport::dial` reuses the endpoints that have not failed, which by then are only the heard ones. It came with the fix of `hosts-lose-coordinators-replaced-in-turn`.
 
-**Fix.** None has been made. That fix stays, since hosts lost the root for good without it. The endpoints could be cleared once a peer that was dialled by hearsay has greeted.
+**Fix.** The endpoints are cleared once a peer that was dialled by hearsay has greeted, so the next dial begins at the listed address.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

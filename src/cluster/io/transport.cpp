@@ -434,6 +434,8 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
                                                                kDialTimeout + slowness_.allowance(from.id));
   peer.greeted = true;
   peer.connection->set_frame_limit(kMaxFrameBytes);
+  // Its listed address is tried first again, unless a dial is under way.
+  if (peer.dialled_by_hearsay && !links_[from.id].dialling) links_[from.id].endpoints.clear();
   if (peer.member) return send_news(peer, from.id);
   peer.member = from.id;
   if (!peer.elsewhere && peer.source) suggest_address(from.address, *peer.source);
