@@ -12,6 +12,11 @@ So a file that shows any change starts no etcd until a list has been heard.
 **Removing.** We first had a removed member stop as soon as it heard. The simulator then removed two in a row and lost the quorum, since etcd still counted both.
 Now the member leaves etcd before it stops, and the next change waits until every voter has seen that.
 
+**A removed coordinator's certificate** stays valid until the authority is replaced, and `remove` says so. Agents could refuse it, but etcd would not, and etcd has all of the data. etcd can refuse only
+listed serial numbers, and nobody records every certificate that a coordinator was given. A revocation that covers some of them would only look safe.
+
+**Changing an address** by the cluster file stays beside `add` and `remove`. A cluster needs all of its code before `upgrade finish`, and a lone coordinator has no other way to move.
+
 **From one to three.**
 
 | Option | Verdict |

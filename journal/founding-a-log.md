@@ -40,6 +40,9 @@ none of the records above. That needs a revocation, the loss of every coordinato
 `init`. The revocations beside the certificates are kept for this case, and for disks that are all put back from backups.
 [promises.md](../docs/promises.md#faults) states it.
 
+A second look asked whether a new log could at least refuse the keys that were issued after the first one began. `host add` talks to the root, so its certificates could name their log. But clients' certificates
+and renewals are issued with no cluster at hand, often before the first start, and the keys that `init` issues can name no log at all. That would close one way of three, so it was not built.
+
 An operator's own authority may be of any age, so there the date of the coordinator's certificate counts.
 
 ## Cost

@@ -1,4 +1,4 @@
-# `coordinators add` fails with a file whose coordinators have all gone (open)
+# `coordinators add` fails with a file whose coordinators have all gone
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `add_coordinator` dials only the coordinators of the cluster file.
 
-**Fix.** None has been made. The command could use the list that a member on its machine has learnt, and write that into the newcomer's file.
+**Fix.** The command starts from the newest list that a member on its machine has stored. A newcomer's file gets the root's list, also from `host add`, since a new host could otherwise know only of coordinators that have gone.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# A newcomer whose etcd port is taken blames the founder (open)
+# A newcomer whose etcd port is taken blames the founder
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `list_coordinators` puts the first coordinator that is not ready in place of each learner's own detail.
 
-**Fix.** None has been made. A learner's own problem could come first.
+**Fix.** A learner's own detail comes first, unless a coordinator is silent or a second newcomer is missing.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# A refused removal can still remove a coordinator (open)
+# A refused removal can still remove a coordinator
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The root removes the names in several steps, and checks some conditions only at a later step.
 
-**Fix.** None has been made. The command could report what it has removed, and edit the file for those.
+**Fix.** The refusal begins with the names that are gone. Repeating the command finishes the removal, and edits the file.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

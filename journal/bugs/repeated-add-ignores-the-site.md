@@ -1,4 +1,4 @@
-# A repeated `coordinators add` ignores another site (open)
+# A repeated `coordinators add` ignores another site
 
 **Found by** a tester of changes of coordinators.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `add_coordinator` compares only the port with the root's answer.
 
-**Fix.** None has been made. It could compare the site too.
+**Fix.** Another site is refused.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None.

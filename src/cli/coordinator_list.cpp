@@ -118,7 +118,11 @@ void forget_here(const Arguments& arguments, const cluster::Config& config) {
 }
 
 void remove(const Arguments& arguments) {
-  const auto tell = [&] { fmt::print("removed {}\n", fmt::join(arguments.names, " and ")); };
+  const auto tell = [&] {
+    fmt::print("removed {}\n", fmt::join(arguments.names, " and "));
+    fmt::print(stderr,
+               "A removed coordinator's key is accepted until you run `gracetree certificates rotate`.\n");
+  };
   if (!arguments.servers.addresses.empty()) {
     const auto client = remote_api().connect(arguments.servers, arguments.timeout(), {});
     or_broken([&] { client->remove_coordinators(arguments.names); });

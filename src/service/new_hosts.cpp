@@ -37,7 +37,7 @@ void add_hosts(const fs::path& cluster_file, std::span<cluster::Member> hosts, c
     if (asked[i].port != 0 && asked[i].port != hosts[i].port)
       throw cluster::Error(cluster::describe_rival(hosts[i].name, hosts[i].address, hosts[i].port));
   }
-  cluster::write_newcomers(config, cluster_file, hosts, out);
+  cluster::write_newcomers(config, root.coordinators(), cluster_file, hosts, out);
 }
 
 HostFiles add_hosts_for_another(const fs::path& cluster_file, std::span<cluster::Member> hosts,

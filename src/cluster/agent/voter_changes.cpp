@@ -213,7 +213,8 @@ json VoterChanges::remove(const std::vector<std::string>& names, const Answers& 
     loses_a_sound_one |= each.votes && answers.contains(each.id) && answers.at(each.id).state != "starting";
   }
   if (learners.empty() && silent.empty() && answering.empty()) return result(true);
-  if ((loses_a_sound_one && staying < kFewestToSpareOne) || (learners.size() < names.size() && staying < 2)) {
+  if ((loses_a_sound_one && staying < kFewestToSpareOne) ||
+      (silent.size() + answering.size() > 0 && staying < 2)) {
     throw Unconfirmed(
         fmt::format("that would leave {} of the voters, which could not spare one; add a coordinator first, "
                     "and wait until "

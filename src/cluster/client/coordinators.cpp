@@ -12,18 +12,27 @@
 namespace gracetree::cluster {
 namespace {
 
+struct Obstacle {
+  std::string text;
+  bool needs_operator = false;
+};
+
 /// Why a learner that has copied everything does not vote.
-std::string obstacle_to_learners(const CoordinatorList& list, const std::vector<NodeStatus>& answers) {
+Obstacle obstacle_to_learners(const CoordinatorList& list, const std::vector<NodeStatus>& answers) {
   const bool is_lone = std::ranges::count(list.listed, true, &ListedCoordinator::votes) == 1;
-  if (is_lone && list.listed.size() == 2) return "one coordinator grows to three in one step, so add another";
+  if (is_lone && list.listed.size() == 2)
+    return {"one coordinator grows to three in one step, so add another", true};
+  Obstacle first;
   for (std::size_t place = 0; place < answers.size(); ++place) {
     const std::string& name = list.listed[place].name;
     if ((!list.listed[place].votes && !is_lone) || std::cmp_equal(answers[place].proven_for, list.version))
       continue;
-    if (!answers[place].state.empty()) return fmt::format("it waits until {} is ready", name);
-    return fmt::format("it waits for {0}. Start that, or run `gracetree coordinators remove {0}`", name);
+    if (answers[place].state.empty())
+      return {fmt::format("it waits for {0}. Start that, or run `gracetree coordinators remove {0}`", name),
+              true};
+    if (first.text.empty()) first.text = fmt::format("it waits until {} is ready", name);
   }
-  return {};
+  return first;
 }
 
 }  // namespace
@@ -47,15 +56,16 @@ std::vector<NodeStatus> ask_coordinators(Session& session, const CoordinatorList
 std::vector<CoordinatorInfo> list_coordinators(Session& session) {
   const CoordinatorList list = session.coordinators();
   const std::vector<NodeStatus> answers = ask_coordinators(session, list);
-  const std::string obstacle = obstacle_to_learners(list, answers);
+  const Obstacle obstacle = obstacle_to_learners(list, answers);
   std::vector<CoordinatorInfo> all;
   for (const ListedCoordinator& each : list.listed) {
     const NodeStatus& said = answers[all.size()];
-    const bool is_blocked =
-        !each.votes && !obstacle.empty() && (said.proven_for >= 0 || list.listed.size() <= 3);
+    const bool is_blocked = !each.votes && !obstacle.text.empty() &&
+                            (said.proven_for >= 0 ||
+                             (list.listed.size() <= 3 && (obstacle.needs_operator || said.detail.empty())));
     all.push_back({each.name, each.location, each.port, each.site, said.state.empty() ? "silent" : said.state,
                    each.votes && said.state != "learner" && said.state != "starting",
-                   is_blocked && !said.state.empty() ? obstacle : said.detail});
+                   is_blocked && !said.state.empty() ? obstacle.text : said.detail});
   }
   return all;
 }
@@ -65,15 +75,21 @@ Member add_coordinator(const std::filesystem::path& cluster_file, Member newcome
                        const std::function<void()>& before_asking) {
   Config config = Config::load(cluster_file);
   const std::uint16_t asked_port = newcomer.port;
+  const std::string asked_site = newcomer.site;
   complete_coordinator(config, newcomer);
   RosterClient root(config, timeout);
   prepare_folder(config, out);
   root.add_coordinator(newcomer, before_asking);
   if (asked_port != 0 && asked_port != newcomer.port)
     throw Error(describe_rival(newcomer.name, newcomer.address, newcomer.port));
+  if (!asked_site.empty() && asked_site != newcomer.site) {
+    throw Error(
+        fmt::format("the cluster already has {}, in the site {:?}; to change that, remove it and add another",
+                    newcomer.name, newcomer.site));
+  }
   // An earlier run of the command may have got as far as to edit the file.
   std::erase_if(config.members, [&](const Member& each) { return each.name == newcomer.name; });
-  write_newcomers(config, cluster_file, std::span(&newcomer, 1), out);
+  write_newcomers(config, root.coordinators(), cluster_file, std::span(&newcomer, 1), out);
   try {
     edit_coordinators(cluster_file, {}, std::span(&newcomer, 1));
   } catch (const std::runtime_error& error) {

@@ -1,7 +1,9 @@
 #include "cluster/client/roster_client.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <set>
 #include <thread>
 
 #include "cluster/client/session.hpp"
@@ -30,12 +32,8 @@ TlsContext operators_context(const Config& config) {
 json ask_directly(const Config& config, const TlsContext& tls, const ListedCoordinator& coordinator,
                   const json& request) {
   const auto deadline = Clock::now() + kCoordinatorTimeout;
-  // The cluster file may give the only address that this machine can reach.
-  const auto listed = std::ranges::find(config.members, coordinator.name, &Member::name);
-  Member target = listed != config.members.end() ? *listed : member_of(coordinator);
-  target.id = coordinator.id;
-  const auto stream = open_stream(config.id, {.name = std::string(kOperatorName), .id = kOperatorId}, target,
-                                  StreamKind::kOperator, tls, deadline);
+  const auto stream = open_stream(config.id, {.name = std::string(kOperatorName), .id = kOperatorId},
+                                  member_of(coordinator, config), StreamKind::kOperator, tls, deadline);
   return json::parse(
       Requests::call_on(*stream, Service::kRoster, to_text(request), deadline).value_or("null"));
 }
@@ -60,7 +58,7 @@ std::string describe_rival(std::string_view name, std::string_view address, std:
 
 RosterClient::RosterClient(const Config& config, std::chrono::milliseconds timeout)
     : ask_(std::bind_front(ask_directly, config, operators_context(config))),
-      coordinators_(coordinators_in(config)),
+      coordinators_(known_coordinators(config)),
       highest_id_(highest_host_id(config)),
       timeout_(timeout) {}
 
@@ -69,7 +67,7 @@ RosterClient::RosterClient(const Config& config, MemberIndex through, std::chron
                const ListedCoordinator& to, const json& request) {
         return ask_through(*session, to, request);
       }),
-      coordinators_(coordinators_in(config)),
+      coordinators_(known_coordinators(config)),
       highest_id_(highest_host_id(config)),
       timeout_(timeout) {}
 
@@ -153,9 +151,26 @@ void RosterClient::add_coordinator(Member& newcomer, const std::function<void()>
   newcomer.etcd_peer_port = static_cast<std::uint16_t>(newcomer.port + 2);
 }
 
+const CoordinatorList& RosterClient::coordinators() try {
+  learn_coordinators(coordinators_.listed[root_ % coordinators_.listed.size()]);
+  return coordinators_;
+} catch (const std::runtime_error&) {
+  return coordinators_;
+}
+
 void RosterClient::remove_coordinators(std::span<const std::string> names) {
   if (names.empty()) throw Error("name a coordinator");
-  change_coordinators({{"remove", std::vector(names.begin(), names.end())}});
+  try {
+    change_coordinators({{"remove", std::vector(names.begin(), names.end())}});
+  } catch (const Unconfirmed& refusal) {
+    const CoordinatorList& list = coordinators();
+    std::set<std::string> gone;
+    for (const std::string& name : names) {
+      if (list.has_removed(name)) gone.insert(name);
+    }
+    if (gone.empty()) throw;
+    throw Unconfirmed(fmt::format("removed {}, but {}", fmt::join(gone, " and "), refusal.what()));
+  }
 }
 
 bool RosterClient::has_host(const std::string& name) { return ask_root({{"has_host", name}}).get<bool>(); }

@@ -48,6 +48,8 @@ class RosterClient {
   /// Lists it as a learner, and gives it its id. One that is listed already gets its earlier ports and site.
   void add_coordinator(Member& newcomer, const std::function<void()>& before_asking = {});
   void remove_coordinators(std::span<const std::string> names);
+  /// As the last root that answered lists them now, or else as they were last heard of.
+  const CoordinatorList& coordinators();
 
  private:
   void learn_coordinators(const ListedCoordinator& asked);

@@ -71,6 +71,20 @@ Config with_only(Config config, std::span<const Member> hosts) {
   return config;
 }
 
+/// Leaves out the hosts, and any coordinator among `newcomers`.
+Config with_coordinators(Config config, const CoordinatorList& list, std::span<const Member> newcomers) {
+  if (list.version == 0) return config;
+  std::vector<Member> current;
+  for (const ListedCoordinator& each : list.listed) {
+    if (std::ranges::count(newcomers, each.name, &Member::name) != 0) continue;
+    Member& member = current.emplace_back(member_of(each, config));
+    if (member.domain.empty()) member.domain = domain_for(config, member);
+  }
+  if (!list.removed.empty()) config.first_coordinators = config.founder_count();
+  config.members = std::move(current);
+  return config;
+}
+
 }  // namespace
 
 std::vector<Member> parse_newcomers(std::string_view text) {
@@ -159,11 +173,11 @@ void prepare_folder(const Config& config, const fs::path& out) {
   make_directory(out / "tls");
 }
 
-void write_newcomers(const Config& config, const fs::path& source, std::span<const Member> hosts,
-                     const fs::path& out) {
-  const Config issuer = with_only(config, hosts);
+void write_newcomers(const Config& config, const CoordinatorList& coordinators, const fs::path& source,
+                     std::span<const Member> hosts, const fs::path& out) {
+  const Config issuer = with_only(with_coordinators(config, coordinators, hosts), hosts);
   std::vector<MemberIndex> places(hosts.size());
-  std::iota(places.begin(), places.end(), config.coordinator_count());
+  std::iota(places.begin(), places.end(), issuer.members.size() - hosts.size());
   renew_certificates(issuer, places);
 
   Config theirs = issuer;

@@ -1,7 +1,7 @@
 // What `host add` and `coordinators add` work out and write on the operator's machine.
 #pragma once
 
-#include "gracetree/cluster_config.hpp"
+#include "cluster/io/known_coordinators.hpp"
 
 namespace gracetree::cluster {
 
@@ -18,9 +18,10 @@ void complete_coordinator(const Config& config, Member& newcomer);
 /// Makes the folder for write_newcomers(). Throws Error if it has another cluster's files.
 void prepare_folder(const Config& config, const std::filesystem::path& out);
 
-/// Issues the certificates of hosts that have their ids. Then `out` gets those, and a cluster file with the
-/// coordinators and these hosts. `source` is where `config` was read from.
-void write_newcomers(const Config& config, const std::filesystem::path& source, std::span<const Member> hosts,
+/// Issues the certificates of hosts that have their ids. Then `out` gets those, and a cluster file with these
+/// hosts and the `coordinators`, which `config` may be too old to have. `source` is where that was read from.
+void write_newcomers(const Config& config, const CoordinatorList& coordinators,
+                     const std::filesystem::path& source, std::span<const Member> hosts,
                      const std::filesystem::path& out);
 
 }  // namespace gracetree::cluster

@@ -65,4 +65,27 @@ CoordinatorList known_coordinators(const Config& config, MemberIndex member) {
   return stored ? std::move(*stored) : coordinators_in(config);
 }
 
+CoordinatorList known_coordinators(const Config& config) {
+  CoordinatorList newest = coordinators_in(config);
+  for (MemberIndex member = 0; member < config.members.size(); ++member) {
+    auto stored = read_coordinators(config.directory_of(member), config.id);
+    if (stored && stored->version > newest.version) newest = std::move(*stored);
+  }
+  return newest;
+}
+
+Member member_of(const ListedCoordinator& coordinator, const Config& config) {
+  const auto in_file = std::ranges::find(config.members, coordinator.name, &Member::name);
+  Member member = in_file != config.members.end() ? *in_file : member_of(coordinator);
+  member.id = coordinator.id;
+  return member;
+}
+
+std::vector<Member> coordinators_to_dial(const Config& config, MemberIndex member) {
+  std::vector<Member> all;
+  for (const ListedCoordinator& each : known_coordinators(config, member).listed)
+    all.push_back(member_of(each, config));
+  return all;
+}
+
 }  // namespace gracetree::cluster

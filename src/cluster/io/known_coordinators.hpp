@@ -23,5 +23,13 @@ void store_coordinators(const std::filesystem::path& folder, std::uint64_t clust
                         const CoordinatorList& list);
 /// The member's stored list, or else the cluster file's.
 CoordinatorList known_coordinators(const Config& config, MemberIndex member);
+/// The newest that any member's folder on this machine has, or else the cluster file's.
+CoordinatorList known_coordinators(const Config& config);
+
+/// As the cluster file has that coordinator, if it does, since that may give the only address that this
+/// machine can reach. Its id is set.
+Member member_of(const ListedCoordinator& coordinator, const Config& config);
+/// The member's known coordinators, each as that gives it.
+std::vector<Member> coordinators_to_dial(const Config& config, MemberIndex member);
 
 }  // namespace gracetree::cluster
