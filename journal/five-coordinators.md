@@ -57,7 +57,7 @@ There was a second way to the same loss. In a later restart of all, the lone vot
 stood against that. A restart on a word now lists every generation that its disks have agreed to, so the lone voter's is an ancestor and no fork. That was not yet enough (seed 801256309 of `vouched`): a disk could agree
 to one restart, and then to a rival that had been drawn up just before. So a disk now remembers the restarts that a later one has displaced, and the proposer draws its list up again if it lacks one.
 
-The simulator then found three ways to get stuck. A joiner that missed its sponsor's answer kept a stale ancestry, so it now waits for that answer. A disk that had proposed a rival restart was set aside
+The simulator then found four ways to get stuck. Two of five that were left out could pick up the new generation's terms from the member that restarted, and so no longer knew their own past. etcd allows that only until it has applied their removal, which the model now knows too. A joiner that missed its sponsor's answer kept a stale ancestry, so it now waits for that answer. A disk that had proposed a rival restart was set aside
 whole, and so could take no side. And such a disk counted for neither side of a fork.
 
 One loss remains, with a word and an old disk, and it needs no such restart: [a seal outlives the word](bugs/seal-outlives-a-vouch.md).

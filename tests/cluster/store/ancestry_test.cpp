@@ -66,6 +66,15 @@ TEST_F(EtcdAncestry, ADiskRemembersARestartThatARivalHasDisplaced) {
   EXPECT_EQ(passed_over({monday_, agreed}, 0), Ancestry{restored_.ancestry.back()});
 }
 
+TEST_F(EtcdAncestry, MembersThatPickedUpTheTermsOfARestartWithoutThemGiveWay) {
+  const PeerState in_use = restarted(monday_, 5);
+  const LogEnd end{in_use.end.term + 1, 1};
+  const PeerState left_out{.end = end, .ancestry = ancestry_at(monday_.ancestry, end)};
+  EXPECT_EQ(choose_disk({left_out, left_out, in_use}), std::nullopt);
+  EXPECT_EQ(choose_disk({left_out, in_use, in_use}), 1);
+  EXPECT_FALSE(ignores(in_use.ancestry, {.end = end, .ancestry = left_out.ancestry}));
+}
+
 TEST_F(EtcdAncestry, AnyOtherForkIsLeftToTheOperator) {
   EXPECT_EQ(choose_disk({wednesday_, restored_, {}}), std::nullopt);
   EXPECT_EQ(choose_disk({wednesday_, restored_, monday_}), std::nullopt);

@@ -32,6 +32,7 @@ struct Folder {
   std::size_t committed = 0;
   Members members;  ///< As of `committed`.
   Doomed doomed;    ///< Likewise.
+  std::set<MemberId> removed;  ///< Likewise. It refuses their messages.
   std::optional<Seal> seal;
   Ancestry ancestry;
   bool has_left = false;
@@ -59,8 +60,10 @@ struct Folder {
       if (entry.kind == Entry::Kind::kDoom && entry.value == doomed.stamp) doomed = entry.doomed;
       if (entry.kind == Entry::Kind::kAddLearner || entry.kind == Entry::Kind::kKeepSeat)
         members.push_back({member, entry.coordinator, entry.kind == Entry::Kind::kAddLearner});
-      if (entry.kind == Entry::Kind::kRemove)
+      if (entry.kind == Entry::Kind::kRemove) {
         std::erase_if(members, [&](const auto& each) { return each.id == member; });
+        removed.insert(member);
+      }
       for (auto& each : members) each.learner &= entry.kind != Entry::Kind::kPromote || each.id != member;
     }
   }
@@ -160,6 +163,7 @@ class Raft {
     if (other.committed > shared) {
       other.committed = 0;
       other.members.clear();
+      other.removed.clear();
       other.doomed = {};
     }
     other.commit_through(std::min(own.committed, length));
@@ -180,7 +184,7 @@ class Raft {
  private:
   [[nodiscard]] bool reaches(Coordinator from, Coordinator to) const {
     return awake(from) != nullptr && awake(to) != nullptr && linked(from, to) &&
-           awake(from)->find(awake(to)->id) != nullptr;
+           awake(from)->find(awake(to)->id) != nullptr && !awake(to)->removed.contains(awake(from)->id);
   }
 
   [[nodiscard]] bool is_majority(Coordinator at, const auto& agrees) const {

@@ -138,6 +138,7 @@ class Scenarios : public World {
       raft_.processes.emplace_back();
       start(size() - 1);
     }
+    least_voters_ = std::min(least_voters_, list_.least_voters());
     note(root, fmt::format("the list has {} voters", list_.names.size()));
     machines_[root].disk.list = machines_[any_present()].disk.list = list_;
     // The log has it too, so no loss of a disk takes it away.

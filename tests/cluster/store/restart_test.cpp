@@ -72,6 +72,17 @@ TEST_F(EtcdDecisions, ARestartOnAWordListsARivalThatAPeerAgreedToMeanwhile) {
   EXPECT_EQ(step(), Kind::kStartAlone);
 }
 
+TEST_F(EtcdDecisions, ItTellsOfARestartThatALaterOneHasDisplaced) {
+  ASSERT_EQ(step(), Kind::kInspect);
+  const Ancestor first{Generation{1}, 7};
+  for (const Ancestor& proposal : {first, Ancestor{Generation{2}, 9}}) {
+    seen_.peers[1] = {
+        .phase = Phase::kWaiting, .generation = proposal.generation, .proposes = true, .agreed = {proposal}};
+    ASSERT_EQ(step(), Kind::kRecord);
+  }
+  EXPECT_EQ(machine_.answer({.from = 2, .waits = true}).displaced, Ancestry{first});
+}
+
 TEST_F(EtcdDecisions, TheOperatorsWordDoesNotPassToAnotherFolder) {
   ASSERT_EQ(step(), Kind::kInspect);
   ASSERT_EQ(machine_.take_operators_word(), Vouching::kTaken);

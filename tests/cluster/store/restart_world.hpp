@@ -94,6 +94,7 @@ class World {
     raft_.processes.resize(founders);
     for (Coordinator each = 0; each < founders; ++each) first_list_.names[each] = std::to_string(each);
     list_ = first_list_;
+    least_voters_ = list_.least_voters();
   }
 
   [[nodiscard]] std::size_t acknowledged() const { return acknowledged_.size(); }
@@ -263,6 +264,7 @@ class World {
     raft_.cut = {};
     for (Coordinator each = 0; each < size(); ++each) heal(each);
     await([&] { return is_whole(); }, 120s, fmt::format("stuck {}", when));
+    least_voters_ = list_.least_voters();
   }
 
   /// All serve from folders that hold every acknowledged write, and the generation in use.
@@ -357,9 +359,7 @@ class World {
       return std::ranges::any_of(each.disk.folders,
                                  [&](const Folder& folder) { return folder.holds(writes_); });
     });
-    // A removed coordinator drops its copy, perhaps before this one has heard that fewer are needed.
-    const std::size_t least_voters = std::min(agent.machine.list().least_voters(), list_.least_voters());
-    require(std::cmp_greater(copies, least_voters / 2) || disk_replaced_,
+    require(std::cmp_greater(copies, least_voters_ / 2) || disk_replaced_,
             "a write was acknowledged from too few disks");
     call.reset();
   }
@@ -592,6 +592,7 @@ class World {
   VoterList list_;                 // As last logged.
   std::set<Coordinator> spoiled_;  // Their disks have been lost or old since all last served.
   std::set<Coordinator> gone_;     // They are not started again.
+  std::size_t least_voters_ = 0;   // It falls with the list, and rises once a fifth voter has joined.
   bool is_resizing_ = false;
   bool has_left_out_a_disk_ = false;  // A restart on the operator's word has, and that disk may be ahead.
   bool disk_replaced_ = false;        // Since the last write began.

@@ -26,6 +26,7 @@ bool outvotes(const PeerState& winner, const PeerState& loser, const std::vector
     return &disk == &winner || (&disk != &loser && is_nearer(side_of(disk), winner.ancestry, loser.ancestry));
   };
   return have_forked(winner.ancestry, loser.ancestry) &&
+         (winner.ancestry.back().name != 0 || loser.ancestry.back().name == 0) &&
          2 * std::ranges::count_if(disks, sides_with_winner) > std::ssize(disks) &&
          loser.ancestry.back().wall_ms <= winner.ancestry.back().wall_ms;
 }
@@ -63,7 +64,7 @@ Ancestry ancestry_at(Ancestry listed, LogEnd end) {
   if (reached == Generation{}) return {};
   std::erase_if(listed, [&](const Ancestor& each) { return each.generation > reached; });
   if (!listed.empty() && listed.back().generation == reached) return listed;
-  return {{.generation = reached, .base = {.term = first_term(reached)}}};
+  return extended(std::move(listed), {.generation = reached, .base = {.term = first_term(reached)}});
 }
 
 Ancestry extended(Ancestry ancestry, const Ancestor& next) {

@@ -17,7 +17,8 @@
 namespace gracetree::cluster::etcd {
 
 /// The ancestry of a folder whose log ends at `end`. A generation is listed before the log enters it, and
-/// releases before 0.7.0 listed none.
+/// releases before 0.7.0 listed none. Two members that a restart has left out can also pick up its terms by
+/// themselves. Such a generation has no name, and never outvotes one that has.
 Ancestry ancestry_at(Ancestry listed, LogEnd end);
 /// Adds a generation, and forgets the oldest if there are many. A disk from before those then counts as
 /// forked.
