@@ -30,8 +30,8 @@ struct Folder {
   std::uint64_t term = 0;
   std::vector<Entry> log;
   std::size_t committed = 0;
-  Members members;  ///< As of `committed`.
-  Doomed doomed;    ///< Likewise.
+  Members members;             ///< As of `committed`.
+  Doomed doomed;               ///< Likewise.
   std::set<MemberId> removed;  ///< Likewise. It refuses their messages.
   std::optional<Seal> seal;
   Ancestry ancestry;

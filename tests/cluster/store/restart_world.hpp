@@ -341,6 +341,13 @@ class World {
            generation_of(folder->end()) == generation_of({call.entry.term});
   }
 
+  /// etcd answers with the members as of that entry, however late a paused agent reads the answer.
+  [[nodiscard]] Members members_after(const Call& call) const {
+    Folder then{.log = raft_.awake(call.leader)->log};
+    then.commit_through(call.index);
+    return then.members;
+  }
+
   // One write is in flight at a time, as the root's are, so they are acknowledged in the log's order.
   void write(Coordinator at, Agent& agent) {
     auto& call = agent.write;
@@ -443,7 +450,7 @@ class World {
         return;
       case Step::kAwaitCall:
         if (has_committed(agent.call)) {
-          agent.result.members = raft_.awake(agent.call.leader)->members;
+          if (agent.action.kind == Kind::kAddLearner) agent.result.members = members_after(agent.call);
           if (agent.action.kind == Kind::kDoom &&
               raft_.awake(agent.call.leader)->doomed != agent.action.doomed)
             agent.result.status = Status::kRefused;
