@@ -236,7 +236,7 @@ TEST_F(Etcd, ALoneMemberIsElectedWhenItIsHastened) {
   auto arguments = command_line(config_, 0, release, {Launch::Mode::kFound, folder_.path() / "lone"});
   arguments.insert(arguments.end(),
                    {"--heartbeat-interval=10000", "--election-timeout=50000", "--log-level=info"});
-  const Child etcd(arguments, folder_.path() / "log", Child::Lifetime::kBound);
+  const Child etcd(arguments, folder_.path() / "log", Child::Lifetime::kBound, std::nullopt, folder_.path());
   ASSERT_TRUE(eventually([&] { return hasten_election(config_, 0); }));
   EXPECT_TRUE(eventually([&] { return Client(config_, 0, 0).has_quorum(); }));
   EXPECT_THAT(read_file(folder_.path() / "log"), HasSubstr("received MsgTimeoutNow"));
