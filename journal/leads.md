@@ -66,9 +66,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes`. Sets on a small heap, or across an upgrade |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
-| Coordinators | A founder whose disk and cluster file are put back to before its growth takes itself for the only coordinator, until a peer tells it. One attempt to have it confirm a change was refused, for a reason that was not traced |
-| Coordinators | A removed coordinator's certificate stays valid until the authority is replaced. A kill just after a restart, before the keeper is ready, loses the proof of that disk |
+| Coordinators | A kill just after a restart, before the keeper is ready, loses the proof of that disk |
 | Pins | A pin inside a structure does not count against the cap. |
-| Coordinators | The note that a member of etcd may have left, and the `whole` that peers tell each other, are still written but no longer decide anything |
 | Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept |
 | Protocol | Two of three slow-disk events with six hosts listed a `silent-host` report. `StarvedCoordinatorsSetTheRate` passes with 0.98 s against 1 s |

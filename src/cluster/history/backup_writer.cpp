@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "cluster/agent/apply/resume_state.hpp"
 #include "cluster/client/settings.hpp"
 #include "cluster/config/settings.hpp"
+#include "cluster/io/known_coordinators.hpp"
 #include "gracetree/domain.hpp"
 #include "host/os/clock.hpp"
 
@@ -50,11 +49,10 @@ Status BackupWriter::confirmed_status() try {
   throw Unavailable(error.what());
 }
 
-std::vector<MemberIndex> BackupWriter::coordinators_in_order(const Status& status) const {
-  std::vector<MemberIndex> order(config_.coordinator_count());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](MemberIndex each) {
-    const std::string& name = config_.members[each].name;
+std::vector<Member> BackupWriter::coordinators_in_order(const Status& status) const {
+  std::vector<Member> order = coordinators_to_dial(config_, member_);
+  std::ranges::stable_sort(order, {}, [&](const Member& each) {
+    const std::string& name = each.name;
     return std::pair(std::ranges::count(status.silent_coordinators, name), status.local.name == name);
   });
   return order;
@@ -66,7 +64,7 @@ void BackupWriter::add_checkpoint() {
     const std::uint64_t time_ms = now_ms();
     const Status status = confirmed_status();
     std::string failures;
-    for (const MemberIndex coordinator : coordinators_in_order(status)) {
+    for (const Member& coordinator : coordinators_in_order(status)) {
       try {
         return copy_checkpoint(coordinator, status, time_ms);
       } catch (const Unavailable& failure) {
@@ -80,8 +78,8 @@ void BackupWriter::add_checkpoint() {
 
 // A checkpoint does not hold the settings. If they are the same before and after it, they are those of its
 // point.
-void BackupWriter::copy_checkpoint(MemberIndex coordinator, const Status& status, std::uint64_t time_ms) {
-  CoordinatorSource source(config_, member_, identified_member(config_, coordinator), kCheckpointPatience);
+void BackupWriter::copy_checkpoint(const Member& coordinator, const Status& status, std::uint64_t time_ms) {
+  CoordinatorSource source(config_, member_, coordinator, kCheckpointPatience);
   const auto [checkpoint, file] =
       source.checkpoint({static_cast<std::uint64_t>(status.local.progress.accepted)});
   Base base{checkpoint, now_ms(), {}, status.settings_version};
@@ -113,12 +111,13 @@ class BackupWriter::Follower {
     std::size_t lacking = 0;
     for (MemberIndex next = 0; !stop_.stop_requested(); host::sleep_for(kRetryPause)) {
       const LogPoint before = recording_.span().end;
+      const std::vector<Member> coordinators = coordinators_to_dial(writer_.config_, writer_.member_);
       try {
-        follow(identified_member(writer_.config_, next++ % writer_.config_.coordinator_count()));
+        follow(coordinators[next++ % coordinators.size()]);
       } catch (const NotKept& lack) {
         if (recording_.span().end != before) lacking = 0;
         // Each has been asked twice, and the others could not answer or lacked it too.
-        if (++lacking >= 2 * writer_.config_.coordinator_count()) {
+        if (++lacking >= 2 * coordinators.size()) {
           bridge_gap(lack);
           lacking = 0;
         }

@@ -33,9 +33,9 @@ class BackupWriter {
   class Follower;
 
   /// The root comes last, so that it is spared the work.
-  [[nodiscard]] std::vector<MemberIndex> coordinators_in_order(const Status& status) const;
+  [[nodiscard]] std::vector<Member> coordinators_in_order(const Status& status) const;
   /// Throws Unavailable.
-  void copy_checkpoint(MemberIndex coordinator, const Status& status, std::uint64_t time_ms);
+  void copy_checkpoint(const Member& coordinator, const Status& status, std::uint64_t time_ms);
   /// Its `local` is the root.
   Status confirmed_status();
 

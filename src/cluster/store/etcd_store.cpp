@@ -33,7 +33,7 @@ std::string encode(const etcd::PeerState& state) {
               state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated,
               state.proposes) +
          etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed) +
-         pack(state.list, state.whole, state.has_word);
+         pack(state.list, state.whole, state.has_word) + etcd::encode_ancestry(state.displaced);
 }
 
 std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator peer,
@@ -63,6 +63,7 @@ std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator pee
     state.list = take<std::uint64_t>(in);
     state.whole = flag();
     state.has_word = flag();
+    state.displaced = etcd::take_ancestry(in);
     return state;
   } catch (const std::exception&) {
     return std::nullopt;

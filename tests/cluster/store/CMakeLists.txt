@@ -25,6 +25,9 @@ endif()
 add_test(NAME EtcdRestart.Simulated COMMAND restart-sim 1 ${seeds})
 add_test(NAME EtcdRestart.SimulatedWithFive COMMAND restart-sim 1 ${fewer_seeds} five)
 add_test(NAME EtcdRestart.SimulatedWithChangesOfVoters COMMAND restart-sim 1 ${fewer_seeds} resized)
+add_test(NAME EtcdRestart.ALoneVoterThatWasLeftOutNeverServes COMMAND restart-sim 1 ${seeds} left-out)
+add_test(NAME EtcdRestart.NorDoTwoOfFive COMMAND restart-sim 1 ${seeds} left-out-of-five)
+set_tests_properties(EtcdRestart.ALoneVoterThatWasLeftOutNeverServes EtcdRestart.NorDoTwoOfFive PROPERTIES LABELS unit)
 set_tests_properties(EtcdRestart.Simulated EtcdRestart.SimulatedWithFive
                      EtcdRestart.SimulatedWithChangesOfVoters
                      PROPERTIES LABELS unit)
@@ -63,7 +66,8 @@ plant_restart_bug(trusts_any_seal "return witness && witness->vouches;" "return 
 plant_restart_bug(vouches_twice "kept = {question.reading, Token{random_()}, vouches};"
                   "kept = {question.reading, vouches ? kept.token : Token{random_()}, vouches};" ${lost})
 plant_restart_bug(restarts_from_any_disk "chosen == own_place" "chosen != kNone && own_place == 0" ${lost})
-plant_restart_bug(overlooks_forks "disks.push_back(*state);" "disks.emplace_back(*state).ancestry.clear();" ${lost})
+plant_restart_bug(overlooks_forks "disks.push_back(*state);" "disks.emplace_back(*state).ancestry.clear();"
+                  "${lost}|a whole disk was set aside")
 plant_restart_bug(restarts_with_two "count(seen.peers, takes_part) == others_.size();"
                   "count(seen.peers, takes_part) == 2 ||
                      (count(seen.peers, has_answered) == 1 && count(seen.peers, takes_part) == 1 && disk_.end != LogEnd{});"
@@ -80,7 +84,15 @@ plant_restart_bug(patience_stays_short "joins_timed_out_ += seen.running ? 1 : 0
 plant_restart_bug(overlooks_the_copy "advanced_at_ = quorum_seen_ = seen.now;" "{}" ${slow})
 plant_restart_bug(bears_no_silence "silent_learners_ += has_left && !state ? 1 : 0;" "" ${slow})
 plant_restart_bug(vouched_for_a_whole_life "reading_ = random_();" "" ${lost})
+plant_restart_bug(restarts_with_any_majority "(state->whole || !only_whole)" "(only_whole || true)" ${lost})
+plant_restart_bug(never_restarts_on_a_word "disks.size() >= list_.majority() &&" "false &&"
+                  "stuck though the operator vouches")
 plant_restart_bug(forgets_its_tokens "inherited_[peer] = {.token = token};" "{}" "stuck with two whole disks")
+set(kind left-out)
+plant_restart_bug(joins_any_lone_voter "return agreed_through_ && std::max(*agreed_through_, state_.generation) <="
+                  "return state_.generation <=" ${lost})
+plant_restart_bug(hears_only_some "if (count(peers, has_read_its_disk) < others_.size()) return;" "" ${lost})
+plant_restart_bug(passes_for_a_fork "is_on_word ? passed_over(" "false ? passed_over(" ${lost})
 set(kind five)
 plant_restart_bug(leaves_too_few "former.learner || standing_ != list_.least_voters()" "true"
                   "a write was acknowledged from too few disks")
