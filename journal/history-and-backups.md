@@ -93,4 +93,5 @@ A writer made 50,000 changes a second during the backup. The aims for a backup a
 | Reverting the last revision | 5.13 s | |
 
 The checkpoint that the history keeps, and any loaded files, take room besides the log. A query replays the history, so its time grows with the history's length.
+Making a batch's records in runs of 512 in one reused vector, and not all at once, took 2% to 18% off a query's CPU time in four pairs of runs on a busy machine.
 The delay of `--follow` has not been measured, and neither has what keeping the history costs a coordinator's commits.

@@ -10,35 +10,37 @@ namespace {
 /// What a replica prepares for so many records stays in its core's cache until it applies them.
 constexpr std::size_t kRecordsInRun = 512;
 
-std::vector<Record> records_of(const protocol::Delivery& delivery) {
+/// Gives `visit` the batch's records in runs, until it returns false. Returns whether to go on.
+template <typename Visit>
+bool for_each_run(const protocol::Delivery& delivery, std::vector<Record>& run, Visit visit) {
   const protocol::Batch& batch = *delivery.batch();
-  std::vector<Record> records;
-  delivery.for_each_record([&](const protocol::LoggedRecord& record) {
-    if (record.update.empty()) return;
-    records.push_back({.position = to_public(record.position),
-                       .update = record.update,
-                       .legacy = delivery.format1(),
-                       .time = delivery.time(),
-                       .origin = record.member,
-                       .reclaimed = to_public(std::max(batch.freed_through, batch.reclaimed_through)),
-                       .feature_level = batch.feature_level});
+  const Record common{.legacy = delivery.format1(),
+                      .time = delivery.time(),
+                      .reclaimed = to_public(std::max(batch.freed_through, batch.reclaimed_through)),
+                      .feature_level = batch.feature_level};
+  bool goes_on = true;
+  run.clear();
+  delivery.for_each_record([&](const protocol::LoggedRecord& logged) {
+    if (logged.update.empty() || !goes_on) return;
+    Record& record = run.emplace_back(common);
+    record.position = to_public(logged.position);
+    record.update = logged.update;
+    record.origin = logged.member;
+    if (run.size() < kRecordsInRun) return;
+    goes_on = visit();
+    run.clear();
   });
-  return records;
+  return run.empty() ? goes_on : visit();
 }
 
-bool give_records(std::span<const Record> records, Replica& replica, const ReplayHooks& hooks) {
-  const auto give = [&](const Record& record) {
+bool give_records(std::span<const Record> run, Replica& replica, const ReplayHooks& hooks) {
+  replica.begin_batch(run);
+  const bool goes_on = std::ranges::all_of(run, [&](const Record& record) {
     if (hooks.before_record && !hooks.before_record(record)) return false;
     const Verdict verdict = replica.decide(record);
     return !hooks.after_record || hooks.after_record(record, verdict);
-  };
-  bool goes_on = true;
-  for (std::size_t first = 0; goes_on && first < records.size(); first += kRecordsInRun) {
-    const auto run = records.subspan(first, std::min(kRecordsInRun, records.size() - first));
-    replica.begin_batch(run);
-    goes_on = std::ranges::all_of(run, give);
-    replica.end_batch();
-  }
+  });
+  replica.end_batch();
   return goes_on;
 }
 
@@ -79,14 +81,17 @@ void restore_base(Source& source, const Base& base, Replica& replica) {
 
 void replay_log(Source& source, const LogPoint& after, const LogPoint& end, Replica& replica,
                 const ReplayHooks& hooks) {
+  std::vector<Record> run;
   source.read_log(after, end, [&](const protocol::Delivery& batch) {
     if (hooks.before_batch && !hooks.before_batch(batch)) return false;
-    const std::vector<Record> records = records_of(batch);
-    if (records.empty()) return true;
     const auto& stage = batch.switches_to();
-    const bool goes_on = stage ? give_switch(source, *stage, records.front(), replica, hooks)
-                               : give_records(records, replica, hooks);
-    replica.release(to_public(batch.point().position));
+    bool has_records = false;
+    const bool goes_on = for_each_run(batch, run, [&] {
+      has_records = true;
+      return stage ? give_switch(source, *stage, run.front(), replica, hooks)
+                   : give_records(run, replica, hooks);
+    });
+    if (has_records) replica.release(to_public(batch.point().position));
     return goes_on;
   });
 }
