@@ -41,17 +41,38 @@ These are only from four cores of a busy machine:
 
 | Work | Result | Aim |
 |---|---|---|
-| A refresh of 1% | 0.32 s | |
+| A refresh of 1% | 0.32 s | 0.5 s |
+| 50,000 changes a second to a set of 10 million, p50 / p99, in one run; the same for a rule | 2.9 / 67 ms; 1.6 / 5.6 | |
 | Membership, over the time of `rte_lpm`, on generated IPv4 prefixes; of `rte_lpm6` | 0.32 to 0.78; 0.08 to 0.54 | 2 |
 | The same for 243,000 prefixes of the registries' country lists, when none, half and all of the addresses are members | 0.77; 1.32; 2.52 | 2: **missed** for all members |
 
-Two published feeds, IPsum and the registries' country lists, passed `sets-follow-a-feed`.
+Three published feeds passed `sets-follow-a-feed`: IPsum, the registries' country lists, and Spamhaus DROP for both families, from a copy without its remarks.
+The 107,000 ranges of five countries in Tor's database loaded once their numbers were written as addresses. DROP's JSON, an empty EDROP and IPsum's file of two columns were each refused with the right cause.
+
+## Where a lookup's time goes
+
+The first guess for the missed ratio was that the trees cannot cut on a set's bit. A profile of `acl1_1k` with the 200 rules spread through it did not bear that out. These are nanoseconds for each packet, on a busy machine.
+Both variants share the trees' code, so its time is what remains of each variant's total.
+
+| Part | With a set | With plain prefixes |
+|---|---|---|
+| The trees | About 11 | About 11 |
+| Making the keys, and checking the rule that was found | 11 | 4 |
+| Membership | 17, of which 10 wait for memory | |
+
+So the floor of this design is the plain lookup and one membership test. That test alone takes about as long as the whole plain lookup in so small a policy.
+
+| Attempt | Result |
+|---|---|
+| Ask for all the second levels in a short loop, and for each leaf as soon as its edge is known | Kept. In three pairs of runs, the ratio fell from 2.61 to 2.39 for `acl1_1k`, and from 2.27 to 2.14 for `fw1_10k`. Those are medians, on a busy machine |
+| Always search first, and ask the set only about packets that reach one of its rules | 3.07 for `acl1_1k`, against 2.65. Too many packets are searched twice |
+
+The next step would be to walk the trees' nodes while the set's leaves are on their way. That needs a second form of the descent, or a change to the one that tables with no sets use.
 
 ## What is left
 
-- The trees cannot cut on a set's bit, so a rule with a set looks to them like one with any address. That is the likely cause of the missed ratio.
 - Past eight terms in a table, a lookup asks the set for each rule that it tries.
 - `sets delete` reads every rule of each table that has ever named a set.
 - A large change is applied on the applier's thread, and other changes wait behind it.
 - A reader built with 0.7.0 never matches a rule that names a set.
-- Nobody has tried the files of FireHOL or Spamhaus, an agent killed during a `sync` of over 4 MiB, or single changes to a set of 10 million.
+- Nobody has tried the files of FireHOL, or an agent killed during a `sync` of over 4 MiB.

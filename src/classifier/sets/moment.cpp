@@ -99,16 +99,18 @@ std::uint64_t contains_each(const SetStore& store, Edge top, std::span<const Key
     at_nodes[going] = ended[done] = place << 32 | edge.bits;
     going += goes_on;
     done += 1 - goes_on;
+    for (std::size_t line = 0; line < sizeof(LeafFor<Key>); line += kLineBytes)
+      prefetch_line(reinterpret_cast<const std::byte*>(&store.at<LeafFor<Key>>(edge)) + line);
   };
-  // The first two levels are small enough to stay in the cache, and most addresses pass both.
+  // Most addresses pass two levels, of which only the first stays in the core's cache.
   const Node& first = store.at<Node>(top);
+  std::array<const Edge*, kAddressesAtOnce> seconds;
   for (std::size_t place = 0; place < addresses.size(); ++place) {
-    const Edge edge = first.edges[byte_at(addresses[place], 0)];
-    const auto stops = (edge.bits & kFlags) ^ Edge::kNode;
-    const Edge second =
-        store.at<Node>({if_at_most(stops, 0, edge.bits, top.bits)}).edges[byte_at(addresses[place], 8)];
-    sort(place, {if_at_most(stops, 0, second.bits, edge.bits)});
+    const Edge& edge = first.edges[byte_at(addresses[place], 0)];
+    const Edge* const second = &store.at<Node>(edge).edges[byte_at(addresses[place], 8)];
+    prefetch_line(seconds[place] = if_at_most((edge.bits & kFlags) ^ Edge::kNode, 0, second, &edge));
   }
+  for (std::size_t place = 0; place < addresses.size(); ++place) sort(place, *seconds[place]);
   for (unsigned depth = 16; going != 0; depth += 8) {
     const std::size_t count = std::exchange(going, 0);
     for (std::size_t i = 0; i < count; ++i) {
@@ -125,15 +127,10 @@ std::uint64_t contains_each(const SetStore& store, Edge top, std::span<const Key
     members |= std::uint64_t{bits & Edge::kCovered} << (walk >> 32);
     at_leaves += (bits != 0 ? 1 : 0) & ~bits;
   }
-  const auto leaf_of = [&](std::uint64_t walk) -> const LeafFor<Key>& {
-    return store.at<LeafFor<Key>>({static_cast<std::uint32_t>(walk)});
-  };
   for (const std::uint64_t walk : std::span(ended).first(at_leaves)) {
-    for (std::size_t line = 0; line < sizeof(LeafFor<Key>); line += kLineBytes)
-      prefetch_line(reinterpret_cast<const std::byte*>(&leaf_of(walk)) + line);
+    const auto& leaf = store.at<LeafFor<Key>>({static_cast<std::uint32_t>(walk)});
+    members |= std::uint64_t{Machine::holds(leaf, addresses[walk >> 32])} << (walk >> 32);
   }
-  for (const std::uint64_t walk : std::span(ended).first(at_leaves))
-    members |= std::uint64_t{Machine::holds(leaf_of(walk), addresses[walk >> 32])} << (walk >> 32);
   return members;
 }
 
