@@ -60,10 +60,9 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |
 | Placement | A table cannot cease to be placed |
 | History | A watch's two replays are not counted in a server's memory budget |
-| Sets | `sets-bench changes` on 10 million addresses had not ended when its run was stopped at 70 s |
 | Placement | `bench/placement/run` with 100 tables of a million rules had not ended when it was stopped at 380 s. After a restore, `rollout status` names a later revision as the one that began the rollout |
 | Not run | A rollout or a placed table near a full heap, or with `reclaim = "host"` and a holder away. A killed restore of either. A move that is refused for a host's memory |
-| Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes`. Sets on a small heap, or across an upgrade |
+| Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes` |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
 | Coordinators | A kill just after a restart, before the keeper is ready, loses the proof of that disk |
