@@ -142,10 +142,9 @@ bool Rebuilder::retire_spare() const {
   return status == Status::ok || status == Status::conflict;
 }
 
-Status Rebuilder::renew(std::uint64_t rules) {
-  if (active()) cancel();
-  const Status status = start(rules);
-  return status == Status::ok ? advance(kAllEdits) : status;
+Status Rebuilder::renew(std::uint64_t rules, std::uint64_t edits) {
+  const Status status = active() ? Status::ok : start(rules + rules / 8);
+  return status == Status::ok ? advance(edits) : status;
 }
 
 Status Rebuilder::make_root() {

@@ -42,8 +42,9 @@ class Rebuilder {
   // Follows the erasure of what a slot of the current index held, and counts the traces that are left.
   void release(const Index& index, const IndexEntry& entry) const;
 
-  // Gives the table a new index for so many rules, at once.
-  Status renew(std::uint64_t rules);
+  // Begins a rebuild for so many rules unless one is active, and does the share of so many edits.
+  Status renew(std::uint64_t rules, std::uint64_t edits);
+  bool active() const { return lock_.has(Workspace::kRebuilding); }
 
   // For a table that has none.
   Status make_root();
@@ -54,7 +55,6 @@ class Rebuilder {
   bool retire_spare() const;
 
  private:
-  bool active() const { return lock_.has(Workspace::kRebuilding); }
   TableRoot& root() const { return *header_.root_in(heap_); }
   Slot& spare() const;
   void repeat(Ref before, Ref after) const;

@@ -224,6 +224,32 @@ TEST_F(Capacity, HolesOfOneSizeServeAnother) {
   EXPECT_TRUE(host_.snapshot() == coordinator_.snapshot());
 }
 
+// An index shrinks only by further edits, and none come.
+TEST_F(Capacity, AnIndexThatHasLostItsRulesIsMadeAnew) {
+  ASSERT_EQ(load(kMainTable, 40'000), Rejection::kNone);
+  std::vector<RuleEdit> edits;
+  for (std::uint32_t number = 101; number <= 40'000; ++number) edits.push_back({Operation::kErase, number});
+  ASSERT_EQ(change(kMainTable, edits), Rejection::kNone);
+  ASSERT_GT(host_.table.index().shape().bytes(), kMiB);
+  const auto rules = contents(host_.table);
+  // Each size takes a span, and so the spans in use pass the heap.
+  ASSERT_EQ(change_tables(TableOperation::kCreate, "t"), Rejection::kNone);
+  for (std::uint32_t bytes = 128; bytes < 32 << 10; bytes += bytes / 8)
+    ASSERT_EQ(change(1, {insertion(bytes, bytes)}), Rejection::kNone);
+  Processor reader(host_.domain, "reader");
+  const auto index_bytes = [&] {
+    const Guard section(reader);
+    return host_.table.index().shape().bytes();
+  };
+  for (const auto deadline = std::chrono::steady_clock::now() + 60s; index_bytes() > kBytesOfTable / 2;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    let_frees_run();
+    std::this_thread::sleep_for(20ms);
+  }
+  const Guard section(reader);
+  EXPECT_EQ(contents(host_.table), rules);
+}
+
 class RandomHistories : public Capacity, public testing::WithParamInterface<std::uint64_t> {
  protected:
   static constexpr TableId kTables = 5;

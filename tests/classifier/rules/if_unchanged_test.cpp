@@ -133,6 +133,8 @@ TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
       EXPECT_EQ(pages.bytes(), LastEdits::kSmallPageBytes);
     }
   }
+  EXPECT_EQ(pages.bytes(), 4 * LastEdits::kSmallPageBytes);
+  edit_range(Operation::kInsert, 2000, 30'000);
   EXPECT_EQ(pages.bytes(), LastEdits::kPageBytes);
   for (std::uint32_t number = 1; number <= 1000; ++number) {
     ASSERT_EQ(probe(number, number - 1), Rejection::kChanged);

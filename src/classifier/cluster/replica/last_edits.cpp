@@ -12,6 +12,7 @@
 #include "classifier/cluster/replica/rule_store.hpp"
 #include "classifier/cluster/replica/tidier.hpp"
 #include "classifier/index/rebuild.hpp"
+#include "classifier/table/directory.hpp"
 #include "classifier/table/heap_full.hpp"
 #include "gracetree/classifier/cluster.hpp"
 
@@ -138,7 +139,7 @@ void LastEdits::settle() {
 }
 
 void LastEdits::put(std::uint64_t cell) {
-  if (numbers_ == kNumbersInSmallPage && is_newest_small()) [[unlikely]]
+  if (numbers_ == cells_.all.size() / 4 * 3 && is_newest_small()) [[unlikely]]
     enlarge_newest();
   Cell& place = cells_.cell_of(number_in(cell));
   numbers_ += place.load(kRelaxed) == 0 ? 1 : 0;
@@ -147,8 +148,9 @@ void LastEdits::put(std::uint64_t cell) {
 
 [[gnu::noinline]] void LastEdits::enlarge_newest() {
   const std::shared_ptr<Processor> processor = replica_processor(domain_);
-  Draft draft = zeroed_draft(*processor, kPageBytes);
-  const Cells larger{{draft.as<Cell>(), kPageBytes / sizeof(Cell)}, cells_.seed};
+  const std::size_t cells = 4 * cells_.all.size();
+  Draft draft = zeroed_draft(*processor, cells * sizeof(Cell));
+  const Cells larger{{draft.as<Cell>(), cells}, cells_.seed};
   for (const Cell& cell : cells_.all) {
     if (const std::uint64_t held = cell.load(kRelaxed); held != 0) larger.cell_of(number_in(held)) = held;
   }
@@ -173,8 +175,9 @@ void LastEdits::begin_page(std::uint64_t base, std::uint64_t last) {
     std::memset(domain_.get<std::byte>(block), 0, domain_.block_bytes(block));
   } else {
     const std::shared_ptr<Processor> processor = replica_processor(domain_);
-    // A heap with no slack has no span to spare for a second size of page.
-    const bool starts_small = &page == stored_.pages.data() && has_slack(domain_);
+    // A heap with no slack has no spans to spare for the smaller sizes, unless several tables share them.
+    const bool starts_small =
+        &page == stored_.pages.data() && (has_slack(domain_) || TableDirectory::find(domain_) != nullptr);
     const std::uint64_t bytes = starts_small ? kSmallPageBytes : kPageBytes;
     require(processor->replace(page.cells, zeroed_draft(*processor, bytes)));
   }

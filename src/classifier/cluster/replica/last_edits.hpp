@@ -51,7 +51,7 @@ struct StoredLastEdits {
 class LastEdits {
  public:
   static constexpr std::uint64_t kPageBytes = 1 << 20;
-  // Where the heap has slack, a table's first page has only this much until it needs more.
+  // A table's first page begins with this much, and grows fourfold whenever it needs more.
   static constexpr std::uint64_t kSmallPageBytes = 4 << 10;
 
   enum class Answer : std::uint8_t { kUnchanged, kChanged, kForgotten };
@@ -67,7 +67,6 @@ class LastEdits {
   void add_page(std::uint64_t revision, std::uint64_t rules);
   void note(std::span<const RuleEdit> edits, std::uint64_t revision);
   void forget();
-  bool is_newest_small() const { return cells_.all.size_bytes() == kSmallPageBytes; }
 
   EditedRules copy();
   void restore(const EditedRules& edited);
@@ -81,7 +80,6 @@ class LastEdits {
   // A number in the high half, and in the low half how far its revision is past the page's base. 0 is free.
   using Cell = std::atomic<std::uint64_t>;
   static_assert(EditedRules::kNumbersInPage < kPageBytes / sizeof(Cell));
-  static constexpr std::uint32_t kNumbersInSmallPage = kSmallPageBytes / sizeof(Cell) * 3 / 4;
 
   // A page's cells, as this process finds them.
   struct Cells {
@@ -96,6 +94,7 @@ class LastEdits {
   Cells cells_of(const Page& page) const;
   void find_newest();
   void begin_page(std::uint64_t base, std::uint64_t last);
+  bool is_newest_small() const { return cells_.all.size_bytes() < kPageBytes; }
   void enlarge_newest();
   void put(std::uint64_t cell);
   // Empties StoredLastEdits::waiting.

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kShortestRest = 200ms;
+constexpr auto kPauseForApplier = 50us;  // which may be waiting for the table
 constexpr int kRestForWork = 10;
 constexpr auto kLongestWaitForFrees = 500ms;
 
@@ -125,6 +126,7 @@ bool Tidier::make_pass(Aim aim) {
       if (std::exchange(move.bytes, 0) != 0 && processor.synchronize(kLongestWaitForFrees) != Status::ok)
         return false;
       processor.collect();
+      if (!move.is_over) host::sleep_for(kPauseForApplier);
     }
   }
   return true;

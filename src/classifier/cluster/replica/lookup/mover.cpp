@@ -11,6 +11,8 @@ namespace {
 // A step ends after either, and so takes about a millisecond.
 constexpr std::uint32_t kBucketsInStep = 1 << 13;
 constexpr std::uint64_t kBytesInStep = 128 << 10;
+// A step does the share of a rebuild that so many edits would.
+constexpr std::uint64_t kEditsInStep = 2048;
 
 // What fails is left to a later move.
 void move_rules(const Table& table, Editor& editor, Structure structure, Move& move) {
@@ -46,7 +48,7 @@ bool wants_new_index(const Table& table, const TableRoot& root, const Move& move
     bytes += index ? table.domain().block_bytes(index) : 0;
   }
   const std::uint64_t rules = table.totals().rules;
-  const std::uint64_t least = IndexShape::for_rules(rules).bytes();
+  const std::uint64_t least = IndexShape::for_rules(rules + rules / 8).bytes();
   const std::uint64_t rounding = TableAccess::takes_extent(table, least) ? kExtentUnitBytes : least / 8;
   return bytes > std::max(rules * kIndexBytesOfRule + kBytesOfTable / 2, least + rounding);
 }
@@ -69,20 +71,23 @@ bool move_blocks(const Table& table, Move& move) {
   Editor editor(table, lock, move.processor);
   if (editor.settle({}) != Status::ok) return false;
   move.plan.prepare(root.structure);
-  const bool is_first = move.index == 0;
-  const bool drops_forest = is_first && has_closed_forest(table, root, move);
-  if (drops_forest) drop_compiled_form(table, move.processor);
-  const bool renews = is_first && wants_new_index(table, root, move);
-  if (renews) {
-    move.index = table.index().id();
-    move.bytes = table.index().shape().bytes();
-    (void)Rebuilder(table, lock, move.processor).renew(table.totals().rules);
-    move.is_over = false;
+  bool wants_compiling = false;
+  if (!std::exchange(move.has_begun, true)) {
+    wants_compiling = has_closed_forest(table, root, move);
+    if (wants_compiling) drop_compiled_form(table, move.processor);
+    if (wants_new_index(table, root, move)) move.old_index = table.index().id();
+  }
+  // The table's own edits may have finished the rebuild since the last step.
+  if (const Index index = table.index(); move.old_index == index.id()) {
+    Rebuilder rebuilder(table, lock, move.processor);
+    move.is_over = rebuilder.renew(table.totals().rules, kEditsInStep) != Status::ok;
+    if (!rebuilder.active()) move.bytes = index.shape().bytes();
+    wants_compiling = wants_compiling || !rebuilder.active();
   } else if (move.plan.concerns(root.structure)) {
     move_rules(table, editor, root.structure, move);
   }
-  if (drops_forest || renews) TableAccess::header(table).tail().wants_compiling = true;
-  return drops_forest || renews;
+  if (wants_compiling) TableAccess::header(table).tail().wants_compiling = true;
+  return wants_compiling;
 }
 
 }  // namespace gracetree::classifier
