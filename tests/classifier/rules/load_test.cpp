@@ -143,6 +143,7 @@ TEST(Load, ItsConditionsAreJudgedAtTheSwitch) {
   member.change({{.number = 1, .action = 7}});
   EXPECT_EQ(member.switch_over(), rejected(Rejection::kOtherRevision, 2));
 
+  member.level = cluster::FeatureLevel::k0_7;  // Later, so small a load fits beside any table.
   const Conditions tight{.room = Table::footprint(0, 0) + kRoomUnit};
   member.stage(next, tight);
   member.change(

@@ -55,7 +55,7 @@ struct Move {
   Processor& processor;
   bool has_begun = false;
   std::optional<std::uint64_t> old_index = {};  // the Index::id() of one that is to be replaced
-  std::uint64_t index = 0;  // the Index::id() that `bucket` is of
+  std::uint64_t index = 0;                      // the Index::id() that `bucket` is of
   std::uint32_t bucket = 0;
   std::uint64_t bytes = 0;                       // that the last step has retired
   std::bitset<host::kSizeClasses> lacking = {};  // sizes for which the heap had no other block
