@@ -93,9 +93,13 @@ TEST(Replica, AnInterruptedChangeIsMadeOnceAtAnyPosition) {
 }
 
 TEST(Replica, RoomIsJudgedAlikeWhateverTheHeap) {
-  const Conditions tight{.room = Table::footprint(0, 0) + 4 * kRoomUnit};
-  for (const std::uint64_t heap : {64ULL << 20, 1ULL << 30}) {
+  for (const auto& [heap, level] : {std::pair(64ULL << 20, cluster::FeatureLevel::k0_7),
+                                    {1ULL << 30, cluster::FeatureLevel::k0_7},
+                                    {64ULL << 20, cluster::FeatureLevel::k0_8},
+                                    {1ULL << 30, cluster::FeatureLevel::k0_8}}) {
+    const Conditions tight{.room = (judges_by_size(level) ? 0 : Table::footprint(0, 0)) + 4 * kRoomUnit};
     Member member(domain_of(heap));
+    member.level = level;
     std::vector<RuleEdit> hundred;
     for (std::uint32_t number = 1; number <= 100; ++number)
       hundred.push_back(insertion(number, kMaxRuleBytes));
