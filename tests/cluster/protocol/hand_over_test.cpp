@@ -77,6 +77,17 @@ TEST_F(ProtocolHandOverOfFive, CleanRestartsNeedNoTimeout) { restart_each_in_tur
 TEST_F(ProtocolHandOver, AKilledRootNeedsNoTimeout) { kill_each_root(); }
 TEST_F(ProtocolHandOverOfFive, AKilledRootNeedsNoTimeout) { kill_each_root(); }
 
+TEST_F(ProtocolHandOverOfFive, AStandbyThatIsKilledWithTheRootGetsNoTurn) {
+  for (const Address steps : {1, 2, 1, 4}) {
+    const std::array killed{&after_root(steps), &root()};
+    for (Machine* each : killed) each->kill_agent();
+    EXPECT_LT(longest_gap(1s), 100ms) << steps;
+    EXPECT_EQ(world.store().leader(), root().address());
+    for (Machine* each : killed) each->start_agent();
+    world.run_for(2s);
+  }
+}
+
 TEST_F(ProtocolHandOver, ARootWhoseMemberOfTheStoreStopsNeedsNoTimeout) {
   for (int round = 0; round < 4; ++round) {
     const Address stopped = root().address();

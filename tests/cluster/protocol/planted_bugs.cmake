@@ -156,6 +156,8 @@ remove_guard(takes_a_reset_for_death coordinator/vacancy_watch.cpp "++failures_ 
   ProtocolHandOver.OneBrokenConnectionToEachStandbyDoesNotUnseatTheRoot)
 remove_guard(believes_one_standby coordinator/vacancy_watch.cpp "witnesses >= config_.coordinators.majority()" "true"
   ProtocolHandOver.AStandbyThatAloneIsRefusedDoesNotUnseatTheRoot)
+remove_guard(waits_for_a_dead_standby coordinator/vacancy_watch.cpp " && !has_gone(each)" " && (!has_gone(each) || true)"
+  ProtocolHandOverOfFive.AStandbyThatIsKilledWithTheRootGetsNoTurn)
 remove_guard(heeds_a_resigned_root coordinator/vacancy_watch.cpp "resigned_ = true;" ""
   ProtocolHandOver.TheLateWordsOfARootThatHasResignedDoNotPutOffItsSuccessor)
 remove_guard(heeds_a_resigned_roots_write coordinator/coordinator.cpp "vacancy_.vacant() && head.epoch <= leader_epoch_" "false"

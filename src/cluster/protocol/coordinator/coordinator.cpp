@@ -89,7 +89,11 @@ class CoordinatorMachine final : public Coordinator {
     if (root_) root_->unreachable(peer);
     successors_.note_unreachable(peer);
     if (awaited_ && peer == awaited_->successor) awaited_.reset();
-    if (leading() || peer != leader_) return;
+    if (leading()) return;
+    if (peer != leader_) {
+      if (config_.coordinators.votes(peer)) vacancy_.note_unreachable_standby(peer, now);
+      return;
+    }
     // The root's process has probably died, so half of the wait can be skipped if no majority says so.
     quiet_since_ = std::min(quiet_since_, now - config_.link_timeout / 2);
     vacancy_.note_unreachable(now);

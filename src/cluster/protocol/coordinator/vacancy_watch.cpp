@@ -24,6 +24,13 @@ void VacancyWatch::note_unreachable(Time now) {
   count_witnesses(now);
 }
 
+void VacancyWatch::note_unreachable_standby(Address standby, Time now) {
+  unreachable_at_[standby] = now;
+  if (!root_ || !vacant_ || resigned_) return;
+  const Vacant place = place_among_standbys(*root_, *root_ + 1, Summons::kByElection, now);
+  if (place.rank < vacant_->rank) vacant_ = Vacant{vacant_->since, place.rank, place.summons};
+}
+
 void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Time now) {
   if (epoch != epoch_ || resigned_) return;
   if (vacancy.successor) {
@@ -31,29 +38,37 @@ void VacancyWatch::receive(Address from, Epoch epoch, const Vacancy& vacancy, Ti
     resigned_ = true;
     // A leader whose disk is slow would be slow to give way too, and one that has stopped never would.
     const bool gives_way = vacancy.flush_us == 0 && !vacancy.store_stopped;
-    declare(from, *vacancy.successor, gives_way ? Summons::kByTransfer : Summons::kByElection, now);
+    vacant_ = place_among_standbys(from, *vacancy.successor,
+                                   gives_way ? Summons::kByTransfer : Summons::kByElection, now);
   } else {
     found_gone_at_[from] = now;
     count_witnesses(now);
   }
 }
 
-void VacancyWatch::count_witnesses(Time now) {
-  const auto is_witness = [&](Address each) {
-    return found_gone_at_.contains(each) && now - found_gone_at_.at(each) < config_.link_timeout;
-  };
-  const std::size_t witnesses = std::ranges::count_if(config_.coordinators.voters(), is_witness);
-  if (root_ && !vacant_ && is_witness(self_) && witnesses >= config_.coordinators.majority())
-    declare(*root_, *root_ + 1, Summons::kByElection, now);
+bool VacancyWatch::is_witness(Address each, Time now) const {
+  return found_gone_at_.contains(each) && now - found_gone_at_.at(each) < config_.link_timeout;
 }
 
-void VacancyWatch::declare(Address root, Address first, Summons summons, Time now) {
+void VacancyWatch::count_witnesses(Time now) {
+  const std::size_t witnesses = std::ranges::count_if(config_.coordinators.voters(),
+                                                      [&](Address each) { return is_witness(each, now); });
+  if (root_ && !vacant_ && is_witness(self_, now) && witnesses >= config_.coordinators.majority())
+    vacant_ = place_among_standbys(*root_, *root_ + 1, Summons::kByElection, now);
+}
+
+VacancyWatch::Vacant VacancyWatch::place_among_standbys(Address root, Address first, Summons summons,
+                                                        Time now) const {
+  const auto has_gone = [&](Address each) {
+    return !resigned_ && !is_witness(each, now) && unreachable_at_.contains(each) &&
+           now - unreachable_at_.at(each) < config_.link_timeout;
+  };
   std::uint32_t rank = 0;
   for (const Address each : config_.coordinators.round_from(first)) {
     if (each == self_) break;
-    rank += each != root ? 1 : 0;
+    rank += each != root && !has_gone(each) ? 1 : 0;
   }
-  vacant_ = Vacant{now, rank, rank == 0 ? summons : Summons::kIfLeaderless};
+  return {now, rank, rank == 0 ? summons : Summons::kIfLeaderless};
 }
 
 }  // namespace gracetree::protocol

@@ -5,7 +5,7 @@
 //
 // One broken connection shows little, since a root resets its links to those that it has not heard. So a
 // standby dials again, and takes the root for gone only if that fails too. It then tells the other standbys,
-// because a firewall may refuse one of them alone.
+// because a firewall may refuse one of them alone. A standby that has gone with the root gets no turn.
 #pragma once
 
 #include "cluster/protocol/coordinator/coordinator.hpp"
@@ -29,6 +29,8 @@ class VacancyWatch {
   void note_root(Address root, Epoch epoch);
   /// A connection to the root has broken, or could not be made.
   void note_unreachable(Time now);
+  /// The same for another standby.
+  void note_unreachable_standby(Address standby, Time now);
   /// Call note_root() first for a resignation, unless has_resigned() already.
   void receive(Address from, Epoch epoch, const Vacancy& vacancy, Time now);
 
@@ -39,7 +41,8 @@ class VacancyWatch {
 
  private:
   void count_witnesses(Time now);
-  void declare(Address root, Address first, Summons summons, Time now);
+  [[nodiscard]] bool is_witness(Address each, Time now) const;
+  [[nodiscard]] Vacant place_among_standbys(Address root, Address first, Summons summons, Time now) const;
 
   const Config& config_;
   const Address self_;
@@ -47,8 +50,9 @@ class VacancyWatch {
   std::optional<Address> root_;
   Epoch epoch_;
   bool resigned_ = false;
-  unsigned failures_ = 0;                  ///< Of connections to the root, since it was last heard.
-  std::map<Address, Time> found_gone_at_;  ///< By coordinator.
+  unsigned failures_ = 0;                   ///< Of connections to the root, since it was last heard.
+  std::map<Address, Time> found_gone_at_;   ///< By coordinator.
+  std::map<Address, Time> unreachable_at_;  ///< By standby.
   std::optional<Vacant> vacant_;
 };
 
