@@ -131,12 +131,15 @@ Duration longest_healthy_wait(Setback setback) {
 
 SetbackTimes run_setback(World& world, Setback setback, Duration span) {
   world.run_for(world.events.between(0ms, 100ms));
+  return run_setback(world, setback, span, choose_victims(world, setback));
+}
+
+SetbackTimes run_setback(World& world, Setback setback, Duration span, std::vector<Machine*> victims) {
   WaitMeter readers;
   WaitMeter healthy;
   world.on_accepted = [&](Position position, Time due) {
     for (WaitMeter* meter : {&readers, &healthy}) meter->enter(position, due);
   };
-  std::vector<Machine*> victims = choose_victims(world, setback);
   world.events.after(20ms, [&] {
     for (Machine* victim : victims) strike(world, setback, *victim, span);
   });
@@ -151,12 +154,15 @@ SetbackTimes run_setback(World& world, Setback setback, Duration span) {
   Duration wronged{};
   for (const Time end = world.now() + watched; world.now() < end; world.run_for(kStep)) {
     Position applied = world.oracle.head().position;
+    Position waited = applied;
     for (std::uint32_t index = 0; index < world.setup.hosts; ++index) {
       const Machine& host = world.host(index);
-      if (is_spared(host.address())) applied = std::min(applied, host.replica().point.position);
+      if (!is_spared(host.address())) continue;
+      applied = std::min(applied, host.replica().point.position);
+      if (host.writes()) waited = std::min(waited, host.healthy_wait_ends_at());
     }
     readers.reach(applied, world.now());
-    healthy.reach(world.host(0).healthy_wait_ends_at(), world.now());
+    healthy.reach(waited, world.now());
     const std::vector<Address> left_out = world.host(0).left_out();
     const auto innocent = std::ranges::find_if(left_out, is_spared);
     if (innocent == left_out.end()) continue;

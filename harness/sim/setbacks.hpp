@@ -29,14 +29,16 @@ Duration longest_healthy_wait(Setback setback);
 
 struct SetbackTimes {
   Waits readers;  ///< Until every host without a fault has applied a change,
-  Waits healthy;  ///< and until the first host's healthy wait ends.
-  /// The share of the time in which that wait left out a host without a fault.
+  Waits healthy;  ///< and until each writer's healthy wait ends.
+  /// The share of the time in which the first host's wait left out a host without a fault.
   double wronged = 0;
   double frames_per_second = 0;  ///< Of each host, sent and received.
 };
 
 /// The world has started. The fault spares the writers, lasts for `span`, and is then repaired.
 SetbackTimes run_setback(World& world, Setback setback, Duration span);
+/// The same with victims of the caller's choice.
+SetbackTimes run_setback(World& world, Setback setback, Duration span, std::vector<Machine*> victims);
 /// Runs each setback, and checks the times that the manual gives.
 void run_setbacks(World& world, std::ostream& out);
 

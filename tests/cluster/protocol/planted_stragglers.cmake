@@ -30,7 +30,7 @@ remove_guard(takes_failures_for_the_usual_time coordinator/straggler_watch.cpp "
   ProtocolStragglers.OneFailureAfterAnotherDoesNotBecomeTheUsualTime)
 remove_guard(beckons_nobody children.cpp "network_.send(member->identity.address, news);" ";"
   ProtocolBackups.ALoneRecordGoesRoundARelayThatDiesBeforeOrAfterPassingItOn)
-remove_guard(trusts_an_idle_parent host/backups.cpp "runs_sent_at >= heard_at" "false"
+remove_guard(trusts_an_idle_parent host/backups.cpp "runs_sent_at >= heard_at()" "false"
   ProtocolBackups.AnIdleClustersFirstRecordGoesUpRoundASilentRelay)
 remove_guard(paces_by_a_silent_host children.cpp "child.has_claim() && !child.is_quiet" "child.has_claim()"
   ProtocolStragglers.ASilentHostDoesNotSetThePace)
@@ -38,6 +38,14 @@ remove_guard(hides_a_move_from_its_children host/links.cpp "if (heartbeat.rerout
   ProtocolBackups.RecordsThatWereInASilentRelayAreSentAgainAtOnce)
 remove_guard(stays_under_a_lagging_relay host/backups.cpp "parent_ == Parent::kLacksIt ||" ""
   ProtocolBackups.TheHostsBelowALaggingRelayMoveThoughItIsNeverSilent)
+set(top_pauses ProtocolSpareGateways.KeepEveryWaitUnderASecondWhenTheTopOfEverySitePauses)
+set(idle_pause ProtocolSpareGateways.TakeOverInAnIdleClusterAndStayUnderTheRootWhileTheyAreNeeded)
+remove_guard(calls_no_spare_gateway host/backups.cpp "finder_.call(spare);" ";" ${top_pauses})
+remove_guard(lets_the_spare_links_close host/spare_gateway.cpp "keep_links_open(clock);" ";" ${top_pauses})
+remove_guard(follows_a_relay_that_has_just_resumed host/parent_finder.cpp "&& !stays() && welcome.head >= asked_after_" ""
+  ProtocolSpareGateways.KeepTheirCallersWhenAGatewayResumesAndAnswersOldRequests)
+remove_guard(misses_no_heartbeat host/backups.cpp ": missed_at());" ": heard_at() + config_.link_timeout);" ${idle_pause})
+remove_guard(spare_gateway_leaves_its_callers host/spare_gateway.cpp "|| !adopted_.empty()" "" ${idle_pause})
 remove_guard(ignores_the_routes log/ledger.cpp "seating_.follow(routes);" ""
   ProtocolSurvey.ThirtySitesTakeLittleLongerThanTheirDistancesAllow)
 remove_guard(gives_no_credit_for_distance host/links.cpp "outbox_.note_round_trip(driver_.round_trip(from));" ""

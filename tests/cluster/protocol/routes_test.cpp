@@ -165,8 +165,8 @@ TEST(ProtocolLongWays, TheSitesBelowAFailedGatewayDoNotWaitForADistantOne) {
       }
       return true;
     };
-    // With both gateways gone, a new link must be made over the distance.
-    EXPECT_TRUE(world.run_until(have_it, failed == 1 ? 350ms : 1500ms)) << failed;
+    // With both gateways gone, the spare gateways must ask the root.
+    EXPECT_TRUE(world.run_until(have_it, failed == 1 ? 350ms : 500ms)) << failed;
   }
 }
 

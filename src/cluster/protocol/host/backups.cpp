@@ -11,6 +11,8 @@ constexpr Duration kMargin = 8ms;
 constexpr Duration kWaitForBatch = 15ms;
 /// and a busy log has had one.
 constexpr Duration kLongestGap = 40ms;
+/// A gap after fewer batches than this is not worth a question.
+constexpr std::uint64_t kBatchesOfBusyLog = 16;
 constexpr unsigned kMostDoublings = 6;
 constexpr Duration kRenewalPeriod = 3s;
 
@@ -97,15 +99,29 @@ void Backups::turn_to(Address relay, Time now) {
   tried_at_ = eased_at_ = now;
 }
 
-void Backups::poll_doubt(PollClock& clock, Time runs_sent_at) {
+Time Backups::missed_at() const {
+  return heard_at() + config_.heartbeat + config_.heartbeat_slack() + kMargin;
+}
+
+bool Backups::has_cause_for_doubt(PollClock& clock, const LogPoint& head, Time runs_sent_at) const {
+  if (finder_.parent() && runs_sent_at >= heard_at() && runs_sent_at > doubted_at_ &&
+      clock.due(std::max(runs_sent_at + kWaitForBatch, heard_at() + kLongestGap)))
+    return true;
+  if (spares_.empty() || finder_.is_under_root() || heard_at() < doubt_began_at_) return false;
+  return clock.due(head.batches >= doubt_began_after_ + kBatchesOfBusyLog ? heard_at() + kLongestGap
+                                                                          : missed_at());
+}
+
+void Backups::poll_doubt(PollClock& clock, const LogPoint& head, Time runs_sent_at) {
   const std::optional<Address> parent = finder_.parent();
-  const Time heard_at = std::max(finder_.heard_at(), answered_at_);
-  if (!doubt_ && parent && runs_sent_at >= heard_at && runs_sent_at > doubted_at_ &&
-      clock.due(std::max(runs_sent_at + kWaitForBatch, heard_at + kLongestGap)))
+  if (!doubt_ && has_cause_for_doubt(clock, head, runs_sent_at)) {
     doubt_ = {.parent = parent};
+    doubt_began_at_ = clock.now();
+    doubt_began_after_ = head.batches;
+  }
   if (!doubt_) return;
   doubted_at_ = clock.now();
-  const bool is_answered = doubt_->asked_at && heard_at > *doubt_->asked_at;
+  const bool is_answered = doubt_->asked_at && heard_at() > *doubt_->asked_at;
   if (is_answered || (parent && (parent != doubt_->parent || config_.coordinators.is_one(*parent)))) {
     if (!awaited_) finder_.keep_parent();
     return doubt_.reset();
@@ -114,14 +130,17 @@ void Backups::poll_doubt(PollClock& clock, Time runs_sent_at) {
     network_.send(*parent, to_frame(HeadRequest{}));
     doubt_->asked_at = clock.now();
   }
+  const Time asked_at = doubt_->asked_at.value_or(kLongAgo);
+  // A distant parent's heartbeat may be missed sooner than its answer.
   const Time answer_due_at =
-      doubt_->asked_at.value_or(kLongAgo) + (parent ? network_.round_trip(*parent) : 0ms);
+      std::min(asked_at + (parent ? network_.round_trip(*parent) : 0ms), std::max(asked_at, missed_at()));
   if (!clock.due(std::max(answer_due_at, tried_at_) + patience(0))) return;
   if (doubt_->beckoner) {
     turn_to(*std::exchange(doubt_->beckoner, std::nullopt), clock.now());
   } else if (doubt_->sources_tried < sources_.size()) {
     turn_to(sources_[doubt_->sources_tried++], clock.now());
   } else {
+    for (const Address spare : spares_) finder_.call(spare);
     return doubt_.reset();
   }
   clock.wake_by(clock.now() + patience(0));
@@ -141,7 +160,7 @@ void Backups::poll(PollClock& clock, const LogPoint& head, Time runs_sent_at, bo
   if (!may_move) newest_ = {};
   if (!awaited_ && newest_.head.batches > head.batches) awaited_ = newest_;
   if (may_move) {
-    poll_doubt(clock, runs_sent_at);
+    poll_doubt(clock, head, runs_sent_at);
   } else {
     doubt_.reset();
   }

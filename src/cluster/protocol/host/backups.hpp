@@ -11,6 +11,9 @@
 // The backups may have failed with the parent, and an idle log gives them nothing to announce. So a member
 // also doubts its parent when a relay further up beckons it, or when records that it has sent up bring no
 // batch. It then puts a question to the parent, and moves only if that goes unanswered.
+//
+// In a site, a relay further up may be too far away to beckon in time. So there a parent's silence is itself
+// a reason for doubt, and a member that no backup answers calls the site's spare gateways.
 #pragma once
 
 #include "cluster/protocol/host/parent_finder.hpp"
@@ -32,6 +35,7 @@ class Backups {
   /// The relays that may serve, best first. The one that is the parent just now is passed over.
   /// `proper_parent_lags` keeps a member that has left that parent from going back.
   void choose_among(std::vector<Address> relays, bool proper_parent_lags);
+  void note_spare_gateways(std::vector<Address> spares) { spares_ = std::move(spares); }
   /// Asks for no more news.
   void resign();
   void receive(Address from, const HeadNews& news, const LogPoint& head, Time now);
@@ -59,7 +63,11 @@ class Backups {
   [[nodiscard]] Duration patience(std::uint64_t lacking_bytes) const;
   /// Whether the parent is to blame for the batch that has not come.
   bool blames_parent(PollClock& clock, Duration patience);
-  void poll_doubt(PollClock& clock, Time runs_sent_at);
+  [[nodiscard]] Time heard_at() const { return std::max(finder_.heard_at(), answered_at_); }
+  /// When the parent's heartbeat is overdue.
+  [[nodiscard]] Time missed_at() const;
+  bool has_cause_for_doubt(PollClock& clock, const LogPoint& head, Time runs_sent_at) const;
+  void poll_doubt(PollClock& clock, const LogPoint& head, Time runs_sent_at);
   void turn_to(Address relay, Time now);
 
   const Config& config_;
@@ -67,6 +75,7 @@ class Backups {
   ParentFinder& finder_;
 
   std::vector<Address> relays_;
+  std::vector<Address> spares_;
   bool proper_parent_lags_ = false;
   std::vector<Address> sources_;         ///< Those that have been asked for news,
   std::optional<Address> chosen_under_;  ///< while this was the parent.
@@ -77,7 +86,9 @@ class Backups {
   Parent parent_ = Parent::kUnasked;  ///< About that batch.
   std::optional<Doubt> doubt_;
   Time doubted_at_ = kLongAgo;
-  Time answered_at_ = kLongAgo;  ///< When a parent last answered a question.
+  Time doubt_began_at_ = kLongAgo;
+  std::uint64_t doubt_began_after_ = 0;  ///< So many batches.
+  Time answered_at_ = kLongAgo;          ///< When a parent last answered a question.
   UsualTime usual_;
   std::set<Address> tried_;  ///< The relays that it asked in its last try, unless it has been on time since.
   unsigned recent_tries_ = 0;  ///< Each doubles the patience for a while.

@@ -83,8 +83,12 @@ Time HostMachine::poll(Time now) {
     avoided_.clear();
     take_seat(*ledger_, now);
   }
-  if (member() != nullptr)
-    backups_.poll(clock, log_.head(), sender_.runs_sent_at(), in_step() && !clogged() && !is_named());
+  if (member() != nullptr) {
+    spare_.poll(clock, log_.head(),
+                [&](Address caller, const Attach& attach) { answer(caller, attach, now); });
+    backups_.poll(clock, log_.head(), sender_.runs_sent_at(),
+                  in_step() && !clogged() && !is_named() && !finder_.keeps_to_root());
+  }
   finder_.poll(clock, {.have = log_.head(),
                        .wants_ledger = lacks_ledger(),
                        .cached = feed_.doubts_cache(),

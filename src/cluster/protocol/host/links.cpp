@@ -14,6 +14,8 @@ std::optional<Reason> HostMachine::objection(Address from, const Attach& attach)
   if (ledger_ && !(ledger_->admits(attach.application) && attach.may_follow(ledger_->lineage())))
     return Reason::kNotCached;  // The root will tell it.
   if (!ledger_ || is_checkpointer() || !finder_.rooted() || from == finder_.parent()) return Reason::kBusy;
+  // Two gateways that have both lost their parents ask each other, and a spare gateway calls itself.
+  if (finder_.prefers(from) || from == self_.address) return Reason::kBusy;
   if (clogged()) return Reason::kNotCached;
   if (ledger_->departure(attach.incarnation)) return Reason::kNotCached;  // The root will tell it.
   if (attach.have.batches > log_.head().batches) return Reason::kBusy;
@@ -45,6 +47,12 @@ void HostMachine::pass_to_root(Address asker, Attach attach) {
 
 void HostMachine::handle(Address from, const Attach& attach, Time now) {
   if (attach.asker != 0) return pass_to_root(from, attach);
+  if (attach.insist && ledger_ && ledger_->find(attach.incarnation) != nullptr)
+    return spare_.note_call(from, attach, now);
+  answer(from, attach, now);
+}
+
+void HostMachine::answer(Address from, const Attach& attach, Time now) {
   if (const std::optional<Reason> reason = objection(from, attach)) {
     driver_.send(from, to_frame(Refuse{attach.link, *reason, attach.have.position}));
     if (!finder_.parent() && (attach.wants_ledger || !attach.admitted)) waiting_.add(from, attach, now);

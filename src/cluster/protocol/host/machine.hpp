@@ -18,6 +18,7 @@
 #include "cluster/protocol/host/host.hpp"
 #include "cluster/protocol/host/parent_sender.hpp"
 #include "cluster/protocol/host/replica_feed.hpp"
+#include "cluster/protocol/host/spare_gateway.hpp"
 #include "cluster/protocol/host/straggler_report.hpp"
 
 namespace gracetree::protocol {
@@ -98,6 +99,7 @@ class HostMachine final : public Host {
   /// Acts as the proxy of `asker`.
   void pass_to_root(Address asker, Attach attach);
   void handle(Address from, const Attach& attach, Time now);
+  void answer(Address from, const Attach& attach, Time now);
   void handle(Address from, ProgressAck report, Time now) { children_.receive(from, std::move(report), now); }
   void handle(Address from, Findings findings, Time now);
   void handle(Address from, const Detach& detach, Time now) { children_.receive(from, detach, now); }
@@ -193,6 +195,7 @@ class HostMachine final : public Host {
   Backups backups_{config_, driver_, finder_};
   Subscribers subscribers_{driver_};
   Children children_;
+  SpareGateway spare_{config_, driver_, finder_, children_};
   WaitingRoom<Attach> waiting_;
   Outbox outbox_;
   ApplyMeter meter_{config_};

@@ -29,6 +29,9 @@ void HostMachine::take_seat(const Ledger& ledger, Time now) {
       if (!ledger.standing(backup->identity.incarnation).slow) backups.push_back(backup->identity.address);
     }
     finder_.seat(std::move(addresses), now, ledger.seating().detours(*self), std::move(backups));
+    std::vector<Address> spares = SpareGateway::choose(ledger, *self);
+    spare_.appoint(std::ranges::count(spares, self_.address) != 0);
+    backups_.note_spare_gateways(ancestors.empty() ? std::vector<Address>() : std::move(spares));
     finder_.note_sound_backups(sources);
     backups_.choose_among(
         std::move(sources),

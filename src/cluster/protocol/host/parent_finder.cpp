@@ -84,9 +84,12 @@ bool ParentFinder::weigh_detour(Address from, Time now) {
 bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   unanswered_since_.erase(from);
   if (welcome.link == link_ && from == parent_) return false;
-  const bool succeeds = from == successor_ || prefers(from) ||
-                        (is_under_root() && config_.coordinators.is_one(from) && now > doubted_at());
-  const bool better = !parent_ || !rooted() || succeeds || rank(from) < rank(*parent_);
+  const bool wants_this_root = is_under_root() ? now > doubted_at() : keeps_to_root_;
+  const bool succeeds =
+      from == successor_ || prefers(from) || (config_.coordinators.is_one(from) && wants_this_root);
+  // A relay that resumes answers requests from long ago, and is far behind.
+  const bool better = !parent_ || !rooted() || succeeds ||
+                      (rank(from) < rank(*parent_) && !stays() && welcome.head >= asked_after_);
   const bool is_detour = seated_ && is_stranger(from) && !prefers(from);
   const bool is_early = better && is_detour && !weigh_detour(from, now);
   if (welcome.link != link_ || welcome.depth >= kMaxDepth || !better || is_early) {
@@ -100,6 +103,7 @@ bool ParentFinder::receive(Address from, const Welcome& welcome, Time now) {
   parent_head_ = welcome.head;
   heard_at_ = now;
   successor_.reset();
+  is_under_spare_ = std::exchange(called_, {}).contains(from) && prefers(from);
   keep_parent();
   redirect_.reset();
   failed_redirects_ = 0;
@@ -229,7 +233,7 @@ std::vector<Address> ParentFinder::member_candidates(PollClock& clock) {
         clock.every(asked_standbys_at_, config_.heartbeat))
       return standbys();
     // Moving is not urgent, and in a rush of joins the proper parent may not be ready yet.
-    if (rank(*parent_) == 0 || (stays_ && rank(*parent_) == 1 && settled())) return {};
+    if (rank(*parent_) == 0 || stays()) return {};
     if (reach_ < top && clock.due(widened_at_ + 4 * config_.link_timeout))
       restart_search(clock.now(), reach_ + 1);
     if (!clock.every(asked_at_, 3 * config_.heartbeat + stagger_)) return {};
@@ -295,10 +299,11 @@ void ParentFinder::note_unanswered(Address peer, Time now) {
 void ParentFinder::ask(Address peer, Attach attach) {
   attach.cluster_id = config_.cluster_id;
   attach.link = link_;
+  asked_after_ = attach.have.position;
   attach.name = self_.name;
   attach.site = self_.site;
   attach.incarnation = self_.incarnation;
-  attach.insist = failed_redirects_ >= kMaxFailedRedirects || (seated_ && attach.asker != 0);
+  attach.insist = attach.insist || failed_redirects_ >= kMaxFailedRedirects || (seated_ && attach.asker != 0);
   attach.application = config_.application;
   network_.send(peer, to_frame(std::move(attach)));
 }
@@ -316,7 +321,17 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     drop(clock.now());
   }
   if (const std::optional<Address> relay = std::exchange(to_ask_, std::nullopt)) ask(*relay, attach);
-  // Of the others that are asked, several may answer. Only the proper parent is sure to be taken.
+  for (const Address spare : std::exchange(to_call_, {})) {
+    Attach call = attach;
+    call.insist = true;
+    called_.insert(spare);
+    ask(spare, std::move(call));
+  }
+  if (keeps_to_root_ && !is_under_root() && clock.every(asked_root_at_, 3 * config_.heartbeat)) {
+    for (const Address coordinator : config_.coordinators.all()) ask(coordinator, attach);
+  }
+  // Of the others that are asked, several may answer. Only the proper parent is sure to be taken. A distant
+  // root may send at once too, since waiting for the first report would cost a round trip.
   const std::uint64_t window_end = std::exchange(attach.window_end, 0);
   if (const std::optional<Address> detour = next_detour(clock)) {
     note_unanswered(*detour, clock.now());
@@ -326,7 +341,10 @@ void ParentFinder::poll(PollClock& clock, Attach attach) {
     note_unanswered(peer, clock.now());
     const auto refused = refused_at_.find(peer);
     attach.hears_you = refused != refused_at_.end() && clock.now() - refused->second < config_.link_timeout;
-    attach.window_end = rooted() && !ancestors_.empty() && peer == ancestors_.front() ? window_end : 0;
+    const bool is_proper = rooted() && !ancestors_.empty() && peer == ancestors_.front();
+    const bool is_distant_root =
+        seated_ && config_.coordinators.is_one(peer) && network_.round_trip(peer) > Duration(0);
+    attach.window_end = is_proper || is_distant_root ? window_end : 0;
     ask(peer, attach);
     if (config_.coordinators.is_one(peer) && !parent_) proxies_.note_root_asked(clock.now());
   }

@@ -35,10 +35,19 @@ class ParentFinder {
     preferred_.insert(relay);
     to_ask_ = relay;
   }
+  /// The same for a spare gateway, which then counts as a backup. See spare_gateway.hpp.
+  void call(Address spare) {
+    preferred_.insert(spare);
+    to_call_.push_back(spare);
+  }
   void keep_parent() {
     preferred_.clear();
     to_ask_.reset();
+    to_call_.clear();
   }
+  /// While set, a member moves under the root, and stays there.
+  void keep_to_root(bool keeps) { keeps_to_root_ = keeps; }
+  [[nodiscard]] bool keeps_to_root() const { return keeps_to_root_; }
   /// While set, a member under a backup or its grandparent does not go back to its proper parent.
   void stay(bool stays) { stays_ = stays; }
   [[nodiscard]] bool prefers_any() const { return !preferred_.empty(); }
@@ -74,6 +83,7 @@ class ParentFinder {
   /// The parent, or the proxy in between.
   [[nodiscard]] std::optional<Address> next_hop() const { return parent_ && proxy_ != 0 ? proxy_ : parent_; }
   [[nodiscard]] bool rooted() const { return parent_ && parent_depth_ != kUnrooted; }
+  [[nodiscard]] bool is_under_root() const { return parent_ && config_.coordinators.is_one(*parent_); }
   [[nodiscard]] Depth depth() const { return rooted() ? static_cast<Depth>(parent_depth_ + 1) : kUnrooted; }
   [[nodiscard]] Duration unrooted_for(Time now) const { return rooted() ? Duration(0) : now - unrooted_at_; }
   /// Whether the parent is an ancestor, a backup or the root. Only then is it safe to adopt members without a
@@ -91,13 +101,17 @@ class ParentFinder {
  private:
   /// 0 for the proper parent, 1 for a backup, ancestors_.size() for a coordinator, and more for a stranger.
   [[nodiscard]] std::size_t rank(Address address) const;
-  [[nodiscard]] bool is_backup(Address address) const { return std::ranges::count(backups_, address) != 0; }
+  [[nodiscard]] bool is_backup(Address address) const {
+    return std::ranges::count(backups_, address) != 0 || (address == parent_ && is_under_spare_);
+  }
   [[nodiscard]] bool is_stranger(Address address) const {
     return rank(address) > ancestors_.size() && !is_backup(address);
   }
+  [[nodiscard]] bool stays() const {
+    return keeps_to_root_ || (stays_ && parent_ && rank(*parent_) == 1 && settled());
+  }
   /// When a parent that stays silent has missed two heartbeats.
   [[nodiscard]] Time doubted_at() const { return heard_at_ + 2 * config_.heartbeat + allowance(parent_); }
-  [[nodiscard]] bool is_under_root() const { return parent_ && config_.coordinators.is_one(*parent_); }
   [[nodiscard]] std::vector<Address> standbys() const;
   void lose_parent(Time now);
   void restart_search(Time now, std::size_t reach);
@@ -133,6 +147,7 @@ class ParentFinder {
   std::size_t reach_ = 0;  ///< The highest rank being asked.
   Time widened_at_;
   Time asked_at_ = kLongAgo;
+  Position asked_after_;  ///< Where this host's log ended at its last request.
   Time asked_standbys_at_ = kLongAgo;
   Time asked_detour_at_ = kLongAgo;
   std::size_t detours_asked_ = 0;
@@ -146,6 +161,11 @@ class ParentFinder {
   std::optional<Address> successor_;  ///< A new root to move to, though there is a parent.
   std::set<Address> preferred_;
   std::optional<Address> to_ask_;  ///< The last of them, until it has been asked.
+  std::vector<Address> to_call_;
+  std::set<Address> called_;  ///< Since it last took a parent.
+  bool is_under_spare_ = false;
+  bool keeps_to_root_ = false;
+  Time asked_root_at_ = kLongAgo;
   bool stays_ = false;
   std::map<Address, Time> unanswered_since_;
   std::map<Address, Time> refused_at_;
