@@ -10,6 +10,12 @@
 #include "cluster/protocol/wire/messages.hpp"
 
 namespace gracetree::cluster {
+namespace {
+
+/// A buffer for a whole stretch would take fresh pages each time, and give them back.
+constexpr std::size_t kWriteBytes = 48 << 10;
+
+}  // namespace
 
 CachedLog::CachedLog(fs::path folder) : folder_(std::move(folder)) {
   for (const std::string& name : list_directory(folder_)) {
@@ -49,14 +55,17 @@ void CachedLog::add(const Stretch& stretch) {
   // Files that lie ahead may be of a history that was given up.
   for (auto ahead = files_.upper_bound(stretch.after); ahead != files_.end(); ahead = files_.erase(ahead))
     remove_file(path_of(ahead->second));
+  const Bounds bounds{stretch.after, stretch.batches.back().point()};
+  DraftFile draft(folder_);
   std::string bytes;
+  std::uint64_t written = 0;
   for (const protocol::Delivery& batch : stretch.batches) {
     put(bytes, static_cast<std::uint32_t>(batch.frame()->size()));
     bytes += *batch.frame();
+    if (bytes.size() < kWriteBytes && &batch != &stretch.batches.back()) continue;
+    draft.write_ahead(std::exchange(written, written + bytes.size()), bytes);
+    bytes.clear();
   }
-  const Bounds bounds{stretch.after, stretch.batches.back().point()};
-  DraftFile draft(folder_);
-  draft.write_at(0, bytes);
   draft.file()->sync();
   // Only a reboot reads it, so the next stretch may have its pages. See journal/fleet-profile.md.
   ::posix_fadvise(draft.file()->fd(), 0, 0, POSIX_FADV_DONTNEED);

@@ -24,6 +24,11 @@ constexpr int kPartsOfTime = 3;
 constexpr std::chrono::seconds kLongestSparingRest{120};
 /// Fetching a new checkpoint is quicker than replaying a log of more than this and twice the old one's size.
 constexpr std::uint64_t kLongLogBytes = 32 << 20;
+/// Hosts that wrote or fetched at the same moment would slow one wave all together, and they may share cores,
+/// disks or links. So they take turns. See journal/a-hundred-hosts.md.
+constexpr unsigned kTurns = 100;
+constexpr auto kTurnToWrite = 8ms;
+constexpr auto kTurnToRenew = 60ms;
 constexpr auto kLongestStall = 10s;
 constexpr auto kFetchPoll = 50ms;
 constexpr auto kIdlePoll = 2s;
@@ -129,11 +134,21 @@ void HostCache::discard(protocol::CacheVerdict verdict) {
   changed_.notify_one();
 }
 
+unsigned HostCache::turn() const { return context_.id() % kTurns; }
+
 void HostCache::run() {
   work_in_background(context_);
   for (;;) {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, wanted_ ? kFetchPoll : kIdlePoll, [this] { return stirred_ || closing_; });
+    const auto look_at = std::min(Clock::now() + (wanted_ ? kFetchPoll : kIdlePoll),
+                                  renew_at_ > Clock::now() ? *renew_at_ : Clock::time_point::max());
+    changed_.wait_until(lock, look_at, [this] { return stirred_ || closing_; });
+    if (!news_.stretches.empty() && !wanted_) {
+      changed_.wait_for(lock, turn() * kTurnToWrite, [this] {
+        return closing_ || news_.discard || news_.restored ||
+               news_.stretches.size() >= kMaxStretchesWaiting / 8;
+      });
+    }
     if (closing_) return;
     stirred_ = false;
     const News news = std::exchange(news_, {});
@@ -241,6 +256,9 @@ void HostCache::choose_checkpoint(const View& view, bool is_usable) {
   // A load has made the cache useless.
   const bool follows_load = view.last_switch > base.batches && problem_.empty();
   if (!follows_load && !(rested && is_stale)) return;
+  if (!renew_at_) renew_at_ = Clock::now() + turn() * kTurnToRenew;
+  if (is_usable && Clock::now() < *renew_at_) return;
+  renew_at_.reset();
   wanted_ = {newest, files_.store.pin(newest.file)};
   renewed_at_ = Clock::now();
 }

@@ -84,6 +84,7 @@ class HostCache {
 
   [[nodiscard]] bool is_worth_keeping(const CheckpointFile& checkpoint) const;
   void end_stretch(std::uint64_t through);
+  [[nodiscard]] unsigned turn() const;
   void run();
   void step(const News& news, const View& view);
   void set_aside();
@@ -104,11 +105,12 @@ class HostCache {
 
   std::mutex disk_mutex_;         // Guards log_.
   std::optional<CachedLog> log_;  // Empty if the cache cannot be used.
-  std::optional<Wanted> wanted_;  // These six belong to the thread.
+  std::optional<Wanted> wanted_;  // These seven belong to the thread.
   protocol::Position cached_through_;
   protocol::Position named_through_;  // By this agent. An earlier one may have followed another log.
   Clock::time_point renewed_at_{};
-  bool must_discard_ = false;  // Nothing is added until a discard has succeeded.
+  std::optional<Clock::time_point> renew_at_;  // This host's turn, once a renewal is due.
+  bool must_discard_ = false;                  // Nothing is added until a discard has succeeded.
   std::string problem_;
 
   std::mutex mutex_;  // Guards the fields down to closing_.
