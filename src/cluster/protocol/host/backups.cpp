@@ -107,7 +107,10 @@ bool Backups::has_cause_for_doubt(PollClock& clock, const LogPoint& head, Time r
   if (finder_.parent() && runs_sent_at >= heard_at() && runs_sent_at > doubted_at_ &&
       clock.due(std::max(runs_sent_at + kWaitForBatch, heard_at() + kLongestGap)))
     return true;
-  if (spares_.empty() || finder_.is_under_root() || heard_at() < doubt_began_at_) return false;
+  if (heard_at() < doubt_began_at_) return false;
+  // The links to the backups are open already, and the one to the next ancestor is not.
+  if (!finder_.parent()) return true;
+  if (spares_.empty() || finder_.is_under_root()) return false;
   return clock.due(head.batches >= doubt_began_after_ + kBatchesOfBusyLog ? heard_at() + kLongestGap
                                                                           : missed_at());
 }
