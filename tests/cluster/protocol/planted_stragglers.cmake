@@ -26,6 +26,8 @@ remove_guard(leaves_out_the_last_of_a_slow_wave coordinator/straggler_watch.cpp 
   ProtocolStragglers.NobodyIsLeftOutOfAWaveThatIsSlowEverywhere)
 remove_guard(hurries_a_host_that_moves coordinator/straggler_watch.cpp "clock.due(floor_moved_at_ + kMargin)" "true"
   ProtocolStragglers.AHostThatStillMovesGetsLongerThanOneThatStandsStill)
+remove_guard(waits_anew_for_a_host_long_gone coordinator/straggler_watch.cpp "passed_but_for(long_gone(now), 0)" "passed_but_for(excused_, 0)"
+  ProtocolStragglers.AreWaitedForWithEachChangeAtFirstAndNotOnceTheyAreLongOverdue)
 remove_guard(takes_failures_for_the_usual_time coordinator/straggler_watch.cpp "all_.discard_wave();" ""
   ProtocolStragglers.OneFailureAfterAnotherDoesNotBecomeTheUsualTime)
 remove_guard(beckons_nobody children.cpp "network_.send(member->identity.address, news);" ";"

@@ -278,6 +278,22 @@ TEST(ProtocolStragglers, AHostThatStillMovesGetsLongerThanOneThatStandsStill) {
   EXPECT_EQ(times.wronged, 0);
 }
 
+TEST(ProtocolStragglers, AreWaitedForWithEachChangeAtFirstAndNotOnceTheyAreLongOverdue) {
+  World world(busy());
+  settle(world);
+  Machine& host = a_deep_host(world);
+  host.pause();
+  world.run_for(80ms);
+  EXPECT_GT(healthy_wait(world), 35ms);
+  world.run_for(150ms);
+  EXPECT_LT(healthy_wait(world), 20ms);
+  EXPECT_THAT(world.host(0).left_out(), ElementsAre(host.address()));
+  host.resume();
+  world.run_for(200ms);
+  host.section = 15ms;
+  EXPECT_EQ(run_setback(world, Setback::kNone, 0s).wronged, 0);
+}
+
 TEST(ProtocolStragglers, OneFailureAfterAnotherDoesNotBecomeTheUsualTime) {
   World world(busy(60));
   settle(world);

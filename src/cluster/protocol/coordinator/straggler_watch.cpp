@@ -129,6 +129,16 @@ Position StragglerWatch::overdue(Duration margin, Time now) const {
   return std::min({all_.overdue(margin, now), most_.overdue(margin, now), led_});
 }
 
+MemberSet StragglerWatch::long_gone(Time now) const {
+  MemberSet slots = excused_;
+  const Position long_overdue = std::min(all_.overdue(kMarginOfBusy, now), most_.overdue(kMarginOfBusy, now));
+  short_of(long_overdue).for_each_not_in({}, [&](MemberBit slot) {
+    if (absent_.contains(slot)) slots.insert(slot);
+    return true;
+  });
+  return slots;
+}
+
 bool StragglerWatch::hangs_from(MemberBit slot, const MemberSet& relays) const {
   return std::ranges::any_of(root_.ledger.ancestors(root_.ledger.in_slot(slot), root_.config),
                              [&](const Member* above) { return relays.contains(above->slot); });
@@ -192,7 +202,7 @@ void StragglerWatch::measure(Position current, Position healthy, PollClock& cloc
       timer->wake_when_overdue(floor_.passed, margin, clock);
   }
   const Position through =
-      std::max(passed_but_for(excused_, 0), std::min(passed_but_for(unawaited(), 0), overdue(kMargin, now)));
+      std::max(passed_but_for(long_gone(now), 0), std::min(passed_but_for(unawaited(), 0), overdue(kMargin, now)));
   const std::optional<LogPoint> point = root_.log.point_through(through);
   if (!point || point->position <= (punctual_ ? punctual_->through.position : healthy)) return;
   MemberSet left_out = short_of(point->position);

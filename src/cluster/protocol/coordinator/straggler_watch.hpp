@@ -3,10 +3,11 @@
 // - The result is a position together with every member that is not known to have passed it. Both come from
 //   claims alone, so the result is true whatever the clock says, and stays true under any later root.
 // - A member that the log names as behind, or whose agent has said that it stops, is left out at once.
-// - Any other is left out only of waves for which it is overdue, and only once it counts as absent. That is
-// soon if
-//   it stands still and its own fault is the only explanation. It takes longer if it may only be on its way
-//   round a failed relay, if many are overdue at once, or if it is still moving.
+// - Any other is left out only once it counts as absent. That is soon if it stands still and its own fault is
+//   the only explanation. It takes longer if it may only be on its way round a failed relay, if many are
+//   overdue at once, or if it is still moving.
+// - An absent member still gets its time for each wave, so that a hiccup leaves it out of few. Once it is
+//   overdue by the widest margin, later waves no longer wait for it.
 // - Most members are never left out.
 // - Nothing here is an alert, or bears on what is in force, freed or trimmed.
 //
@@ -50,6 +51,8 @@ class StragglerWatch {
   [[nodiscard]] Position passed_but_for(MemberSet spared, std::size_t others) const;
   /// The excused and the absent.
   [[nodiscard]] MemberSet unawaited() const;
+  /// The excused, and the absent that have used up even the widest margin for some wave.
+  [[nodiscard]] MemberSet long_gone(Time now) const;
   /// The members whose agents answer, and the excused.
   [[nodiscard]] MemberSet answering() const;
   /// So many may fail at one moment by chance.
