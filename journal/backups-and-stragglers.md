@@ -170,4 +170,4 @@ Any change to the messages gives the simulator's fixed seeds other runs. Each te
 ### What is still not hidden
 
 - A relay whose own uplink is slow.
-- Both gateways of a distant site. See [seating by distance](seating-by-distance.md#on-separate-machines).
+- Both gateways of a distant site, until [spare gateways](spare-gateways.md) were added.

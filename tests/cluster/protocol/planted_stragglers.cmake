@@ -40,7 +40,7 @@ remove_guard(hides_a_move_from_its_children host/links.cpp "if (heartbeat.rerout
   ProtocolBackups.RecordsThatWereInASilentRelayAreSentAgainAtOnce)
 remove_guard(stays_under_a_lagging_relay host/backups.cpp "parent_ == Parent::kLacksIt ||" ""
   ProtocolBackups.TheHostsBelowALaggingRelayMoveThoughItIsNeverSilent)
-set(top_pauses ProtocolSpareGateways.KeepEveryWaitUnderASecondWhenTheTopOfEverySitePauses)
+set(top_pauses ProtocolSpareGateways.KeepEveryWaitNearASecondWhenTheTopQuarterOfEverySitePauses)
 set(idle_pause ProtocolSpareGateways.TakeOverInAnIdleClusterAndStayUnderTheRootWhileTheyAreNeeded)
 remove_guard(calls_no_spare_gateway host/backups.cpp "finder_.call(spare);" ";" ${top_pauses})
 remove_guard(lets_the_spare_links_close host/spare_gateway.cpp "keep_links_open(clock);" ";" ${top_pauses})

@@ -201,8 +201,8 @@ void StragglerWatch::measure(Position current, Position healthy, PollClock& cloc
     for (const Duration margin : {kMarginOfMute, kMarginOfBusy})
       timer->wake_when_overdue(floor_.passed, margin, clock);
   }
-  const Position through =
-      std::max(passed_but_for(long_gone(now), 0), std::min(passed_but_for(unawaited(), 0), overdue(kMargin, now)));
+  const Position through = std::max(passed_but_for(long_gone(now), 0),
+                                    std::min(passed_but_for(unawaited(), 0), overdue(kMargin, now)));
   const std::optional<LogPoint> point = root_.log.point_through(through);
   if (!point || point->position <= (punctual_ ? punctual_->through.position : healthy)) return;
   MemberSet left_out = short_of(point->position);
