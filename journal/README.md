@@ -123,6 +123,8 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Pacing files by the link's queue](paced-files.md)
 - [A roster in the log, and seats by site](roster.md)
 - [Seating sites by distance, and 10,000 hosts](seating-by-distance.md)
+- [Spare gateways](spare-gateways.md)
+- [A hundred hosts on one machine](a-hundred-hosts.md)
 - [Settings in the log](settings-in-the-log.md)
 
 ## Logs, files and etcd

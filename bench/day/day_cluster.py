@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -125,6 +126,7 @@ class Cluster:
         self.digests: set[str] = set()
         self.flushes: list[tuple[int, int]] = []
         self.faults: list[tuple[str, int, int]] = []
+        self._logs_read: dict[str, int] = {}
 
     @property
     def members(self) -> list[str]:
@@ -241,6 +243,15 @@ class Cluster:
 
         until("the cluster has a root", has_root)
         return seen[-1]
+
+    def new_reports(self) -> set[tuple[str, str]]:
+        """The kind and the member of each report since the last call. A root's status also lists those of earlier events."""
+        found = set()
+        for name in self.coordinators:
+            log = Path(name + ".log").read_text()
+            found |= set(re.findall(r'\] ([a-z-]+) on "(\w+)"', log[self._logs_read.get(name, 0):]))
+            self._logs_read[name] = len(log)
+        return found
 
     def observer(self) -> str:
         return next(iter(self.writers or self.hosts))

@@ -183,18 +183,16 @@ def slow_root_disk(cluster: Cluster) -> str:
     tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "flushes", "-e", "trace=fsync,fdatasync", "-e",
                                f"inject=fsync,fdatasync:delay_exit={cluster.options.flush_ms * 1000}",
                                *(f"--attach={pid}" for pid in cluster.processes(root))])
-    moved, reports = "stayed", set()
+    moved = "stayed"
     while time.monotonic() < began + 2 * cluster.options.fault_s:
-        seen = cluster.overview()
-        reports |= {report["kind"] for report in seen["reports"]}
-        if moved == "stayed" and seen["root"]["name"] != root:
+        if cluster.root() != root and moved == "stayed":
             moved = f"moved in {time.monotonic() - began:.1f} s"
         time.sleep(0.1)
     tracer.terminate()
     tracer.wait()
     if "DELAYED" not in Path("flushes").read_text():
         raise Failure("strace delayed no flush")
-    return ", ".join([moved, *sorted(reports)])
+    return moved
 
 
 def burst(cluster: Cluster) -> str:

@@ -9,7 +9,7 @@ gracetree_add_test(protocol_test SOURCES campaign_test.cpp catch_up_test.cpp cod
                                          feature_level_test.cpp
                                          large_batch_test.cpp return_test.cpp limits_test.cpp slow_store_test.cpp
                                          detour_test.cpp starvation_test.cpp straggler_test.cpp
-                                         hand_over_test.cpp pipeline_test.cpp routes_test.cpp
+                                         hand_over_test.cpp pipeline_test.cpp routes_test.cpp spare_gateway_test.cpp
                    LIBRARIES protocol_sim protocol_fuzz_targets LABELS no-tsan)
 gracetree_add_test(protocol_scale_test SOURCES overload_test.cpp scale_test.cpp LIBRARIES protocol_sim LABELS release-only)
 gracetree_add_test(protocol_distance_test SOURCES distance_test.cpp LIBRARIES protocol_sim LABELS no-tsan)
