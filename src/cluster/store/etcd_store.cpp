@@ -70,12 +70,6 @@ std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator pee
   }
 }
 
-std::uint64_t bytes_of(const protocol::StoreRequest& request) {
-  std::uint64_t bytes = 0;
-  for (const auto& [key, value] : request.puts) bytes += value->size();
-  return bytes;
-}
-
 etcd::Voters voters_of(const Context& context) {
   const CoordinatorList list = context.directory().stored_coordinators();
   const bool is_lone = std::ranges::count(list.listed, true, &ListedCoordinator::votes) == 1;
@@ -136,7 +130,7 @@ class EtcdStore : public Store {
     if (!request.if_head && !request.read && supervisor_.is_learner()) return read_head_of_voter();
     etcd::CallWatch::Call call(calls_, !request.puts.empty());
     await_service();
-    const std::uint64_t bytes = bytes_of(request);
+    const std::uint64_t bytes = request.bytes();
     // A write of the head alone is always taken, since only a root compacts.
     if (request.puts.size() > 1)
       std::this_thread::sleep_for(etcd::pause_before_write(supervisor_.bytes_in_use(), bytes));
@@ -152,7 +146,7 @@ class EtcdStore : public Store {
     if (!supervisor_.health().serving || supervisor_.bytes_in_use() > etcd::kBacklogToPace ||
         !writes_.connect())
       return false;
-    padding_.before_write(bytes_of(request));
+    padding_.before_write(request.bytes());
     auto call = std::make_shared<etcd::CallWatch::Call>(calls_, true);
     const auto end = [call, done](protocol::StoreReply reply) {
       if (!reply.error) call->succeed();

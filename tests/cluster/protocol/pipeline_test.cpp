@@ -91,6 +91,14 @@ TEST_F(ProtocolPipeline, AWriteThatOvertakesAnotherIsRepeatedWithNoTimeout) {
   world->drain(5s);
 }
 
+TEST_F(ProtocolPipeline, RepeatsDoNotOvertakeEachOther) {
+  start(apart(20ms));
+  world->store().overtaking = 0.3;
+  EXPECT_LT(time_to_accept(0.99, 10s), 120ms);
+  EXPECT_LT(time_to_accept(0.5, 10s), 38ms);
+  world->drain(5s);
+}
+
 TEST_F(ProtocolPipeline, HostsComeAndGoMeanwhile) {
   start(apart(60ms));
   for (const std::uint32_t host : {0, 3, 1}) {

@@ -19,11 +19,25 @@ constexpr std::uint64_t kMinCostBetweenSaves = 1 << 20;
 constexpr std::uint64_t kCostPerLedgerByte = 16;
 constexpr int kProbesPerAllowance = 12;
 constexpr std::size_t kMaxOpenRequests = 256;
+constexpr std::size_t kMostPuts = 64;
 
 std::string checksum_of(std::string_view bytes) {
   XXH64_canonical_t checksum;
   XXH64_canonicalFromHash(&checksum, XXH3_64bits(bytes.data(), bytes.size()));
   return {std::begin(checksum.digest), std::end(checksum.digest)};
+}
+
+/// Gives a write the effect of the next one too, unless it would become too long. The head stays its last
+/// put.
+bool join(StoreRequest& write, const StoreRequest& next, std::uint64_t most_bytes) {
+  if (write.puts.size() + next.puts.size() > kMostPuts || write.bytes() + next.bytes() > most_bytes)
+    return false;
+  for (const auto& put : next.puts) {
+    std::erase_if(write.puts, [&](const auto& earlier) { return earlier.first == put.first; });
+    write.puts.push_back(put);
+  }
+  if (next.erase) write.erase = KeyRange{write.erase.value_or(*next.erase).begin, next.erase->end};
+  return true;
 }
 
 }  // namespace
@@ -67,7 +81,11 @@ std::uint64_t LogStore::issue(StoreRequest request, Time now) {
 }
 
 void LogStore::attempt(Pending& pending, Time now) {
-  pending.attempts.push_back(issue(pending.request, now));
+  note_attempt(pending, issue(pending.request, now), now);
+}
+
+void LogStore::note_attempt(Pending& pending, std::uint64_t id, Time now) const {
+  pending.attempts.push_back(id);
   if (pending.attempts.size() > kMaxOpenRequests) pending.attempts.erase(pending.attempts.begin());
   // Waiting longer as it ages keeps a slow store from being buried in repeats.
   const Duration usual = std::max<Duration>(2 * config_.heartbeat, 3 * write_time_);
@@ -81,8 +99,17 @@ void LogStore::write(const Head& head, StoreRequest request, Time now) {
   attempt(writes_.emplace_back(Write{{std::move(request), now}, head}), now);
 }
 
+// The writes that were overtaken have probably taken effect since. A request that began with one of them
+// would then fail, so the first overtaker begins another.
 void LogStore::repeat_writes(Time now) {
-  for (Write& write : writes_) attempt(write, now);
+  const auto overtaker = std::ranges::find(writes_, kLongAgo, &Write::retry_at);
+  for (auto first = writes_.begin(); first != writes_.end();) {
+    StoreRequest joined = first->request;
+    auto end = std::next(first);
+    while (end != writes_.end() && end != overtaker && join(joined, end->request, most_bytes(0))) ++end;
+    const std::uint64_t id = issue(std::move(joined), now);
+    for (; first != end; ++first) note_attempt(*first, id, now);
+  }
 }
 
 void LogStore::read(KeyRange range, Time now) {

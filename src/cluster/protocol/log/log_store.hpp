@@ -6,7 +6,9 @@
 //
 // Several writes may be pending. Each is conditional on the head that the one before it proposes, so they
 // take effect in order or not at all, and a head that one of them proposed proves all the earlier ones. The
-// store may let a write overtake another. That write then does nothing, and all are sent again in order.
+// store may let a write overtake another. That write then does nothing, and all are sent again. Repeats leave
+// together and would overtake each other, so they are joined into one request that has the effect of them
+// all.
 #pragma once
 
 #include <deque>
@@ -171,6 +173,7 @@ class LogStore {
   void write(const Head& head, StoreRequest request, Time now);
   void read(KeyRange range, Time now);
   void attempt(Pending& pending, Time now);
+  void note_attempt(Pending& pending, std::uint64_t id, Time now) const;
   std::uint64_t issue(StoreRequest request, Time now);
   void note_failure(const StoreReply& reply, Time now);
   HeadChange follow_head(const StoreReply& reply, Time now);

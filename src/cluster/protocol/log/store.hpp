@@ -20,7 +20,8 @@ struct KeyRange {
 };
 
 /// Atomically: if the condition holds, do `puts` and `erase`; either way, then read kHeadKey and `read`.
-/// A request with no condition writes nothing. One request holds at most 3 puts and kMaxFrameBytes * 2 bytes.
+/// A request with no condition writes nothing. One request holds at most 64 puts, of different keys, and
+/// kMaxFrameBytes * 2 bytes.
 ///
 /// Writes are linearizable, and so is a read that is `ordered`. Any other read may be stale, as etcd's can be
 /// after a pause, though it never shows less than this coordinator's store has shown before.
@@ -33,6 +34,13 @@ struct StoreRequest {
   /// If set, this is no transaction. The store may put this batch on two disks by a quicker way than a write.
   std::shared_ptr<const Batch> deposit;
   bool ordered = false;  ///< It takes a place among the writes, which costs a flush.
+
+  /// Of the values that it puts.
+  [[nodiscard]] std::uint64_t bytes() const {
+    std::uint64_t sum = 0;
+    for (const auto& [key, value] : puts) sum += value->size();
+    return sum;
+  }
 };
 
 struct StoreReply {

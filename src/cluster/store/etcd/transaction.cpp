@@ -29,10 +29,8 @@ void add_step(Writer& transaction, std::uint32_t branch, std::uint32_t kind, con
 }
 
 std::string encode_transaction(const protocol::StoreRequest& request) {
-  std::size_t bytes = kRoomForSteps;
-  for (const auto& [key, value] : request.puts) bytes += value->size();
   std::string out;
-  out.reserve(bytes);
+  out.reserve(kRoomForSteps + request.bytes());
   Writer writer(out);
   const auto add_reads = [&](std::uint32_t branch) {
     add_step(writer, branch, RequestOp::kRequestRange, protocol::kHeadKey, {});
