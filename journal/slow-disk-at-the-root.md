@@ -4,11 +4,12 @@
 
 ## Why changes were refused
 
-We had guessed that the log filled while early checkpoints were slow. It did not: the log holds minutes of these changes, and the first refusal of each writer was `kBusy`, "too many requests are waiting".
+We had guessed that the log filled while early checkpoints were slow. That run did not repeat with 100 hosts, but with 14 on four cores one event of three refused 20,869 changes.
+There the writers' first refusals were `kBusy`, "too many requests are waiting", and the log had room for minutes of changes. The rest of this section comes from reading the code.
 
 A host owes each change a verdict within a second, so it [refuses one that has waited too long](fair-queues.md) for room. While the root's disk is slow, two or three commits take 300 ms each, and that shortens the wait which a host allows.
 A client that has been refused once then counts as a flood, whose changes wait only 100 ms. So a stall of about a second is at the edge. With 6 hosts the backlog drains at once, and with 100 on shared cores it does not.
-14 hosts on four cores showed the same: one event of three refused 20,869 changes. The cure is a shorter stall.
+The cure is a shorter stall.
 
 ## Options
 
@@ -37,6 +38,24 @@ made one in a quarter of that time, the root opens a bypass. It lies in the stor
 
 **The price.** After a single stall the leader is on another coordinator, and the root takes it back 1.5 s later. That wait doubles if stalls keep coming. Until then a commit takes one more round trip.
 Writes through a bypass go one at a time, also between distant coordinators. A peer of release 0.7.0 does not say when it flushed, so it does not count as quick.
+
+## Results
+
+`bench/day/run --hosts 100 --hosts-in-memory --fault-s 1.3` had three slow-disk events with the bypass switched off, and then three with it on, on 32 quiet virtual cores. The hypervisor held the first run up for 78 s, and the second for 19 s.
+Cells are the worst time of each event, in ms. The runs on four cores had a busy machine.
+
+| | Without the bypass | With it |
+|---|---|---|
+| 100 hosts: the readers | 1,140, 1,050, 1,119 | 359, 322, 357 |
+| 100 hosts: the healthy wait | 1,251, 1,138, 1,233 | 458, 383, 428 |
+| 14 hosts on four cores: the healthy wait | 1,301, 1,299, 1,279 | 637, 514, 480 |
+| The changes that those 14 refused | 20,869, 0, 0 | None |
+| 6 hosts on four cores, at 5,000 a second: the healthy wait | About 900 | 249, 245, 255, 228 |
+
+With 100 hosts neither run refused a change, or left a healthy host out of a wait. The 14 hosts overloaded their cores, and up to 13% of their waits left one out, as 16% did before. The root still moves after about a second.
+
+Of the 250 ms, 80 pass until a write is late, 60 to 70 in timing the disks, and up to 70 in three TLS handshakes and the election, which the benchmark's `strace` slows. The rest is the backlog.
+That is less than the wait for a silent root, which now makes the day's p99.9 alone. So connecting ahead of time, which might save 40 ms, was not built.
 
 ## What we got wrong
 

@@ -104,7 +104,7 @@ The history's writes were switched on and off between the phases of the 12 GB jo
 | 103, 124 and 71 | 10 of 0.8 s | 3.9 / 19, 12 / 54, 27 / 58 | 5.7 / 27, 17 / 48, 22 / 58 | 2.8 / 35, 18 / 54, 0.49 / 1.4 |
 
 In the calm run the history cost 10% at p50, where 5% is allowed, and far more at p99. A third variant of that run, with the history and without the check of the name, had 1.23 / 4.4.
-The cause was not found. Writing it in steps of 32 KiB or 8 MiB, in place of 256 KiB, gave 1.62 / 6.6 and 1.59 / 7.1 in the second run. On another disk, flushes that overlapped the history's took 0.50 ms against 0.33, but were only 0.4% of all.
+The cause was not found, and [a later run](legs-of-a-durable-change.md#what-the-history-costs) showed no such cost. Writing it in steps of 32 KiB or 8 MiB, in place of 256 KiB, gave 1.62 / 6.6 and 1.59 / 7.1 in the second run. On another disk, flushes that overlapped the history's took 0.50 ms against 0.33, but were only 0.4% of all.
 
 In the calm run, reads during the changes were 98.3% of those in the idle phases between them, and in the second run 99.1%. In the last three they were 94 to 99%.
 Those three show that the median can reach tens of milliseconds with no history at all, when the hypervisor takes the cores. That probably explains the earlier run of 24 / 193 too.

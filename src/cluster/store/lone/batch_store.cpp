@@ -97,6 +97,8 @@ void BatchStore::write(const protocol::StoreRequest& request) {
       entry.ledger = *value;
       entry.ledger_commit = log_.last_commit() + 1;
     } else {
+      protocol::ensure(entry.batch.empty(),
+                       "a lone coordinator's writes never overlap, and so are never joined");
       entry.batch = *value;
       ++entry.batches;
       protocol::ensure(batch_number(key) == entry.batches, "batches are stored in order");
