@@ -133,6 +133,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [One answer to "does this disk hold the data?"](disk-inventory.md)
 - [How a coordinator talks to etcd](etcd-client.md)
 - [Shorter commits, and several in flight](shorter-commits.md)
+- [The legs of a durable change](legs-of-a-durable-change.md)
 - [A replicated log without etcd](own-log.md)
 - [Restarting etcd in place, and simulating it](etcd-in-place.md)
 - [Five coordinators, and the operator's word](five-coordinators.md)

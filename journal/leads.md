@@ -55,7 +55,7 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Remote | An old client's `CreateTable`, and a delayed `AddHosts`, may outlive the caller |
 | Checks | The recorded history does not check the causes `NONE`, `OUTGROWN` and `SESSION_ENDED`, or compare interrupted replays. A forgery that lacks material only prints |
 | Stores | An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |
-| Protocol | A root whose etcd alone dies does not hand over. With 100 hosts and a slow disk at the root, up to 9% of healthy waits left out a healthy host |
+| Protocol | A root whose etcd alone dies does not hand over. On overloaded cores, up to 13% of healthy waits left out a healthy host while the backlog of a slow disk at the root drained |
 | Commands | The revert of an expiry succeeds, and its rules expire again at once |
 | Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |
 | Placement | A table cannot cease to be placed |
