@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "classifier/counters/tallies.hpp"
 #include "cluster/agent/apply/resume_state.hpp"
 
 namespace gracetree::observe {
@@ -52,8 +53,9 @@ bool Sampler::add_cluster(Sample& sample, const cluster::Config& config, cluster
   sample.table = classifier::table_status(domain, config);
   if (reach != Reach::root) return true;
   sample.cluster_retired_limit = cap_in_force(domain, domain.counters());
+  auto counts = classifier::local_counts_by_table(domain);
   for (const classifier::TableInfo& table : classifier::list_tables(domain)) {
-    if (table.is_held) sample.tables.push_back({table, classifier::local_counts(domain, table.id)});
+    if (table.is_held) sample.tables.push_back({table, std::move(counts[table.id])});
   }
   return true;
 }

@@ -118,12 +118,10 @@ class Server final : public v1::Rules::Service {
       if (!receipt) throw cluster::Error(receipt.reason);
       out->set_id(static_cast<std::uint64_t>(receipt.position));
       // A table that is on other hosts sends the client on to its next server.
-      Table::open(service->table().domain(), scope.table());
+      const std::optional<Table> table = Table::open(service->open_domain_here(), scope.table());
       if (scope.table().empty() || scope.has_table_id()) return;
       // The host has just applied a record, so it has caught up.
-      for (const TableInfo& table : service->tables_here()) {
-        if (table.name == scope.table()) out->set_table_id(table.id);
-      }
+      if (table) out->set_table_id(table->id());
       out->set_no_table(!out->has_table_id());
     });
   }

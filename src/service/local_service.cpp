@@ -228,9 +228,11 @@ std::unique_ptr<HostService> connect_to_host(const cluster::Config& config, clus
   return std::make_unique<LocalService>(config, host, timeout, scope, stop);
 }
 
-std::vector<TableInfo> HostService::tables_here() {
-  return list_tables(Domain::open(table().domain().name(), {.create = false, .housekeeping = false}));
+Domain HostService::open_domain_here() {
+  return Domain::open(table().domain().name(), {.create = false, .housekeeping = false});
 }
+
+std::vector<TableInfo> HostService::tables_here() { return list_tables(open_domain_here()); }
 
 void OpenWatch::follow(const Service::Watcher& watcher,
                        const std::function<std::chrono::microseconds()>& pause) const {

@@ -127,6 +127,8 @@ class HostService : public Service {
   const classifier::Table& table() { return client().table(); }
   // As this host has them now.
   std::vector<classifier::TableInfo> tables_here();
+  // The one that the host has now, which may be later than that of table().
+  Domain open_domain_here();
   // What list() writes.
   virtual classifier::RuleClient::Listing listing(std::optional<classifier::Side> side) = 0;
   virtual classifier::RuleHistory history_of(std::string_view table) const = 0;

@@ -51,6 +51,7 @@ void CounterKeeper::take_stock(CounterSet& set) {
     const CounterPlace place = set.index.find(home.name.load().hash());
     if (!place) return set_owner(home, {});
     stock.homes.claim(number);
+    ++stock.homes_of_table[home.name.load().table];
     if (place.is_column()) linked.insert(place.number());
     if (const CounterPlace owner = home.owner; owner.is_column()) {
       stock.home_of_column[owner.number()] = number;
@@ -84,6 +85,7 @@ void CounterKeeper::add(const CounterName& name, std::uint64_t first_revision) {
   set_owner(made, CounterPlace::home(name.hash(), *number));
   set.index.set(name.hash(), made.owner);
   stock_->without_column.insert(*number);
+  ++stock_->homes_of_table[name.table];
 }
 
 // A counter that began no later than the live table's revision is the live table's, whatever this member
@@ -192,6 +194,7 @@ void CounterKeeper::remove(const CounterName& name, std::uint32_t number) {
   if (place.is_column()) unlink_column(place.number());
   stock.without_column.erase(number);
   stock.homes.give_back(number);
+  if (--stock.homes_of_table[name.table] == 0) stock.homes_of_table.erase(name.table);
   if (number >= CounterSet::kHomesInPage) stock.last_removal = domain_.start_grace_period();
 }
 
@@ -201,7 +204,7 @@ void CounterKeeper::review(const CounterName& name, const IsCounted& is_counted)
 }
 
 void CounterKeeper::sweep(TableId id, const IsCounted& is_counted) {
-  if (!open()) return;
+  if (!open() || !stock_->homes_of_table.contains(id)) return;
   stock_->set.for_each_home(domain_, [&](const CounterHome& home, std::uint32_t /*number*/) {
     if (const CounterName name = home.name.load(); name.table == id) review(name, is_counted);
   });

@@ -65,6 +65,7 @@ class CounterKeeper {
     Ticket last_removal = {};
     std::size_t column_pages = 0;  // that may be used
     std::size_t pages_beside_heap = 0;
+    std::unordered_map<TableId, std::uint32_t> homes_of_table = {};  // None has 0.
   };
 
   // False if there is no set. The first call to find one takes stock of it.

@@ -25,6 +25,14 @@ std::optional<Reading> read_home(const Domain& domain, const CounterSet& set, co
   }
 }
 
+// A rule that was deleted and inserted again meanwhile may have been seen in two homes.
+template <typename Count>
+void sort_by_rule(std::vector<Count>& counts) {
+  std::ranges::sort(counts, {}, &RuleCount::key);
+  const auto same = [](const RuleCount& a, const RuleCount& b) { return a.key == b.key; };
+  counts.erase(std::unique(counts.begin(), counts.end(), same), counts.end());
+}
+
 std::vector<Reading> read_counters(const Domain& domain, TableId table) {
   std::vector<Reading> readings;
   const CounterSet* const set = CounterSet::find(domain);
@@ -32,10 +40,7 @@ std::vector<Reading> read_counters(const Domain& domain, TableId table) {
   set->for_each_home(domain, [&](const CounterHome& home, std::uint32_t /*number*/) {
     if (const auto reading = read_home(domain, *set, home, table)) readings.push_back(*reading);
   });
-  // A rule that was deleted and inserted again meanwhile may have been seen in two homes.
-  std::ranges::sort(readings, {}, &Reading::key);
-  const auto same = [](const Reading& a, const Reading& b) { return a.key == b.key; };
-  readings.erase(std::unique(readings.begin(), readings.end(), same), readings.end());
+  sort_by_rule(readings);
   return readings;
 }
 
@@ -45,6 +50,18 @@ std::vector<RuleCount> local_counts(const Domain& domain, TableId table) {
   if (compact::Header::find(domain) != nullptr) return {};  // A coordinator counts nothing.
   const std::vector<Reading> readings = read_counters(domain, table);
   return {readings.begin(), readings.end()};
+}
+
+std::map<TableId, std::vector<RuleCount>> local_counts_by_table(const Domain& domain) {
+  std::map<TableId, std::vector<RuleCount>> all;
+  const CounterSet* const set = compact::Header::find(domain) == nullptr ? CounterSet::find(domain) : nullptr;
+  if (set == nullptr) return all;
+  set->for_each_home(domain, [&](const CounterHome& home, std::uint32_t /*number*/) {
+    const TableId table = home.name.load().table;
+    if (const auto reading = read_home(domain, *set, home, table)) all[table].push_back(*reading);
+  });
+  for (auto& [table, counts] : all) sort_by_rule(counts);
+  return all;
 }
 
 std::vector<cluster::Tally> local_tallies(const Domain& domain, TableId table) {

@@ -2,9 +2,14 @@
 // tally's key is the hash of the name and the counter's first revision.
 #pragma once
 
+#include <map>
+
 #include "gracetree/classifier/cluster.hpp"
 
 namespace gracetree::classifier {
+
+// As local_counts() for each table that has counters, in one pass.
+std::map<TableId, std::vector<RuleCount>> local_counts_by_table(const Domain& domain);
 
 // This host's tallies, in order of key.
 std::vector<cluster::Tally> local_tallies(const Domain& domain, TableId table);

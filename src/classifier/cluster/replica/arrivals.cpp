@@ -69,7 +69,7 @@ void Arrivals::foresee(const cluster::Record& record, const Conditions& conditio
 void Arrivals::drop_unwanted() {
   for (auto arrival = arrivals_.begin(); arrival != arrivals_.end();) {
     const TableId id = (arrival++)->first;
-    if (std::ranges::count(tables_.awaited(), id) == 0) drop(id);
+    if (!tables_.awaited().contains(id)) drop(id);
   }
 }
 

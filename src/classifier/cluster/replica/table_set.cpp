@@ -45,8 +45,14 @@ void TableSet::adopt(const TableSlot& slot) {
   auto table = std::make_shared<TableReplica>(commons_, open_named_table(domain(), slot, commons_.options));
   table->place(ceiling_of(table->shown_as()));
   const std::lock_guard lock(mutex_);
-  tables_.emplace(slot.id(), std::move(table)).first->second->account();
-  pair_sides();
+  TableReplica& added = *tables_.emplace(slot.id(), std::move(table)).first->second;
+  if (!added.is_placed()) unplaced_.insert(added.id());
+  added.account();
+  // Either side of a rollout may come first.
+  const TableSlot* const other =
+      added.is_hidden() ? &slot : TableDirectory::find(domain())->slot_of_hidden_side(added.id());
+  if (other != nullptr && tables_.contains(other->id()) && tables_.contains(added.shown_as()))
+    tables_.at(added.shown_as())->pair_with(*tables_.at(other->id()));
 }
 
 const TableSet::Tables& TableSet::all() {
@@ -91,13 +97,7 @@ Rejection TableSet::judge(const cluster::Record& record, const Conditions& condi
 }
 
 std::uint32_t TableSet::count_named() {
-  std::uint32_t count = 0;
-  for (const auto& [id, table] : tables_)
-    count += id != kMainTable && placement_of(table->shown_as()) == nullptr ? 1 : 0;
-  if (const std::optional<Layout>& layout = layout_.get()) {
-    for (const auto& [id, placement] : layout->placements) count += placement.allotted.second_side ? 2 : 1;
-  }
-  return count;
+  return static_cast<std::uint32_t>(unplaced_.size() + layout_.allotted().tables);
 }
 
 std::optional<std::uint64_t> TableSet::bytes_for_one_more_table(const cluster::Record& record) {
@@ -212,10 +212,12 @@ void TableSet::erase(TableSlot& slot, const Disposal& disposal) {
   erased_.push_back(table);
   const std::lock_guard lock(mutex_);
   tables_.erase(slot.id());
+  unplaced_.erase(slot.id());
   slot.free();
 }
 
-TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& counters) {
+TableList TableSet::list(TableId placed, std::span<const TableId> ids,
+                         std::map<TableId, FirstRevisions>& counters) {
   TableDirectory* const directory = TableDirectory::find(domain());
   TableList list;
   if (placed == kMainTable) {
@@ -234,8 +236,8 @@ TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& coun
     list.peak = directory->peak;
     list.first_small_id = directory->first_small_id;
   }
-  for (const auto& [id, table] : tables_) {
-    if ((table->is_placed() ? table->shown_as() : kMainTable) != placed) continue;
+  for (const TableId id : ids) {
+    const std::shared_ptr<TableReplica>& table = tables_.at(id);
     if (id != kMainTable) list.names[id] = directory->slot_of(id)->occupant().name.view();
     list.counters.merge(counters[id]);
     if (TableExtras extras = table->extras(); !extras.empty()) list.extras[id] = std::move(extras);
@@ -248,16 +250,19 @@ TableList TableSet::list(TableId placed, std::map<TableId, FirstRevisions>& coun
 
 TableSet::WriteImage TableSet::writer_of_snapshot(const std::function<WriteImage(TableReplica&)>& image_of) {
   std::map<TableId, std::vector<WriteImage>> images;  // by section, and under kMainTable those before them
+  std::map<TableId, std::vector<TableId>> ids;        // likewise
   for (const auto& [id, table] : all()) {
     WriteImage image =
         image_of(tables_.at(table->shown_as())->side(table->is_hidden() ? Side::kStaged : Side::kStable));
     if (!image) return {};
-    images[table->is_placed() ? table->shown_as() : kMainTable].push_back(std::move(image));
+    const TableId section = table->is_placed() ? table->shown_as() : kMainTable;
+    images[section].push_back(std::move(image));
+    ids[section].push_back(id);
   }
   std::map<TableId, FirstRevisions> counters = commons_.counters.first_revisions();
   std::map<TableId, WriteSection> sections;
   for (auto& [id, own] : images) {
-    sections[id] = [list = list(id, counters), own = std::move(own)](std::ostream& out) {
+    sections[id] = [list = list(id, ids[id], counters), own = std::move(own)](std::ostream& out) {
       list.write(out);
       for (const WriteImage& write : own) write(out);
     };
@@ -307,7 +312,8 @@ void TableSet::become(const TableList& list, std::optional<cluster::Position> ga
   TableDirectory& directory = TableDirectory::make(domain());
   directory.decided_at = 0;
   directory.first_small_id = list.first_small_id;
-  const Layout layout = list.layout.value_or(Layout{});
+  const Layout none;
+  const Layout& layout = list.layout ? *list.layout : none;
   if (!layout.placements.empty()) directory.may_have_placements = true;
   drop_unfinished(directory, gate);
   std::set<const TableSlot*> awaiting_successors;

@@ -59,7 +59,7 @@ class TableSet {
   // Whether the table exists, and this host does not hold it.
   bool lacks(TableId id) { return !all().contains(id) && placement_of(id) != nullptr; }
   // The tables that it lacks although they are placed on it. The rest is for use outside a batch.
-  const std::vector<TableId>& awaited();
+  const std::set<TableId>& awaited();
   // For a table that is awaited and has no leftovers. A rollout trades the figures of its sides in `section`.
   UnseenTable make_unseen(TableId id, TableList& section);
   // Readers get the table. Nothing else may share it.
@@ -78,8 +78,8 @@ class TableSet {
   TableSet(const Domain& domain, StoredTable main, ReplicaOptions& options);
   // The constructor may not open the named tables: it runs before the Agent has checked that no other runs.
   void open();
-  // With `placed`, the list of that table's section.
-  TableList list(TableId placed, std::map<TableId, FirstRevisions>& counters);
+  // Of the tables with these ids. With `placed`, it is the list of that table's section.
+  TableList list(TableId placed, std::span<const TableId> ids, std::map<TableId, FirstRevisions>& counters);
   // Gives nothing if `image_of` does.
   using WriteImage = std::function<void(std::ostream&)>;
   WriteImage writer_of_snapshot(const std::function<WriteImage(TableReplica&)>& image_of);
@@ -112,7 +112,6 @@ class TableSet {
   Side own_side(const Rollout& rollout);
   // Null if the table is in none.
   const Rollout* rollout_of(TableId id);
-  void pair_sides();
   void finish_exchange();
   void set_layout(std::optional<Layout> layout, LayoutDecision decision);
   cluster::Verdict arrange(const cluster::Record& record, const Conditions& conditions);
@@ -136,8 +135,11 @@ class TableSet {
   // Whether the slot is of a placed table, or of its rollout, that this host does not hold.
   bool is_away(const TableSlot& slot);
   void charge_allotments();
-  // Brings the tables in line with the placements. It may be repeated.
+  void set_placement(TableId id, std::optional<Placement> placement, LayoutDecision decision);
+  // These two bring the tables, or one, in line with the placements. They may be repeated.
   void settle(const Disposal& disposal);
+  void settle(TableId id, const Disposal& disposal);
+  void follow_placement(TableId id, const Disposal& disposal);
   void give_up(TableId id, const Disposal& disposal);
   cluster::Verdict arrange_placement(const cluster::Record& record, const Conditions& conditions,
                                      const LayoutChange& change);
@@ -177,8 +179,11 @@ class TableSet {
   StoredLayout layout_{commons_.domain};
   std::uint64_t directory_bytes_ = 0;
   std::uint64_t set_bytes_ = 0;
-  Allotment allotted_;  // to all the placed tables
-  std::vector<TableId> awaited_;
+  Allotment allotted_;          // to all the placed tables
+  std::set<TableId> unplaced_;  // of the named tables, with the hidden ones
+  std::set<TableId> awaited_;
+  std::set<TableId> elsewhere_;  // placed, and not on this host
+  bool has_settled_all_ = false;
   bool has_swept_ = false;  // the slots of the tables that it lacks, since the start or the last restore
   std::atomic<bool> is_divided_ = false;
   std::atomic<bool> holds_all_ = true;

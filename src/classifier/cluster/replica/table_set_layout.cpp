@@ -22,13 +22,6 @@ std::vector<cluster::Tally> TableSet::side_tallies(const TableSlot& hidden, Tabl
   return SharedState::of(*hidden.block(domain())).side_counts.tallies(domain(), shown, own_name());
 }
 
-void TableSet::pair_sides() {
-  for (const auto& [id, table] : tables_) {
-    if (table->is_hidden() && tables_.contains(table->shown_as()))
-      tables_.at(table->shown_as())->pair_with(*table);
-  }
-}
-
 void TableSet::finish_exchange() {
   StoredExchange* const exchange = layout_.exchange();
   if (exchange == nullptr || !exchange->is_due) return;
@@ -39,6 +32,10 @@ void TableSet::finish_exchange() {
 
 void TableSet::set_layout(std::optional<Layout> layout, LayoutDecision decision) {
   layout_.set(std::move(layout), std::move(decision));
+  unplaced_.clear();
+  for (const auto& [id, table] : tables_) {
+    if (id != kMainTable && placement_of(table->shown_as()) == nullptr) unplaced_.insert(id);
+  }
   charge_allotments();
 }
 
@@ -62,12 +59,15 @@ Verdict TableSet::arrange(const cluster::Record& record, const Conditions& condi
   if (change->kind == Kind::kStage) add_hidden_side(record);
   for (const RolloutStep& step : layout_.last_decision().steps) take_step(record, conditions, step);
   const Verdict verdict{0, table->totals().revision};
-  if (change->kind == Kind::kLabel) settle(TableReplica::terms_at(record.position, record.gate()).disposal);
+  if (change->kind == Kind::kLabel && change->host == own_name())
+    settle(TableReplica::terms_at(record.position, record.gate()).disposal);
   return verdict;
 }
 
 Rejection TableSet::decide_labels(const cluster::Record& record, const LayoutChange& change) {
-  Layout layout = layout_.get().value_or(Layout{});
+  const std::optional<Layout>& stored = layout_.get();
+  Layout layout{stored ? stored->labels : HostLabels{},
+                stored ? stored->rollouts : std::map<TableId, Rollout>{}};
   const HostProfile before = layout.profile_of(change.host, {});
   layout.relabel(change.host, change.labels);
   const HostProfile after = layout.profile_of(change.host, {});
@@ -80,7 +80,7 @@ Rejection TableSet::decide_labels(const cluster::Record& record, const LayoutCha
     if (!lacks(id) && std::ranges::any_of(change.labels, matters))
       decision.steps.push_back({id, tables_.at(id)->totals().revision + 1, std::nullopt});
   }
-  set_layout(std::move(layout), std::move(decision));
+  layout_.set_labels(change.host, after.labels, std::move(decision));
   return Rejection::kNone;
 }
 
@@ -95,34 +95,32 @@ Rejection TableSet::decide_staging(const cluster::Record& record, const Conditio
   if (!for_slot) return Rejection::kTooManyTables;
   const std::uint64_t revision = table.totals().revision + 1;
   const TableDirectory* const directory = TableDirectory::find(domain());
-  Layout layout = layout_.get().value_or(Layout{});
-  layout.rollouts[id] = {
+  Rollout rollout{
       (directory != nullptr ? directory->last_id.load() : kMainTable) + 1, revision, {change.selector}};
-  if (placement != nullptr) layout.rollouts[id].second = placement->second;
-  if (!layout.rollouts[id].fits()) return Rejection::kTooManyLabels;
+  if (placement != nullptr) rollout.second = placement->second;
+  if (!rollout.fits()) return Rejection::kTooManyLabels;
   if (!commons_.has_room(record, conditions, *for_slot)) return Rejection::kNoRoom;
   if (const Rejection why = table.judge_staging(record, *for_slot); why != Rejection::kNone) return why;
-  set_layout(std::move(layout), {record.position, {{id, revision, std::nullopt}}});
+  layout_.set_rollout(id, std::move(rollout), {record.position, {{id, revision, std::nullopt}}});
   return Rejection::kNone;
 }
 
 Rejection TableSet::decide_step(const cluster::Record& record, const Conditions& conditions,
                                 const LayoutChange& change) {
-  Layout layout = layout_.get().value_or(Layout{});
-  const auto rollout = layout.rollouts.find(conditions.table);
-  if (rollout == layout.rollouts.end() || rollout->second.staged_at != change.staged_at)
-    return Rejection::kNoRollout;
+  const Rollout* const before = rollout_of(conditions.table);
+  if (before == nullptr || before->staged_at != change.staged_at) return Rejection::kNoRollout;
+  std::optional<Rollout> rollout = *before;
   const std::uint64_t revision = tables_.at(conditions.table)->totals().revision;
   if (conditions.revision.value_or(revision) != revision) return Rejection::kOtherRevision;
   RolloutStep step{conditions.table, revision + 1, std::nullopt};
   if (change.kind == Kind::kWiden) {
-    rollout->second.widen(change.selector);
-    if (!rollout->second.fits()) return Rejection::kTooManyLabels;
+    rollout->widen(change.selector);
+    if (!rollout->fits()) return Rejection::kTooManyLabels;
   } else {
     step.winner = change.kind == Kind::kPromote ? Side::kStaged : Side::kStable;
-    layout.rollouts.erase(rollout);
+    rollout.reset();
   }
-  set_layout(std::move(layout), {record.position, {step}});
+  layout_.set_rollout(conditions.table, std::move(rollout), {record.position, {step}});
   return Rejection::kNone;
 }
 
@@ -158,10 +156,7 @@ void TableSet::erase_hidden_side(const cluster::Record& record, const Conditions
 }
 
 void TableSet::forget_rollout(TableId id) {
-  if (rollout_of(id) == nullptr) return;
-  Layout layout = layout_.get().value_or(Layout{});
-  layout.rollouts.erase(id);
-  set_layout(std::move(layout), {});
+  if (rollout_of(id) != nullptr) layout_.set_rollout(id, std::nullopt, {});
 }
 
 // A table that is at the image's revision already keeps its rules, and so its side.

@@ -36,10 +36,7 @@ const Placement* TableSet::placement_of(TableId id) {
   return found != layout->placements.end() ? &found->second : nullptr;
 }
 
-TableId TableSet::id_of_placed(std::string_view name) {
-  const std::optional<Layout>& layout = layout_.get();
-  return layout ? layout->id_of_placed(name) : kMainTable;
-}
+TableId TableSet::id_of_placed(std::string_view name) { return layout_.id_of_placed(name); }
 
 std::optional<Allotment> TableSet::ceiling_of(TableId id) {
   const Placement* const placement = placement_of(id);
@@ -61,38 +58,57 @@ bool TableSet::is_away(const TableSlot& slot) {
 }
 
 void TableSet::charge_allotments() {
-  Allotment sum;
+  const Allotment sum{layout_.allotted().bytes, static_cast<std::uint32_t>(layout_.allotted().counters)};
   const std::optional<Layout>& layout = layout_.get();
-  if (layout) {
-    for (const auto& [id, placement] : layout->placements) {
-      sum.bytes += placement.allotted.bytes;
-      sum.counters += placement.allotted.counters;
-    }
-  }
   is_divided_ = layout && !layout->placements.empty();
   commons_.charge(sum.bytes - allotted_.bytes);  // both modulo 2^64
   commons_.counters_used += std::uint64_t{sum.counters} - allotted_.counters;
   allotted_ = sum;
 }
 
-void TableSet::settle(const Disposal& disposal) {
-  for (const auto& [id, table] : tables_) table->place(ceiling_of(table->shown_as()));
-  std::vector<TableId> unwanted;
-  awaited_.clear();
-  bool holds_all = true;
-  if (const std::optional<Layout>& layout = layout_.get()) {
-    for (const auto& [id, placement] : layout->placements) {
-      const bool is_held = tables_.contains(id), is_wanted = is_placed_here(placement);
-      if (is_wanted && !is_held) awaited_.push_back(id);
-      if (!is_wanted && (is_held || layout->rollouts.contains(id))) unwanted.push_back(id);
-      holds_all = holds_all && is_wanted;
-    }
-  }
-  for (const TableId id : unwanted) give_up(id, disposal);
-  holds_all_ = holds_all;
+void TableSet::set_placement(TableId id, std::optional<Placement> placement, LayoutDecision decision) {
+  layout_.set_placement(id, std::move(placement), std::move(decision));
+  unplaced_.erase(id);
+  if (const TableReplica* const table = find(id); table != nullptr && table->in_rollout())
+    unplaced_.erase(table->hidden_side().id());
+  charge_allotments();
 }
 
-const std::vector<TableId>& TableSet::awaited() {
+void TableSet::settle(const Disposal& disposal) {
+  for (const auto& [id, table] : tables_) table->place(ceiling_of(table->shown_as()));
+  awaited_.clear();
+  elsewhere_.clear();
+  has_settled_all_ = false;
+  if (const std::optional<Layout>& layout = layout_.get()) {
+    for (const auto& [id, placement] : layout->placements) follow_placement(id, disposal);
+  }
+  has_settled_all_ = true;
+  holds_all_ = elsewhere_.empty();
+}
+
+void TableSet::settle(TableId id, const Disposal& disposal) {
+  has_settled_all_ ? follow_placement(id, disposal) : settle(disposal);
+  holds_all_ = elsewhere_.empty();
+}
+
+void TableSet::follow_placement(TableId id, const Disposal& disposal) {
+  const Placement* const placement = placement_of(id);
+  const auto held = tables_.find(id);
+  const bool is_held = held != tables_.end();
+  if (is_held) {
+    for (const Side side : {Side::kStable, Side::kStaged}) held->second->side(side).place(ceiling_of(id));
+  }
+  awaited_.erase(id);
+  elsewhere_.erase(id);
+  if (placement != nullptr && !is_placed_here(*placement)) {
+    elsewhere_.insert(id);
+    if (is_held || rollout_of(id) != nullptr) give_up(id, disposal);
+  } else if (placement != nullptr && !is_held) {
+    awaited_.insert(id);
+  }
+}
+
+const std::set<TableId>& TableSet::awaited() {
   if (has_swept_) return awaited_;
   all();
   settle(local_retirement(domain()).disposal);
@@ -123,12 +139,10 @@ void TableSet::give_up(TableId id, const Disposal& disposal) {
 
 // The last decision stays, since its record may yet be repeated.
 void TableSet::set_rollout(TableId id, const TableList& section) {
-  const Layout of_section = section.layout.value_or(Layout{});
-  if (rollout_of(id) == nullptr && of_section.rollouts.empty()) return;
-  Layout layout = layout_.get().value_or(Layout{});
-  layout.rollouts.erase(id);
-  layout.rollouts.insert(of_section.rollouts.begin(), of_section.rollouts.end());
-  set_layout(std::move(layout), layout_.last_decision());
+  std::optional<Rollout> rollout;
+  if (section.layout && section.layout->rollouts.contains(id)) rollout = section.layout->rollouts.at(id);
+  if (rollout || rollout_of(id) != nullptr)
+    layout_.set_rollout(id, std::move(rollout), layout_.last_decision());
 }
 
 Verdict TableSet::arrange_placement(const cluster::Record& record, const Conditions& conditions,
@@ -141,16 +155,15 @@ Verdict TableSet::arrange_placement(const cluster::Record& record, const Conditi
   TableDirectory& directory = TableDirectory::make(domain());
   finish_exchange();
   if (!record.interrupted || layout_.last_decision().position != record.position) {
-    Layout layout = layout_.get().value_or(Layout{});
-    Placement& placement = layout.placements[id];
+    Placement placement = placement_of(id) != nullptr ? *placement_of(id) : Placement{};
     const Rejection why = change.kind == Kind::kPlace ? place(id, change, placement)
                                                       : allot(record, conditions, change, placement);
     if (why != Rejection::kNone) return rejected(why, 0);
     directory.may_have_placements = true;
-    set_layout(std::move(layout), {record.position});
+    set_placement(id, std::move(placement), {record.position});
   }
   note_id(directory, placement_of(id)->second);
-  settle(disposal_at(record));
+  settle(id, disposal_at(record));
   commons_.held.tell_writers(cluster::Position{domain().gate()});
   return {};
 }
@@ -215,10 +228,8 @@ void TableSet::create_placed(const cluster::Record& record, const Conditions& co
   const std::string_view name = conditions.table_name;
   directory.may_have_placements = true;
   if (id_of_placed(name) == kMainTable) {
-    Layout layout = layout_.get().value_or(Layout{});
-    layout.placements[directory.last_id + 1] = {
-        std::string(name), {LayoutChange::decode(conditions.layout).value_or(LayoutChange{}).selector}};
-    set_layout(std::move(layout), {});
+    const Selector selector = LayoutChange::decode(conditions.layout).value_or(LayoutChange{}).selector;
+    set_placement(directory.last_id + 1, Placement{std::string(name), {selector}}, {});
   }
   const TableId id = id_of_placed(name);
   note_id(directory, id);
@@ -226,7 +237,7 @@ void TableSet::create_placed(const cluster::Record& record, const Conditions& co
     create(directory, id, name);
     tables_.at(id)->set_quota(conditions.quota.value_or(kNoQuota));
   }
-  settle(disposal_at(record));
+  settle(id, disposal_at(record));
 }
 
 void TableSet::delete_placed(const cluster::Record& record, TableId id) {
@@ -234,10 +245,8 @@ void TableSet::delete_placed(const cluster::Record& record, TableId id) {
     commons_.held.add_old_bytes(record, bytes);
   give_up(id, disposal_at(record));
   if (TableSlot* const slot = TableDirectory::make(domain()).slot_of(id)) slot->free();
-  Layout layout = layout_.get().value_or(Layout{});
-  layout.placements.erase(id);
-  set_layout(std::move(layout), {});
-  settle(disposal_at(record));
+  set_placement(id, std::nullopt, {});
+  settle(id, disposal_at(record));
   commons_.held.tell_writers(cluster::Position{domain().gate()});
 }
 
@@ -270,7 +279,7 @@ void TableSet::reveal_unseen(UnseenTable table, const TableList& section) {
   table = {};
   reveal(domain(), *directory.slot_of(id));
   for (const auto& [own, name] : section.names) adopt(*directory.slot_of(own));
-  std::erase(awaited_, id);
+  awaited_.erase(id);
   TableReplica& shown = *tables_.at(id);
   if (shown.in_rollout()) shown.start_side_counts();
   shown.begin_batch([] {});  // Its end has the compiled form made.
