@@ -7,9 +7,9 @@ from pathlib import Path
 PROGRAM = Path(sys.argv[1]).resolve() / "gracetree"
 
 
-def gt(*words: object) -> str:
+def gt(*words: object, exits: int = 0) -> str:
     done = subprocess.run([str(PROGRAM), *map(str, words)], text=True, capture_output=True)
-    if done.returncode != 0:
+    if done.returncode != exits:
         sys.exit(f"{words}: {done.stderr}")
     return done.stdout
 

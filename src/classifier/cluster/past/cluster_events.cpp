@@ -5,6 +5,7 @@
 #include <set>
 
 #include "classifier/cluster/past/set_history.hpp"
+#include "classifier/table/directory.hpp"
 #include "cluster/config/settings.hpp"
 #include "cluster/protocol/log/batch.hpp"
 
@@ -84,15 +85,19 @@ std::string text_of(const Conditions& change) {
                                            : fmt::format(", with a quota of {} bytes", *change.quota));
 }
 
+std::string name_of_table(const Domain& domain, TableId id) {
+  if (id == kMainTable) return std::string(kMainTableName);
+  return std::string(TableDirectory::find(domain)->slot_of(id)->occupant().name.view());
+}
+
 std::string text_of(const TableReplay::Candidate& change, const Domain& domain) {
   if (!change.layout) return text_of(change.conditions);
   if (change.conditions.operation == TableOperation::kCreate)
     return fmt::format("{}, and {}", text_of(change.conditions), change.layout->describe());
   if (change.layout->kind == LayoutChange::Kind::kLabel) return change.layout->describe();
-  const std::vector<TableInfo> tables = list_tables(domain);
   const TableId id = change.record.staged != nullptr ? change.record.staged->part : change.conditions.table;
   return fmt::format("{}table {} was {}", change.layout->is_of_placement() ? "" : "a rollout of ",
-                     std::ranges::find(tables, id, &TableInfo::id)->name, change.layout->describe());
+                     name_of_table(domain, id), change.layout->describe());
 }
 
 }  // namespace

@@ -18,17 +18,15 @@ class Sender {
         encoder_(config, config.members[host], client_.cluster(), scope_, client_.table()) {}
 
   const Table& table() const { return client_.table(); }
-  std::string encode(const LayoutChange& change, std::optional<std::uint64_t> if_revision,
-                     std::optional<TableId> other = {}) {
+  std::string encode(const LayoutChange& change, std::optional<std::uint64_t> if_revision) {
     Conditions conditions = encoder_.conditions_with_room();
     conditions.revision = if_revision;
-    conditions.table = other.value_or(table().id());
+    conditions.table = table().id();
     return change.in_record(conditions);
   }
-  ChangeReceipt submit(const LayoutChange& change, std::optional<std::uint64_t> if_revision = {},
-                       std::optional<TableId> other = {}) {
+  ChangeReceipt submit(const LayoutChange& change, std::optional<std::uint64_t> if_revision = {}) {
     return RuleClient::interpret(client_.cluster().submit(
-        {.update = encode(change, if_revision, other), .needs = cluster::FeatureLevel::k0_8}));
+        {.update = encode(change, if_revision), .needs = cluster::FeatureLevel::k0_8}));
   }
 
  private:
@@ -70,22 +68,6 @@ ChangeReceipt LayoutRestore::restore_rollout(const TableInfo& table, Inspectable
         cluster::Loader(config_, host_)
             .load([&](std::ostream& out) { backup.write_side(table.id, Side::kStaged, 0, out); },
                   {.header = header, .timeout = options_.timeout, .part = sender.table().id()}));
-  }
-  return receipt;
-}
-
-ChangeReceipt LayoutRestore::restore_placement(const TableInfo& table) const {
-  ChangeReceipt receipt{.effect = Effect::kApplied};
-  if (table.placed_on.empty()) return receipt;
-  Sender sender(config_, host_, options_, kMainTableName);
-  const std::vector<TableInfo> tables = list_tables(sender.table().domain());
-  const auto own = std::ranges::find(tables, table.name, &TableInfo::name);
-  if (own == tables.end()) return {.reason = "it has been deleted"};
-  for (std::size_t index = 0; index < table.placed_on.size() && receipt; ++index) {
-    receipt = sender.submit({.kind = Kind::kPlace,
-                             .selector = Selector::parse(table.placed_on[index]),
-                             .keeps_hosts = index != 0},
-                            {}, own->id);
   }
   return receipt;
 }

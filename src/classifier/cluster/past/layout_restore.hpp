@@ -1,4 +1,4 @@
-// The steps of a restore that bring back labels, rollouts and placements. Each may be repeated after a kill.
+// The steps of a restore that bring back labels and rollouts. Each may be repeated after a kill.
 //
 // No selector is checked against the hosts, since a new cluster may get its hosts later.
 #pragma once
@@ -25,8 +25,6 @@ class LayoutRestore {
   ChangeReceipt restore_labels(const HostLabels& labels) const;
   // `table` is as the backup has it, and its stable side has been loaded.
   ChangeReceipt restore_rollout(const TableInfo& table, InspectableReplica& backup) const;
-  // Comes last, since the host may then no longer hold the table.
-  ChangeReceipt restore_placement(const TableInfo& table) const;
 
  private:
   const cluster::Config& config_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "classifier/cluster/records/inline_load.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/stored_layout.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
@@ -33,7 +34,11 @@ void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
     if (hooks.batch) hooks.batch(batch);
     return !hooks.until || batch.time() <= *hooks.until;
   };
-  const auto before_record = [&](const cluster::Record& record) {
+  std::optional<InlineLoad> inlined;
+  const auto before_record = [&](const cluster::Record& logged) {
+    inlined.reset();
+    if (InlineLoad::takes(logged) && !inlined.emplace(logged).is_sound()) inlined.reset();
+    const cluster::Record& record = inlined ? inlined->as_switch() : logged;
     conditions = blank;
     edits.clear();
     const bool is_sound = !record.legacy && decode_change(record.update, conditions, edits);
@@ -44,7 +49,8 @@ void TableReplay::run(const protocol::LogPoint& end, const Hooks& hooks) {
     if (is_own && hooks.before) hooks.before({record, conditions, edits, layout});
     return true;
   };
-  const auto after_record = [&](const cluster::Record& record, const cluster::Verdict& verdict) {
+  const auto after_record = [&](const cluster::Record& logged, const cluster::Verdict& verdict) {
+    const cluster::Record& record = inlined ? inlined->as_switch() : logged;
     if (hooks.changed_tables && conditions.changes_tables() && verdict.took_effect())
       hooks.changed_tables({record, conditions, edits, layout});
     if (!is_own || !verdict.took_effect()) return true;

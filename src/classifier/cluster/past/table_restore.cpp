@@ -1,0 +1,155 @@
+#include "classifier/cluster/past/table_restore.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+#include <sstream>
+
+#include "classifier/cluster/client/change_encoder.hpp"
+#include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/past/layout_restore.hpp"
+#include "classifier/cluster/records/inline_load.hpp"
+#include "classifier/cluster/records/layout.hpp"
+
+namespace gracetree::classifier {
+namespace {
+
+// Tables go in groups, whose records are on their way together. Every host holds a group until it is placed,
+// and builds it before it goes on with the log.
+constexpr std::size_t kTablesInGroup = 256;
+constexpr std::uint64_t kRulesInGroup = 4 * InlineLoad::kMostRules;
+
+class TableRestore {
+ public:
+  TableRestore(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options,
+               RuleClient& main, InspectableReplica& backup)
+      : config_(config),
+        host_(host),
+        options_(options),
+        main_(main),
+        backup_(backup),
+        encoder_(config, config.members[host], main.cluster(), scope_, main.table()) {}
+
+  void restore(std::span<const TableInfo> group) {
+    std::vector<const TableInfo*> unplaced;
+    for (const TableInfo& table : group) {
+      const auto own = found_.find(table.name);
+      if (own == found_.end()) send(of_tables(TableOperation::kCreate, table), "create table " + table.name);
+      if (own != found_.end() && !own->second.placed_on.empty()) continue;
+      if (own != found_.end() && table.quota_bytes) send(of_tables(TableOperation::kSet, table), "set the quota of table " + table.name);
+      unplaced.push_back(&table);
+    }
+    await_receipts();
+    for (const TableInfo* table : unplaced) {
+      const auto own = found_.find(table->name);
+      if (first_restored_revision(*table) != 0 && (own == found_.end() || own->second.revision == 0)) load(*table);
+    }
+    await_receipts();
+    for (const TableInfo* table : unplaced) {
+      require_applied(LayoutRestore(config_, host_, options_).restore_rollout(*table, backup_),
+                      "restore the rollout of table " + table->name);
+    }
+    for (const TableInfo& table : group) place(table);
+    await_receipts();
+  }
+
+ private:
+  std::string of_tables(TableOperation operation, const TableInfo& table) {
+    Conditions conditions = encoder_.conditions_with_room();
+    conditions.operation = operation;
+    conditions.table_name = table.name;
+    conditions.quota = table.quota_bytes;
+    return encode_change(conditions);
+  }
+
+  Conditions conditions_for(const TableInfo& table) {
+    Conditions conditions = encoder_.conditions_with_room();
+    const auto found = found_.find(table.name);
+    conditions.table =
+        found != found_.end() ? found->second.id : open_hosts_table(config_.members[host_], table.name).id();
+    return conditions;
+  }
+
+  // An image that has a revision gives it to a table that is still at revision 0.
+  void load(const TableInfo& table) {
+    Conditions conditions = conditions_for(table);
+    conditions.revision = 0;
+    const auto write = [&](std::ostream& out) {
+      backup_.write_side(table.id, Side::kStable, first_restored_revision(table), out);
+    };
+    const std::string what = "restore table " + table.name;
+    if (table.rules <= InlineLoad::kMostRules) {
+      std::ostringstream image;
+      write(image);
+      if (image.view().size() <= InlineLoad::kMostImageBytes)
+        return send(InlineLoad::encode(conditions, image.view()), what);
+    }
+    const std::string header = encode_change(conditions);
+    require_applied(interpret_load(cluster::Loader(config_, host_).load(
+                        write, {.header = header, .timeout = options_.timeout, .part = conditions.table})),
+                    what);
+  }
+
+  // No selector is checked against the hosts, since a new cluster may get its hosts later.
+  void place(const TableInfo& table) {
+    if (table.placed_on.empty()) return;
+    const Conditions conditions = conditions_for(table);
+    for (std::size_t index = 0; index < table.placed_on.size(); ++index) {
+      const LayoutChange change{.kind = LayoutChange::Kind::kPlace,
+                                .selector = Selector::parse(table.placed_on[index]),
+                                .keeps_hosts = index != 0};
+      send(change.in_record(conditions), "place table " + table.name);
+    }
+  }
+
+  void send(const std::string& record, std::string what) {
+    const auto receipt = std::make_shared<std::promise<cluster::Receipt>>();
+    awaited_.emplace_back(receipt->get_future(), std::move(what));
+    main_.cluster().submit({.update = record, .needs = cluster::FeatureLevel::k0_8},
+                           [receipt](const cluster::Receipt& given) { receipt->set_value(given); });
+  }
+
+  void await_receipts() {
+    for (; !awaited_.empty(); awaited_.pop_front())
+      require_applied(RuleClient::interpret(awaited_.front().first.get()), awaited_.front().second);
+  }
+
+  const cluster::Config& config_;
+  const cluster::MemberIndex host_;
+  const cluster::ClientOptions& options_;
+  RuleClient& main_;
+  InspectableReplica& backup_;
+  const RuleScope scope_{.author = "restore"};
+  ChangeEncoder encoder_;
+  const TablesByName found_ = by_name(list_tables(main_.table().domain()));  // as an earlier run left them
+  std::deque<std::pair<std::future<cluster::Receipt>, std::string>> awaited_;
+};
+
+}  // namespace
+
+void require_applied(const ChangeReceipt& receipt, std::string_view what) {
+  if (!receipt)
+    throw cluster::Error(fmt::format("cannot {}: {}; run the restore again", what, receipt.reason));
+}
+
+TablesByName by_name(std::span<const TableInfo> tables) {
+  TablesByName all;
+  for (const TableInfo& table : tables) all.emplace(table.name, table);
+  return all;
+}
+
+void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
+                    const cluster::ClientOptions& options, RuleClient& main, std::span<const TableInfo> wanted,
+                    InspectableReplica& backup) {
+  TableRestore restore(config, host, options, main, backup);
+  while (!wanted.empty()) {
+    std::size_t count = 0;
+    for (std::uint64_t rules = 0; count < std::min(wanted.size(), kTablesInGroup) && rules < kRulesInGroup;)
+      rules += wanted[count++].rules;
+    restore.restore(wanted.first(count));
+    wanted = wanted.subspan(count);
+  }
+}
+
+}  // namespace gracetree::classifier
