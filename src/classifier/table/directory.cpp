@@ -222,6 +222,11 @@ TableSlot* TableDirectory::slot_of_hidden_side(TableId shown) {
   return found;
 }
 
+bool has_small_slots(const Domain& domain) {
+  const TableDirectory* const directory = TableDirectory::find(domain);
+  return directory != nullptr && directory->small.count != 0;
+}
+
 std::optional<Table> open_if_held(const Domain& domain, std::string_view name) {
   std::optional<Table> table = Table::open(domain);
   if (!table || name == kMainTableName) return table;

@@ -153,6 +153,9 @@ struct TableDirectory {
   } small;
 };
 
+// Whether any table has had a small slot here. The tables may then be many.
+bool has_small_slots(const Domain& domain);
+
 // As Table::open(), but gives nothing in place of NotHeld.
 std::optional<Table> open_if_held(const Domain& domain, std::string_view name);
 
