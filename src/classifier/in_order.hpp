@@ -8,6 +8,11 @@
 
 namespace gracetree::classifier {
 
+// The threads for the pieces of an image. A small one is not worth starting any.
+constexpr unsigned threads_for_image(unsigned threads, std::uint64_t rules) {
+  return rules < 4096 ? 1 : threads;
+}
+
 // `take` runs on the caller's thread, inside add() or finish(), which also pass on a piece's exception. The
 // destructor waits for the pieces that are running.
 template <typename Result>

@@ -74,6 +74,10 @@ std::uint64_t largest_forest(const Domain& domain, std::uint64_t rules) {
   return std::min(std::max(room_for_forests(domain), lent) / 2, kReachOfEdge);
 }
 
+std::uint64_t most_bytes_of_forests(const Domain& domain, std::uint64_t rules) {
+  return 2 * (largest_forest(domain, rules) + sizeof(LinkLog));
+}
+
 // A member's heap has room for two tables and their old versions. A program's own may just hold its rules.
 std::uint64_t room_for_plans(const Domain& domain) {
   constexpr std::uint64_t kForSmallTables = 32 << 20;
@@ -89,7 +93,7 @@ ForestClaim::ForestClaim(const Table& table, std::uint64_t rules, std::uint64_t 
   if (!granted_ || !is_members(domain)) return;
   const std::lock_guard lock(counting);
   bytes = with_log(bytes);
-  granted_ = fits_beside_all_forests(domain, bytes, 2 * (largest + sizeof(LinkLog)));
+  granted_ = fits_beside_all_forests(domain, bytes, most_bytes_of_forests(domain, rules));
   if (granted_) TableAccess::header(table).tail().claimed_forest_bytes += counted_ = bytes;
 }
 

@@ -20,6 +20,8 @@ std::uint64_t room_for_forests(const Domain& domain);
 
 // The most that one forest may take. That leaves room for its successor.
 std::uint64_t largest_forest(const Domain& domain, std::uint64_t rules);
+// What all the forests of a member may take, once one for so many rules is among them.
+std::uint64_t most_bytes_of_forests(const Domain& domain, std::uint64_t rules);
 
 // The private memory that the plans of all the domain's tables may take together.
 std::uint64_t room_for_plans(const Domain& domain);

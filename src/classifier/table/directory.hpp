@@ -94,7 +94,7 @@ static_assert(sizeof(TableSlot) == 88, "as in release 0.7.0");
 
 struct TableDirectory {
   // What a small slot takes of the heap, beside its 88 bytes of a page.
-  static constexpr std::size_t kSmallSlotBytes = 22 << 10;
+  static constexpr std::size_t kSmallSlotBytes = 20 << 10;
 
   // Null until a table has been created.
   static TableDirectory* find(const Domain& domain);

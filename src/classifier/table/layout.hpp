@@ -145,7 +145,7 @@ struct Journal {
   std::atomic<bool> overflowed;  // the change has touched more versions than are listed; see overflow.cpp
   std::array<host::Racy<Touch>, 2 * kMaxEditsInChange> touches;
 
-  static constexpr std::size_t kTouchesInSmallSlot = 128;
+  static constexpr std::size_t kTouchesInSmallSlot = 64;
 };
 
 // All that the holder of the writer lock writes without compare-and-swap. A writer that has lost the lock may

@@ -186,6 +186,7 @@ Table Table::create_own(const Domain& domain, std::uint32_t expected_rules) {
 Table TableAccess::create(const Domain& domain, std::uint32_t expected_rules) {
   const host::CancellationHeld held;
   auto& header = *reinterpret_cast<TableHeader*>(domain.region(kHeaderRegion, sizeof(TableHeader)).data());
+  if (header.identity != 0) return {domain, header};
   const std::uint64_t seed = std::random_device{}() & 0xFF'FFFF;
   std::uint64_t unset = 0;
   header.identity.compare_exchange_strong(unset, TableHeader::kFormat << 56 | seed << 32 | expected_rules);

@@ -22,8 +22,8 @@ constexpr std::uint64_t kRulesInGroup = 4 * InlineLoad::kMostRules;
 
 class TableRestore {
  public:
-  TableRestore(const cluster::Config& config, cluster::MemberIndex host, const cluster::ClientOptions& options,
-               RuleClient& main, InspectableReplica& backup)
+  TableRestore(const cluster::Config& config, cluster::MemberIndex host,
+               const cluster::ClientOptions& options, RuleClient& main, InspectableReplica& backup)
       : config_(config),
         host_(host),
         options_(options),
@@ -37,13 +37,15 @@ class TableRestore {
       const auto own = found_.find(table.name);
       if (own == found_.end()) send(of_tables(TableOperation::kCreate, table), "create table " + table.name);
       if (own != found_.end() && !own->second.placed_on.empty()) continue;
-      if (own != found_.end() && table.quota_bytes) send(of_tables(TableOperation::kSet, table), "set the quota of table " + table.name);
+      if (own != found_.end() && table.quota_bytes)
+        send(of_tables(TableOperation::kSet, table), "set the quota of table " + table.name);
       unplaced.push_back(&table);
     }
     await_receipts();
     for (const TableInfo* table : unplaced) {
       const auto own = found_.find(table->name);
-      if (first_restored_revision(*table) != 0 && (own == found_.end() || own->second.revision == 0)) load(*table);
+      if (first_restored_revision(*table) != 0 && (own == found_.end() || own->second.revision == 0))
+        load(*table);
     }
     await_receipts();
     for (const TableInfo* table : unplaced) {
@@ -86,9 +88,11 @@ class TableRestore {
         return send(InlineLoad::encode(conditions, image.view()), what);
     }
     const std::string header = encode_change(conditions);
-    require_applied(interpret_load(cluster::Loader(config_, host_).load(
-                        write, {.header = header, .timeout = options_.timeout, .part = conditions.table})),
-                    what);
+    require_applied(
+        interpret_load(
+            cluster::Loader(config_, host_)
+                .load(write, {.header = header, .timeout = options_.timeout, .part = conditions.table})),
+        what);
   }
 
   // No selector is checked against the hosts, since a new cluster may get its hosts later.
@@ -140,8 +144,8 @@ TablesByName by_name(std::span<const TableInfo> tables) {
 }
 
 void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
-                    const cluster::ClientOptions& options, RuleClient& main, std::span<const TableInfo> wanted,
-                    InspectableReplica& backup) {
+                    const cluster::ClientOptions& options, RuleClient& main,
+                    std::span<const TableInfo> wanted, InspectableReplica& backup) {
   TableRestore restore(config, host, options, main, backup);
   while (!wanted.empty()) {
     std::size_t count = 0;

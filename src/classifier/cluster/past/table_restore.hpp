@@ -1,5 +1,5 @@
-// Brings a backup's tables into a cluster. A table is created, given its quota, loaded, given its rollout, and
-// only then placed. So after a kill, the next run can tell from the cluster where to go on.
+// Brings a backup's tables into a cluster. A table is created, given its quota, loaded, given its rollout,
+// and only then placed. So after a kill, the next run can tell from the cluster where to go on.
 #pragma once
 
 #include "classifier/cluster/replica/inspectable_replica.hpp"
@@ -15,7 +15,7 @@ TablesByName by_name(std::span<const TableInfo> tables);
 
 // `wanted` are the tables of `backup`, and `main` is a client of the host. Throws cluster::Error.
 void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
-                    const cluster::ClientOptions& options, RuleClient& main, std::span<const TableInfo> wanted,
-                    InspectableReplica& backup);
+                    const cluster::ClientOptions& options, RuleClient& main,
+                    std::span<const TableInfo> wanted, InspectableReplica& backup);
 
 }  // namespace gracetree::classifier

@@ -1,5 +1,6 @@
-// A small load whose file is in its record. A load through the Loader waits for several flushes and round trips,
-// and only one goes on at a time. These can follow each other closely, so a restore of many tables uses them.
+// A small load whose file is in its record. A load through the Loader waits for several flushes and round
+// trips, and only one goes on at a time. These can follow each other closely, so a restore of many tables
+// uses them.
 //
 // Only a table that has had no change takes one, and it leaves nothing to roll back.
 #pragma once

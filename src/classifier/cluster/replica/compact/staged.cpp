@@ -97,11 +97,12 @@ class Store::Staged final : public StagedRules {
     Builder builder(processor, root_->structure);
     domain_.reserve(totals.rules / Leaf::kRules * Domain::rounded_bytes(sizeof(Leaf)));
 
-    InOrder<std::vector<ImageRule>> decoders(threads_for(store_.threads_, kMostDecoders),
-                                             [&](const std::vector<ImageRule>& rules) {
-                                               tally_.add(ImageTally::sizes_of(rules), totals);
-                                               for (const ImageRule& rule : rules) append(rule, builder);
-                                             });
+    InOrder<std::vector<ImageRule>> decoders(
+        threads_for(threads_for_image(store_.threads_, image.totals().rules), kMostDecoders),
+        [&](const std::vector<ImageRule>& rules) {
+          tally_.add(ImageTally::sizes_of(rules), totals);
+          for (const ImageRule& rule : rules) append(rule, builder);
+        });
     for (ImagePiece piece; !(piece = image.next()).blocks.empty();) {
       if (state_ != State::kBuilding || stop.stop_requested()) return false;
       decoders.add([piece = std::move(piece)] { return piece.decode(); });
