@@ -22,7 +22,7 @@
 namespace gracetree::classifier {
 namespace {
 
-constexpr std::size_t kRulesInRun = 2048;
+constexpr std::size_t kRulesInRun = 2048, kFewestInRun = 64;
 constexpr std::size_t kRunsForWorker = 4;
 // One worker takes the rules in the order given, which gives a small table the same tuples each time.
 constexpr std::uint64_t kRulesWorthAThread = 1 << 16;
@@ -73,7 +73,7 @@ class TableBuilder::Impl {
 
   void add(std::span<const NewRule> rules) {
     const std::size_t in_run =
-        std::clamp<std::size_t>(most_ / workers_.size() / kRunsForWorker, 1, kRulesInRun);
+        std::clamp<std::size_t>(most_ / workers_.size() / kRunsForWorker, kFewestInRun, kRulesInRun);
     for (std::size_t first = 0; first < rules.size(); first += in_run) {
       const auto some = rules.subspan(first, std::min(in_run, rules.size() - first));
       std::vector<NewRule> run(some.begin(), some.end());

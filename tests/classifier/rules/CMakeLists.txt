@@ -3,7 +3,7 @@ find_package(fmt REQUIRED)
 gracetree_add_test(rules_test
   SOURCES change_stream_test.cpp codec_test.cpp diff_test.cpp load_test.cpp replica_test.cpp room_test.cpp text_test.cpp
           capacity_test.cpp catch_up_test.cpp held_room_test.cpp if_unchanged_test.cpp notes_test.cpp price_test.cpp quota_test.cpp
-          placement_test.cpp rollout_test.cpp tables_test.cpp words_test.cpp
+          many_tables_test.cpp placement_test.cpp rollout_test.cpp tables_test.cpp words_test.cpp
   LIBRARIES gracetree_classifier fmt::fmt PROCESSORS 2)
 gracetree_add_test(rules_crash_test SOURCES compact_test.cpp crash_test.cpp large_change_test.cpp odd_policy_test.cpp
   LIBRARIES gracetree_classifier fmt::fmt LABELS no-tsan PROCESSORS 2)

@@ -129,11 +129,11 @@ TEST_F(IfUnchanged, ASmallTablesPageIsSmallAndKeepsItsEntriesWhenItGrows) {
   const LastEdits pages(coordinator_.domain, SharedState::of(coordinator_.domain).last_edits);
   for (std::uint32_t number = 1; number <= 1000; ++number) {
     EXPECT_EQ(edit_range(Operation::kInsert, number, 1), number);
-    if (number == 300) {
+    if (number == 90) {
       EXPECT_EQ(pages.bytes(), LastEdits::kSmallPageBytes);
     }
   }
-  EXPECT_EQ(pages.bytes(), 4 * LastEdits::kSmallPageBytes);
+  EXPECT_EQ(pages.bytes(), 16 * LastEdits::kSmallPageBytes);
   edit_range(Operation::kInsert, 2000, 30'000);
   EXPECT_EQ(pages.bytes(), LastEdits::kPageBytes);
   for (std::uint32_t number = 1; number <= 1000; ++number) {

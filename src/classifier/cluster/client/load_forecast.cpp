@@ -4,6 +4,7 @@
 
 #include "classifier/cluster/replica/loaded_lines.hpp"
 #include "classifier/cluster/replica/shared_state.hpp"
+#include "classifier/counters/tallies.hpp"
 #include "classifier/table/directory.hpp"
 
 namespace gracetree::classifier {
@@ -61,8 +62,8 @@ LineCounts count_lines(std::span<const RuleLine> lines, LogTime now, bool allow_
 
 std::uint32_t counters_left_for(const Table& table) {
   std::size_t left = kMaxCounters;
-  for (const TableInfo& other : list_tables(table.domain())) {
-    if (other.id != table.id()) left -= std::min(left, local_counts(table.domain(), other.id).size());
+  for (const auto& [other, counts] : local_counts_by_table(table.domain())) {
+    if (other != table.id()) left -= std::min(left, counts.size());
   }
   return static_cast<std::uint32_t>(left);
 }

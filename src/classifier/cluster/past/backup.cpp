@@ -4,11 +4,9 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
-#include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/past/backup_reader.hpp"
 #include "classifier/cluster/past/layout_restore.hpp"
+#include "classifier/cluster/past/table_restore.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/restore_mark.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
@@ -23,11 +21,6 @@ namespace gracetree::classifier {
 namespace {
 
 namespace fs = std::filesystem;
-
-void require_applied(const ChangeReceipt& receipt, std::string_view what) {
-  if (!receipt)
-    throw cluster::Error(fmt::format("cannot {}: {}; run the restore again", what, receipt.reason));
-}
 
 class Restore {
  public:
@@ -51,19 +44,10 @@ class Restore {
     const std::vector<TableInfo> wanted = list_tables(state.tables->domain());
     const std::uint64_t mark = (state.cluster ^ state.point.hash) | 1;
     const std::vector<TableInfo> found = current_tables();
-    const auto has = [&](std::string_view name) {
-      return std::ranges::count(found, name, &TableInfo::name) != 0;
-    };
-    // A table is placed only once all the rest of it has been restored.
-    const auto is_placed = [&](std::string_view name) {
-      return has(name) && !std::ranges::find(found, name, &TableInfo::name)->placed_on.empty();
-    };
-    refuse_other_data(found, wanted, mark);
-    std::set<std::string> restored;
+    refuse_other_data(found, by_name(wanted), mark);
     for (const TableInfo& table : found) {
-      if (table.revision == 0 || !table.placed_on.empty()) continue;
-      refuse_other_rules(table.name, state.tables->domain());
-      restored.insert(table.name);
+      if (table.revision != 0 && table.placed_on.empty())
+        refuse_other_rules(table.name, state.tables->domain());
     }
     const std::vector<SetInfo> missing_sets =
         sets_to_restore(state.tables->domain(), found.front().unfinished_restore);
@@ -75,21 +59,7 @@ class Restore {
     const LayoutRestore layout(config_, host_, options_);
     require_applied(layout.restore_labels(host_labels(state.tables->domain())), "restore the labels");
     for (const SetInfo& set : missing_sets) restore_set(set.name, state.tables->domain());
-    for (const TableInfo& table : wanted) {
-      if (is_placed(table.name)) {
-        require_applied(layout.restore_placement(table), "place table " + table.name);
-        continue;
-      }
-      if (!has(table.name)) require_applied(main_.create_table(table.name), "create table " + table.name);
-      if (table.quota_bytes)
-        require_applied(main_.set_table(table.name, {table.quota_bytes}),
-                        "set the quota of table " + table.name);
-      if (first_restored_revision(table) != 0 && !restored.contains(table.name))
-        load(table, state.tables->replica());
-      require_applied(layout.restore_rollout(table, state.tables->replica()),
-                      "restore the rollout of table " + table.name);
-      require_applied(layout.restore_placement(table), "place table " + table.name);
-    }
+    restore_tables(config_, host_, options_, main_, wanted, state.tables->replica());
     log(RestoreMark::Step::kEnd, mark);
   }
 
@@ -106,16 +76,17 @@ class Restore {
     return list_tables(main_.table().domain());
   }
 
-  void refuse_other_data(std::span<const TableInfo> found, std::span<const TableInfo> wanted,
+  void refuse_other_data(std::span<const TableInfo> found, const TablesByName& wanted,
                          std::uint64_t mark) const {
     const bool goes_on = SharedState::of(main_.table()).restore_mark == mark;
     if (found.front().unfinished_restore && !goes_on) throw InputError(kOtherRestore);
     for (const TableInfo& table : found) {
       if (table.name == kMainTableName && table.revision == 0) continue;
-      const auto own = std::ranges::find(wanted, table.name, &TableInfo::name);
+      const auto own = wanted.find(table.name);
       if (!goes_on || own == wanted.end() ||
-          (table.revision != 0 && (table.revision != first_restored_revision(*own) + table.staged_on.size() ||
-                                   table.revision > own->revision)))
+          (table.revision != 0 &&
+           (table.revision != first_restored_revision(own->second) + table.staged_on.size() ||
+            table.revision > own->second.revision)))
         throw InputError(kHasData);
     }
   }
@@ -190,30 +161,6 @@ class Restore {
         }
       }
     }
-  }
-
-  // An image that has a revision gives it to a table that is still at revision 0.
-  void load(const TableInfo& table, InspectableReplica& from) {
-    const RuleScope scope{.table = table.name, .author = "restore"};
-    RuleClient client(config_, host_, options_, scope);
-    Conditions conditions =
-        ChangeEncoder(config_, config_.members[host_], client.cluster(), scope, client.table())
-            .conditions_with_room();
-    conditions.revision = 0;
-    const std::string header = encode_change(conditions);
-    const cluster::LoadReceipt receipt =
-        cluster::Loader(config_, host_)
-            .load(
-                [&](std::ostream& out) {
-                  from.write_side(table.id, Side::kStable, first_restored_revision(table), out);
-                },
-                {.header = header, .timeout = options_.timeout, .part = client.table().id()});
-    if (receipt) return;
-    const bool is_rejected = receipt.outcome == cluster::LoadOutcome::kRejected;
-    require_applied(
-        is_rejected ? RuleClient::interpret({cluster::Outcome::kRejected, receipt.position, receipt.verdict})
-                    : ChangeReceipt{.reason = receipt.reason},
-        "restore table " + table.name);
   }
 
   void log(RestoreMark::Step step, std::uint64_t mark) {

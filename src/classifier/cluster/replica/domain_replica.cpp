@@ -1,5 +1,9 @@
 // The classifier as a cluster's replicated state: decodes each record, and gives it to its table.
+#include <sstream>
+
+#include "classifier/cluster/records/inline_load.hpp"
 #include "classifier/cluster/replica/arrivals.hpp"
+#include "classifier/cluster/replica/due_tables.hpp"
 #include "classifier/cluster/replica/expiry_lookout.hpp"
 #include "classifier/cluster/replica/holdings.hpp"
 #include "classifier/cluster/replica/inspectable_replica.hpp"
@@ -130,7 +134,7 @@ class DomainReplica final : public InspectableReplica {
   }
   bool has_part(cluster::Part part) const override { return tables_.share(part) != nullptr; }
   void restore(std::istream& in) override {
-    proposal_due_ = LogTime{};
+    forget_deadlines();
     restore_mark_.restore(in);
     sets_.restore(in, false, [&] { tables_.restore(in); });
   }
@@ -138,7 +142,7 @@ class DomainReplica final : public InspectableReplica {
   // A checkpoint ends a batch, whose last position has no record. The one before it may be released between
   // attempts, so the tables that one attempt has replaced make room for the next.
   void advance_to(std::istream& in, Position position) override {
-    proposal_due_ = LogTime{};
+    forget_deadlines();
     restore_mark_.restore(in);
     sets_.restore(in, true, [&] { tables_.restore(in, Position{static_cast<std::uint64_t>(position) - 1}); });
   }
@@ -185,23 +189,21 @@ class DomainReplica final : public InspectableReplica {
 
   LogTime proposal_due() const override { return proposal_due_; }
 
-  // The tables take turns, so that a crowd in one does not delay another's expiries.
   std::optional<cluster::Proposal> propose(LogTime now) override {
     end_batch();
     if (auto proposal = sets_.propose(now)) return proposal;
-    const TableSet::Tables& tables = tables_.all();
+    learn_deadlines();
     Expiry expiry;
-    for (std::size_t tried = 0; expiry.empty() && tried < tables.size(); ++tried) {
-      auto next = tables.upper_bound(last_asked_);
-      if (next == tables.end()) next = tables.begin();
-      last_asked_ = next->first;
-      expiry = next->second->take_expired(now);
+    TableReplica* table = nullptr;
+    for (std::size_t left = due_tables_.advance_to(now); expiry.empty() && left > 0; --left) {
+      const TableId id = due_tables_.next_turn();
+      table = tables_.find(id);
+      if (table != nullptr) expiry = table->take_expired(now);
+      due_tables_.note(id, table != nullptr ? table->next_deadline() : kNever);
     }
-    Deadline next = sets_.proposal_due();
-    for (const auto& [id, table] : tables) next = std::min(next, table->next_deadline());
-    proposal_due_ = next;
+    proposal_due_ = std::min(sets_.proposal_due(), due_tables_.next_deadline());
     if (expiry.empty()) return std::nullopt;
-    const TableReplica& asked = *tables.at(last_asked_);
+    const TableReplica& asked = *table;
     std::optional<cluster::Proposal> proposal = expiry.proposal(asked.shown_as());
     if (proposal && asked.in_rollout()) proposal->retired_bytes *= 2;
     return proposal;
@@ -212,7 +214,11 @@ class DomainReplica final : public InspectableReplica {
         std::make_unique<ExpiryLookout>(file.part, [table = tables_.share(file.part), load = file.load] {
           return table ? table->staged_deadlines(load) : nullptr;
         });
-    for (const auto& [id, table] : tables_.all()) lookout->add(table->shown_as(), table->known_deadlines());
+    learn_deadlines();
+    for (const auto& [id, deadline] : due_tables_.all()) {
+      if (const TableReplica* const table = tables_.find(id))
+        lookout->add(table->shown_as(), table->known_deadlines());
+    }
     return lookout;
   }
 
@@ -282,6 +288,19 @@ class DomainReplica final : public InspectableReplica {
     return {};
   }
 
+  Verdict decide_inline(const cluster::Record& record) {
+    end_batch();
+    const InlineLoad load(record);
+    if (!load.is_sound()) return rejected(Rejection::kMalformed, 0);
+    const cluster::StagedFile& file = *load.as_switch().staged;
+    std::istringstream image{std::string(load.image())};
+    if (stage(file, image, {}) != cluster::Readiness::kReady)
+      throw HeapFull("there is no room to build a table");
+    const Verdict verdict = decide(load.as_switch());
+    if (TableReplica* const table = tables_.find(file.part)) table->discard();
+    return verdict;
+  }
+
   Verdict route(const cluster::Record& record, const Decoded& decoded) {
     if (!decoded.is_change && !record.legacy && is_set_record(record.update)) [[unlikely]] {
       run_ = {};
@@ -291,6 +310,8 @@ class DomainReplica final : public InspectableReplica {
       proposal_due_ = std::min(proposal_due_.load(), sets_.proposal_due());
       return verdict;
     }
+    if (!decoded.is_change && InlineLoad::takes(record)) [[unlikely]]
+      return decide_inline(record);
     const Conditions& conditions = decoded.conditions;
     if (conditions.session != 0) {
       if (conditions.ends_session) return end_session(conditions, record.position);
@@ -300,7 +321,8 @@ class DomainReplica final : public InspectableReplica {
     if (conditions.changes_tables()) [[unlikely]] {
       run_ = {};
       end_tables_batches();
-      if (conditions.operation == TableOperation::kArrange) proposal_due_ = LogTime{};
+      if (const auto change = LayoutChange::decode(conditions.layout); change && !change->is_of_placement())
+        forget_deadlines();
       arrivals_.foresee(record, conditions);
       const Verdict verdict = tables_.decide(record, conditions);
       arrivals_.drop_unwanted();
@@ -362,19 +384,33 @@ class DomainReplica final : public InspectableReplica {
     for (; !in_batch_.empty(); in_batch_.pop_back()) {
       in_batch_.back()->end_batch();
       TableReplica& table = *in_batch_.back();
-      const Deadline next =
-          std::min(table.side(Side::kStable).next_deadline(), table.side(Side::kStaged).next_deadline());
-      if (next < proposal_due_.load()) proposal_due_ = next;
+      for (const Side side : {Side::kStable, Side::kStaged}) {
+        const Deadline next = table.side(side).next_deadline();
+        due_tables_.note(table.side(side).id(), next);
+        if (next < proposal_due_.load()) proposal_due_ = next;
+      }
     }
+  }
+
+  // For when tables get other rules outside a batch.
+  void forget_deadlines() {
+    knows_deadlines_ = false;
+    proposal_due_ = LogTime{};
+  }
+  void learn_deadlines() {
+    if (knows_deadlines_) return;
+    for (const auto& [id, table] : tables_.all()) due_tables_.note(id, table->next_deadline());
+    knows_deadlines_ = true;
   }
 
   mutable TableSet tables_;
   SetReplica sets_{tables_};
-  Arrivals arrivals_{tables_, [this] { proposal_due_ = LogTime{}; }};
+  Arrivals arrivals_{tables_, [this] { forget_deadlines(); }};
   RestoreMark restore_mark_{SharedState::of(tables_.domain()).restore_mark};
 
   std::atomic<LogTime> proposal_due_{};
-  TableId last_asked_ = kMainTable;
+  DueTables due_tables_;
+  bool knows_deadlines_ = false;
   Position last_set_record_{};
 
   // The batch in hand.

@@ -52,7 +52,7 @@ class LastEdits {
  public:
   static constexpr std::uint64_t kPageBytes = 1 << 20;
   // A table's first page begins with this much, and grows fourfold whenever it needs more.
-  static constexpr std::uint64_t kSmallPageBytes = 4 << 10;
+  static constexpr std::uint64_t kSmallPageBytes = 1 << 10;
 
   enum class Answer : std::uint8_t { kUnchanged, kChanged, kForgotten };
 

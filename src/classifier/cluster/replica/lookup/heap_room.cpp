@@ -43,6 +43,14 @@ std::vector<Table> all_tables(const Table& one) {
   return tables;
 }
 
+// Where tables may be many, their forests share spans, and the claims bound them.
+std::uint64_t bytes_for_forests(const Table& any) {
+  if (has_small_slots(any.domain())) return most_bytes_of_forests(any.domain(), 0);
+  std::uint64_t compiled = 0;
+  for (const Table& table : all_tables(any)) compiled += compiled_form_bytes(table);
+  return std::max(compiled, room_for_forests(any.domain()));
+}
+
 }  // namespace
 
 void drop_compiled_forms(const Table& any) {
@@ -59,10 +67,8 @@ std::uint64_t HeapRoom::bytes_beside() const {
 bool HeapRoom::surely_fits(std::uint64_t next) const {
   if (restore_was_short_) return false;
   const Counters counters = table_.domain().counters();
-  std::uint64_t compiled = 0;
-  for (const Table& table : all_tables(table_)) compiled += compiled_form_bytes(table);
-  return std::max(compiled, room_for_forests(table_.domain())) + retiring_bytes_ +
-             shared_.footprint(table_.totals()) + next + counters.retired_bytes + bytes_beside() <=
+  return bytes_for_forests(table_) + retiring_bytes_ + shared_.footprint(table_.totals()) + next +
+             counters.retired_bytes + bytes_beside() <=
          counters.heap_bytes;
 }
 

@@ -262,7 +262,7 @@ std::optional<Status> LookupStore::give_back() {
 }
 
 [[gnu::noinline]] Replacer& LookupStore::begin_run() {
-  return replacer_.emplace(table_, in_batch_->processor);
+  return *(replacer_ = std::make_unique<Replacer>(table_, in_batch_->processor));
 }
 
 void LookupStore::prefetch(std::span<const RuleEdit> edits) {

@@ -99,7 +99,7 @@ class LookupStore final : public RuleStore {
   // The batch in hand.
   std::unique_lock<std::mutex> editing_;
   ThreadWriter* in_batch_ = nullptr;
-  std::optional<Replacer> replacer_;
+  std::unique_ptr<Replacer> replacer_;  // It is large, and most tables are at rest.
   std::vector<Match> edited_matches_;
   std::optional<Status> refusal_;  // why a record of it could not be applied
 };

@@ -70,7 +70,7 @@ bool StagedTable::build(ImageReader& image, const std::stop_token& stop) {
   auto finder = live_.totals().rules != 0 ? std::make_unique<MatchFinder>(live_, totals.rules) : nullptr;
   auto builder = std::make_unique<TableBuilder>(live_, totals.rules, BuildOptions{threads_, totals.bytes});
   std::vector<Match> shared;
-  InOrder<Piece> resolvers(threads_, [&](const Piece& piece) {
+  InOrder<Piece> resolvers(threads_for_image(threads_, totals.rules), [&](const Piece& piece) {
     tally_.add(piece.sizes, totals);
     given_.insert(given_.end(), piece.given.begin(), piece.given.end());
     builder->add(piece.rules);
