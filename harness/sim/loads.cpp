@@ -87,6 +87,7 @@ void Loads::poll(Host& host, Incarnation incarnation, Session session) {
     readiness.ready = !short_of_room && build(*stage) ? 1 : 0;
     if (is_checkpointer()) readiness.built = readiness.ready;
     readiness.arriving = arriving;
+    readiness.second_hand = arriving && second_hand;
     readiness.needed_bytes = needed_bytes;
   }
   host.set_readiness(std::move(readiness));

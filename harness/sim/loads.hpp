@@ -39,6 +39,7 @@ class Loads {
 
   bool short_of_room = false;
   bool arriving = false;      ///< It says that more of the staged file keeps coming.
+  bool second_hand = false;   ///< And that it comes from a coordinator.
   bool lags = false;          ///< As an origin, it never gets the latest records.
   bool flush_stalls = false;  ///< Files are fetched and built, but none is listed as flushed.
   std::uint64_t needed_bytes = 0;

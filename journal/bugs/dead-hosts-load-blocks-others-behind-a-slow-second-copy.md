@@ -1,4 +1,4 @@
-# A dead host's load blocks others while its second copy crosses a slow link (open)
+# A dead host's load blocked others while its second copy crossed a slow link
 
 **Found by** a tester of the fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Bytes that arrive at a coordinator count as a sign of the loader's life, whatever their source.
 
-**Fix.** Made only for a third copy. Bounding the wait from the first copy could refuse a live loader whose uplink carries the second. Coordinators must report the bytes' source.
+**Fix.** Coordinators report whether the bytes come from a host, and only those excuse the loader's silence. Bounding the wait from the first copy could have refused a live loader whose uplink carries the second.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `ProtocolLoad.ACopyBetweenCoordinatorsExcusesNoSilentOrigin`.
 
-**Cost.** None.
+**Cost.** None. A root or a standby of release 0.7.0 still waits for the copy.

@@ -12,4 +12,4 @@
 
 **Cost.** A live loader is now refused if two coordinators have its file and none of its host's reports gets through for 14 s.
 
-**What remains.** If the second copy is the slow one, a dead host's load keeps the turn until that copy ends. To do better, reports must say where the bytes come from, which wire format 6 cannot.
+A slow second copy was [fixed later](dead-hosts-load-blocks-others-behind-a-slow-second-copy.md).

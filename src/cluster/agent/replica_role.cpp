@@ -71,8 +71,9 @@ void ReplicaRole::follow_staging(protocol::Host& host, const protocol::Ledger& l
       readiness.failure = fmt::format("{} cannot stage the file: {}", context_.member().name, status.failure);
   }
   constexpr std::chrono::seconds kLately{2};
-  readiness.arriving =
-      checkpointer_ && FileFetcher::Clock::now() - files_.fetcher.part_came_at(staged->file) < kLately;
+  const auto lately = FileFetcher::Clock::now() - kLately;
+  readiness.arriving = checkpointer_ && files_.fetcher.part_came_at(staged->file) > lately;
+  readiness.second_hand = readiness.arriving && files_.fetcher.host_sent_at() <= lately;
   // A smaller load may be what gives a failing coordinator its memory back.
   if (checkpointer_ && !applier_.trouble().failure.empty()) readiness.built = 1;
   // A member that cannot apply the log would never become ready.

@@ -168,8 +168,8 @@ class FileFetcher::Download {
     if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
     // Every other copy of a new load comes through its origin's link, so no source can be quicker.
-    is_only_source_ = !context_.coordinators().is_one(source) && source == owner_.origin_of(id_) &&
-                      context_.is_coordinator();
+    is_from_host_ = !context_.coordinators().is_one(source);
+    is_only_source_ = is_from_host_ && source == owner_.origin_of(id_) && context_.is_coordinator();
     try {
       if (!tls_) tls_.emplace(context_.config.credentials_of(context_.self));
       const auto stream = context_.transport.open_stream(source, StreamKind::kFile, *tls_,
@@ -249,6 +249,7 @@ class FileFetcher::Download {
     return stream.receive([this, began = Clock::now()](std::size_t bytes) {
       if (bytes > longest_part_) {
         longest_part_ = bytes;
+        if (is_from_host_) owner_.host_sent_at_ = Clock::now();
         note_part(Clock::now());
       }
       const auto now = Clock::now();
@@ -268,6 +269,7 @@ class FileFetcher::Download {
   Clock::time_point heard_at_;
   std::size_t rounds_ = 0;
   bool has_manifest_ = false;
+  bool is_from_host_ = false;
   bool is_only_source_ = false;
   bool complained_ = false;
 };

@@ -50,6 +50,8 @@ class FileFetcher {
   /// When more of an unfinished chunk last reached this member, or a source that it waits behind. A slow link
   /// can take longer for one chunk than a caller would wait for a sign of progress.
   [[nodiscard]] Clock::time_point part_came_at(const FileId& id) const;
+  /// When a part of any file last came from a host, and not from a coordinator.
+  [[nodiscard]] Clock::time_point host_sent_at() const { return host_sent_at_; }
 
   /// The file's contents, which can be read while they are being fetched, and while the disk hangs.
   /// `consumed` counts the bytes.
@@ -93,6 +95,7 @@ class FileFetcher {
   OwnLink own_link_;
   DiskWatch disk_;
   std::atomic<MemberId> parent_ = 0;
+  std::atomic<Clock::time_point> host_sent_at_{};
   mutable std::mutex mutex_;  // Guards the next four.
   std::map<FileId, Fetching> fetching_;
   std::deque<std::pair<FileId, MemberIndex>> origins_;  // The latest few.

@@ -138,6 +138,23 @@ TEST_F(ProtocolLoad, ASilentOriginIsWaitedForOnlyWhileTooFewCoordinatorsHaveTheF
   EXPECT_THAT(loads(4).endings, ElementsAre("switched"));
 }
 
+TEST_F(ProtocolLoad, ACopyBetweenCoordinatorsExcusesNoSilentOrigin) {
+  const std::uint32_t leaf = world.setup.hosts - 1;
+  for (const Address standby : {1, 2}) {
+    world.machine(standby).disk_full = true;
+    world.machine(standby).loads().arriving = true;
+  }
+  world.machine(1).loads().second_hand = true;
+  loads(leaf).begin();
+  world.run_for(500ms);
+  world.host(leaf).pause();
+  const auto has_ended = [&] { return world.host(0).ledger().files().loads_ended() != 0; };
+  EXPECT_FALSE(world.run_until(has_ended, 20s)) << "one of the two copies still comes from the host";
+  world.machine(2).loads().second_hand = true;
+  EXPECT_TRUE(world.run_until(has_ended, 5s));
+  EXPECT_EQ(world.oracle.switches(), 0U);
+}
+
 // The root keeps the origin's last report for a while, and other hosts go on writing.
 TEST_F(ProtocolLoad, IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath) {
   const std::uint32_t leaf = world.setup.hosts - 1;

@@ -36,10 +36,11 @@ std::optional<Abort> LoadWatch::poll(std::size_t silent, PollClock& clock) {
   const Duration patience = root_.config.unavailable_after;
   const bool wanted = readiness.loader != LoaderState::kAbsent;
   const bool safe = flushed(stage->file);
-  // The file can crowd the reports of the loader's host out of a slow link. But once it is safe, what still
-  // arrives mostly comes from a coordinator, and says little of that host.
+  // The file can crowd the reports of the loader's host out of a slow link. Once enough coordinators have it,
+  // that excuses the silence only for a while.
   if (wanted || !safe) needed_at_ = now;
-  if (wanted || (readiness.arriving && now - needed_at_ <= 5 * patience)) wanted_at_ = now;
+  const bool host_sends = readiness.arriving && !readiness.second_hand;
+  if (wanted || (host_sends && now - needed_at_ <= 5 * patience)) wanted_at_ = now;
   if (now - wanted_at_ > 2 * patience) return Abort{stage->load, "the loader fell silent"};
 
   const std::size_t members = root_.ledger.members().size();

@@ -72,6 +72,8 @@ struct Readiness {
   std::uint64_t needed_bytes = 0;  ///< The most memory that a coordinator's replica took with the file built.
   bool arriving = false;           ///< More of the file has lately reached a coordinator that lacks it.
   Position confirmed;  ///< The loader has answered a question that the origin put after it had this record.
+  /// All that is arriving comes from other coordinators. One of release 0.7.0 never says so.
+  bool second_hand = false;
 
   /// News of a later load replaces news of an earlier one.
   void merge(const Readiness& other) {
@@ -83,6 +85,7 @@ struct Readiness {
       needed_bytes = std::max(needed_bytes, other.needed_bytes);
       loader = std::max(loader, other.loader);
       confirmed = std::max(confirmed, other.confirmed);
+      if (other.arriving) second_hand = other.second_hand && (second_hand || !arriving);
       arriving = arriving || other.arriving;
       if (failure.empty()) failure = other.failure;
     }
@@ -90,7 +93,7 @@ struct Readiness {
   friend bool operator==(const Readiness&, const Readiness&) = default;
   static void fields(auto& self, auto& visit) {
     visit(self.number, self.ready, self.loader, self.failure, self.built, self.needed_bytes, self.arriving,
-          self.confirmed);
+          self.confirmed, self.second_hand);
   }
 };
 
