@@ -182,7 +182,8 @@ void HostRole::tick() {
   const auto status = host_->status();
   if (status.fatal) throw Error(status.problem);
   if (context_.is_coordinator()) return roster_.tell_heap(host_->ledger());
-  context_.loop.share(status.children.empty());
+  // A replica that is busy most of the time has none to spare for the loop.
+  context_.loop.share(status.children.empty() && !status.strained);
   auto notices = notices_.current(applier_.held_for());
   if (segment_.removed()) {
     notices.push_back({"segment-removed", context_.member().domain,

@@ -14,6 +14,12 @@ constexpr std::size_t kSpareBundles = 16;
 /// A window that nothing renews is lifted, so that the agent can give the true cause of a long wait.
 constexpr std::chrono::milliseconds kWindowLife{500};
 
+/// The client's thread was the last to use a spare bundle, and each unlock would wait for a store to it.
+void prefetch_past_end(const auto& items) {
+  constexpr std::size_t kAhead = 256 / sizeof(items[0]);
+  if (items.size() + kAhead < items.capacity()) prefetch_to_write(items.data() + items.size() + kAhead);
+}
+
 }  // namespace
 
 bool ClientRequests::add(const Request& request, Client::Done&& done) {
@@ -44,6 +50,8 @@ bool ClientRequests::add(const Request& request, Client::Done&& done) {
   const std::size_t before = bundle.bytes.size();
   request.append_to(bundle.bytes);
   bundle.callbacks.push_back(std::move(done));
+  prefetch_past_end(bundle.bytes);
+  prefetch_past_end(bundle.callbacks);
   bundle.is_record.push_back(is_record);
   ++bundle.unanswered;
   unanswered_records_ += is_record ? 1 : 0;

@@ -68,6 +68,12 @@ void decode_edit(Decoder& in, unsigned format, RuleEdit& edit) {
   require_format(is_valid(edit), "an edit is not valid");
 }
 
+// Copying this is several times as quick as what the compiler does to clear an edit.
+const RuleEdit& blank_edit() {
+  static RuleEdit blank;
+  return blank;
+}
+
 void decode_expired(Decoder& in, RuleEdit& edit) {
   edit = {Operation::kErase, in.number()};
   const std::string_view bytes = in.text();
@@ -244,7 +250,7 @@ std::optional<Conditions> decode_change(std::string_view record, std::vector<Rul
       if (conditions.operation == TableOperation::kExpire) [[unlikely]] {
         decode_expired(in, edits.emplace_back());
       } else {
-        decode_edit(in, format, edits.emplace_back());
+        decode_edit(in, format, edits.emplace_back(blank_edit()));
       }
     }
     return true;

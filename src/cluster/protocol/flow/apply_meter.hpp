@@ -25,8 +25,10 @@ class ApplyMeter {
     return {.applied = responsive ? std::optional(applied.offset) : std::nullopt,
             .applying_us = applying_.measure(received.position, applied.position, now),
             .grace_us = grace_.measure(applied.position, passed, now),
-            .strained = busy_ > 0.5 ? 1U : 0U};
+            .strained = is_strained() ? 1U : 0U};
   }
+
+  [[nodiscard]] bool is_strained() const { return busy_ > 0.5; }
 
  private:
   /// Times one position at a time, from when it enters a stage until it has left.

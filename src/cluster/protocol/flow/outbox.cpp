@@ -118,7 +118,7 @@ Admission Outbox::submit(const Record& record, const Ledger& ledger) {
   const bool is_spared = refusal == Refusal::kLogFull && load.log == 0 &&
                          ledger.load().log < config_.log_limit + kRoomForEmptyRecords;
   if (refusal != Refusal::kNone && !is_spared) return {refusal};
-  if (!window_is_open() && !record.resent && !record.past_credit) return {Refusal::kBusy};
+  if (!record.resent && !record.past_credit && !window_is_open()) return {Refusal::kBusy};
   return {.sequence = append(record)};
 }
 

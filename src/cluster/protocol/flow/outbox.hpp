@@ -94,11 +94,9 @@ class Outbox {
   /// The credit is worth about `queue_time`. A host that is farther away than that needs more for the same
   /// rate.
   [[nodiscard]] std::uint64_t window() const {
-    const double stretch = std::max(1.0, std::chrono::duration<double>(round_trip_) / config_.queue_time);
-    return std::max(kLeastCredit,
-                    std::min(static_cast<std::uint64_t>(
-                                 static_cast<double>(std::min(credit_, config_.pending_limit)) * stretch),
-                             ramp_));
+    std::uint64_t credit = std::min(credit_, config_.pending_limit);
+    if (round_trip_ > config_.queue_time) credit = credit * round_trip_.count() / config_.queue_time.count();
+    return std::max(kLeastCredit, std::min(credit, ramp_));
   }
   [[nodiscard]] Refusal check(const Load& load, const Ledger& ledger, bool emergency = false) const;
   Sequence append(const Record& record);

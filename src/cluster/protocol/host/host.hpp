@@ -168,6 +168,7 @@ struct HostStatus {
   bool announcing = false;  ///< It is fenced, and is still trying to tell a root that it was running.
   bool log_lost = false;    ///< The root logs no record: see loss_watch.hpp.
   bool applying = false;    ///< The driver has a batch that it has yet to apply.
+  bool strained = false;    ///< That has lately been so most of the time.
 };
 
 class Host {
