@@ -1,6 +1,7 @@
 #include "cluster/agent/submit/submissions.hpp"
 
 #include <algorithm>
+#include <queue>
 
 #include "cluster/agent/submit/unknown_verdict.hpp"
 
@@ -86,10 +87,9 @@ void Submissions::receive(const std::shared_ptr<Source>& source, const Frame& fr
   if (source->waiting_bytes_ > 2 * kMaxUnansweredBytes) throw Malformed("it sends more than a client may");
   rivals_.note(source->client_, 0, now());  // The log will show its work, but names no caller of synchronize.
   if (source->waiting_.empty()) {
-    round_robin_.push_back(source);
+    waiting_.push_back(source);
     const protocol::Time time = now();
     source->flood_.note_first(time, source->has_late_answers(time));
-    source->yields_since_.reset();
   }
   // A wait for room has to end before the client's timeout, which began with the call.
   const std::chrono::milliseconds waited(source->wait_for_room_ != 0us ? header.waited_ms : 0);
@@ -103,47 +103,56 @@ void Submissions::note_shed(Source& source, std::uint64_t count) {
 }
 
 void Submissions::poll() {
-  if (round_robin_.empty()) return;
-  waiting_clients_ = round_robin_.size();
+  if (waiting_.empty()) return;
   auto* host = context_.host();
   const auto time = now();
-  std::deque<std::shared_ptr<Source>> held;
-  while (host != nullptr && !round_robin_.empty() && host->has_room(time)) {
-    past_credit_ = 0;
-    auto source = std::move(round_robin_.front());
-    round_robin_.pop_front();
-    if (outruns_answers(*source, time) || must_yield(*source, *host, time)) {
-      held.push_back(std::move(source));
-    } else if (admit_some(source, *host, time)) {
-      (source->is_held() ? held : round_robin_).push_back(std::move(source));
-    }
-  }
-  if (host != nullptr) admit_light(*host, time);
-  round_robin_.insert(round_robin_.end(), held.begin(), held.end());
+  if (host != nullptr) admit_least_first(*host, time);
+  drop_served();
   // If a change of root takes long, the host itself refuses.
-  if (host != nullptr && !round_robin_.empty() && !host->status().rooted) unrooted_at_ = time;
-  for (const auto& source : round_robin_) refuse_overdue(source, host, time);
-  std::erase_if(round_robin_, [](const auto& source) { return source->waiting_.empty(); });
+  if (host != nullptr && !waiting_.empty() && !host->status().rooted) unrooted_at_ = time;
+  for (const auto& source : waiting_) refuse_overdue(source, host, time);
+  drop_served();
 }
 
-// For the clients that have had no turn, since the host has no room.
-void Submissions::admit_light(protocol::Host& host, protocol::Time now) {
-  std::erase_if(round_robin_, [&](const std::shared_ptr<Source>& source) {
-    if (past_credit_ >= kMostPastCredit || !source->is_light() || outruns_answers(*source, now)) return false;
-    const std::uint64_t before = source->window_.unanswered();
-    bool has_more = true;
-    do {
-      has_more = admit_some(source, host, now);
-    } while (has_more && !source->is_held());
-    past_credit_ += source->window_.unanswered() - before;
-    return !has_more;
+// A client that has reconnected sends its requests again, and this copy must not overtake that one.
+void Submissions::drop_served() {
+  std::erase_if(waiting_, [](const auto& source) {
+    return source->waiting_.empty() || !source->connection_->is_open();
   });
 }
 
-bool Submissions::Source::is_light() const {
-  std::uint64_t work = window_.unanswered();
-  return std::ranges::all_of(waiting_,
-                             [&work](const Bundle& each) { return (work += each.work) <= kQuantumWork; });
+void Submissions::admit_least_first(protocol::Host& host, protocol::Time now) {
+  struct Place {
+    std::uint64_t demand, last_turn;
+    std::size_t index;
+    auto operator<=>(const Place&) const = default;
+  };
+  std::priority_queue<Place, std::vector<Place>, std::greater<>> line;
+  const auto line_up = [&](std::size_t index) {
+    line.push({waiting_[index]->demand(), waiting_[index]->last_turn_, index});
+  };
+  for (std::size_t index = 0; index < waiting_.size(); ++index) line_up(index);
+  while (!line.empty()) {
+    const Place first = line.top();
+    line.pop();
+    const bool has_room = host.has_room(now);
+    if (has_room) past_credit_ = 0;
+    if (!has_room && (first.demand >= kQuantumWork || past_credit_ >= kMostPastCredit)) return;
+    const std::shared_ptr<Source>& source = waiting_[first.index];
+    if (!source->connection_->is_open() || outruns_answers(*source, now) ||
+        (source->next_is_large() && host.sends_large_run(now)))
+      continue;
+    const std::size_t taken = take_turn(source, host, now);
+    if (!has_room) past_credit_ += taken;
+    if (!source->waiting_.empty() && !source->is_held()) line_up(first.index);
+  }
+}
+
+std::uint64_t Submissions::Source::demand() const {
+  std::uint64_t next = 0;
+  for (auto bundle = waiting_.begin(); bundle != waiting_.end() && next < kQuantumWork; ++bundle)
+    next += bundle->work;
+  return window_.unanswered() + std::min<std::uint64_t>(next, kQuantumWork);
 }
 
 bool Submissions::Source::has_late_answers(protocol::Time now) const {
@@ -159,26 +168,14 @@ bool Submissions::outruns_answers(const Source& source, protocol::Time now) cons
          (replica_is_late && source.flood_.went_on_around(source.window_.oldest().value_or(now)));
 }
 
-bool Submissions::must_yield(Source& source, const protocol::Host& host, protocol::Time now) const {
-  if (!source.next_is_large() || host.sends_large_run(now)) {
-    source.yields_since_.reset();
-    return source.next_is_large();
-  }
-  if (!source.yields_since_) source.yields_since_ = now;
-  const auto has_small = [](const auto& other) { return !other->next_is_large(); };
-  return now - *source.yields_since_ < protocol::kLongestYield &&
-         std::ranges::any_of(round_robin_, has_small);
-}
-
-// Returns whether the client has more.
-bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Host& host,
-                             protocol::Time now) {
-  // A client that has reconnected sends these again, and this copy must not overtake that one.
-  if (!source->connection_->is_open()) return false;
+// Returns the work of the records that have left the queue.
+std::size_t Submissions::take_turn(const std::shared_ptr<Source>& source, protocol::Host& host,
+                                   protocol::Time now) {
   queue_time_.note(now - source->waiting_.front().since, now);
+  source->last_turn_ = ++turns_;
   source->held_by_.reset();
   source->window_is_full_ = false;
-  source->window_.yield_to(rivals_, source->client_, waiting_clients_, now);
+  source->window_.yield_to(rivals_, source->client_, waiting_.size(), now);
   // Expedited calls cut a client's stream into small bundles, so a quantum must not end with one.
   std::size_t taken = 0;
   do {
@@ -186,10 +183,9 @@ bool Submissions::admit_some(const std::shared_ptr<Source>& source, protocol::Ho
   } while (!source->waiting_.empty() && !source->is_held() && taken < kQuantumWork &&
            !source->next_is_large() && host.has_room(now));
   if (source->waiting_.empty()) source->flood_.note_drained();
-  return !source->waiting_.empty();
+  return taken;
 }
 
-// Returns the work of the records that have left the queue.
 std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source, std::size_t share,
                                           protocol::Host& host, protocol::Time now) {
   auto& bundle = source->waiting_.front();
@@ -222,6 +218,7 @@ std::size_t Submissions::admit_from_first(const std::shared_ptr<Source>& source,
   } while (!rest.empty() && taken < share && host.has_room(now));
   refuse(*source, refusals);
   bundle.taken = bundle.bytes.size() - rest.size();
+  bundle.work -= std::min<std::uint64_t>(bundle.work, taken);
   if (rest.empty()) {
     source->waiting_bytes_ -= bundle.bytes.size();
     source->waiting_.pop_front();
@@ -410,7 +407,7 @@ void Submissions::describe(NodeStatus& status) const {
   status.refused = context_.refused;
   status.retire_to_free = retire_to_free_;
   status.times.queue = queue_time_.get(now());
-  for (const auto& source : round_robin_)
+  for (const auto& source : waiting_)
     status.times.queue = std::max(status.times.queue, now() - source->waiting_.front().since);
 }
 
@@ -452,7 +449,7 @@ std::set<std::shared_ptr<Connection>> Submissions::take_unaccepted() {
 
 void Submissions::forget_unaccepted() {
   take_unaccepted();
-  for (const auto& source : std::exchange(round_robin_, {})) {
+  for (const auto& source : std::exchange(waiting_, {})) {
     for (const auto& bundle : std::exchange(source->waiting_, {}))
       source->waiting_bytes_ -= bundle.bytes.size();
   }

@@ -1,12 +1,12 @@
 // Clients' requests inside the agent: waiting for room at the host, then for the log, then for the replica.
 //
 // - Each client has a window, so that its backlog waits in its own queue and not in front of other writers.
-// - The host's room is dealt out to the waiting clients in turn, so a flood takes only its share.
-//   A share is counted in records' work. Calls of synchronize are merged, and use none of it.
-// - A light client, which has less than one turn's work unanswered, has not used up the room, and so does not
-//   wait for more. Together such clients may pass the room by a few turns.
-// - A large record holds the log for long, so only one is on its way at a time, and the small records that
-//   have gathered behind it go before the next.
+// - The host's room goes to the client with the least *demand*: the work that it has unanswered, and that of
+//   its next turn. So a light writer goes first, floods get equal shares, and a client with a large record on
+//   its way goes last. Calls of synchronize are merged, and are no work.
+// - A client whose demand is under one turn has not used up the room, and so does not wait for more. Together
+//   such clients may pass the room by a few turns.
+// - A large record holds the log for long, so only one is on its way at a time.
 // - A record that has waited too long for room is refused. It was never sent, so the refusal is certain.
 //   A normal synchronize is never refused for waiting: it goes on once the records before it have an answer.
 //   A resent request may be in the log already, and is never refused for waiting.
@@ -17,6 +17,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "cluster/agent/context.hpp"
 #include "cluster/client/wire.hpp"
@@ -43,13 +44,13 @@ class Submissions {
       RequestsHeader header;  ///< `first` moves up as requests are taken.
       SharedBytes frame;
       std::string_view bytes;  ///< The requests in it.
-      std::uint64_t work = 0;  ///< Of all those, and at least their bytes.
+      std::uint64_t work = 0;  ///< Of those that are left, and about their bytes at least.
       std::size_t taken = 0;
       protocol::Time since;
     };
 
     [[nodiscard]] bool has_late_answers(protocol::Time now) const;
-    [[nodiscard]] bool is_light() const;
+    [[nodiscard]] std::uint64_t demand() const;
     [[nodiscard]] bool is_held() const { return held_by_ || window_is_full_; }
     /// A large record is the last of its bundle, and the few before it share its quantum.
     [[nodiscard]] bool next_is_large() const {
@@ -60,8 +61,7 @@ class Submissions {
     std::uint64_t client_;
     protocol::Duration wait_for_room_;
     std::optional<Outcome> held_by_;  // Why the host would not take the first that waits.
-    std::optional<protocol::Time>
-        yields_since_;  // When only other clients began to keep its large record back.
+    std::uint64_t last_turn_ = 0;     // Of equal demands, the one that has waited longest goes first.
     std::deque<Bundle> waiting_;
     std::size_t waiting_bytes_ = 0;
     protocol::Flood flood_;
@@ -118,10 +118,9 @@ class Submissions {
 
   /// Whether the source floods while its own answers are late, so that further ones would be too.
   [[nodiscard]] bool outruns_answers(const Source& source, protocol::Time now) const;
-  /// For a source that is not in round_robin_.
-  bool must_yield(Source& source, const protocol::Host& host, protocol::Time now) const;
-  void admit_light(protocol::Host& host, protocol::Time now);
-  bool admit_some(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
+  void admit_least_first(protocol::Host& host, protocol::Time now);
+  void drop_served();
+  std::size_t take_turn(const std::shared_ptr<Source>& source, protocol::Host& host, protocol::Time now);
   std::size_t admit_from_first(const std::shared_ptr<Source>& source, std::size_t share, protocol::Host& host,
                                protocol::Time now);
   [[nodiscard]] Taking admit(const std::shared_ptr<Source>& source, const Source::Bundle& bundle,
@@ -142,13 +141,12 @@ class Submissions {
   [[nodiscard]] bool someone_runs(HandlerKind kind, const protocol::Host& host) const;
 
   Context& context_;
-  std::deque<std::shared_ptr<Source>>
-      round_robin_;  // Those with requests waiting, the next to be served first.
+  std::vector<std::shared_ptr<Source>> waiting_;                // Those with requests waiting.
   std::multimap<protocol::Sequence, RequestRange> unaccepted_;  // By the first.
   std::multimap<protocol::Position, RequestRange> unapplied_;   // By the last.
   std::deque<Unfreed> unfreed_;
-  std::uint64_t past_credit_ = 0;    // The work of light clients that was taken since the host last had room.
-  std::size_t waiting_clients_ = 1;  // When poll() began.
+  std::uint64_t past_credit_ = 0;  // The work of light clients that was taken since the host last had room.
+  std::uint64_t turns_ = 0;
   protocol::Rivals rivals_;
   protocol::QueueDeadline deadline_;
   protocol::Time unrooted_at_ = protocol::kLongAgo;  // When requests last waited without a root.
