@@ -106,6 +106,23 @@ TEST_P(ProtocolOverloadedTree, StarvedCoordinatorsSetTheRate) {
   EXPECT_GT(flood(world, 1000).accepted_per_second, 4000);
 }
 
+// A starved root reads each writer's records in lumps, so one batch says little about the writers' shares.
+// With these seeds, a credit that followed such a batch made verdicts late.
+TEST_F(ProtocolOverload, ABatchThatOneWriterFillsDoesNotRaiseTheCreditOfAll) {
+  for (const std::uint64_t seed : {17, 23, 38}) {
+    sim::Setup setup = widest_fleet(3);
+    setup.seed = seed;
+    setup.store_shares_core = true;
+    setup.store_kilobyte_cost = 300us;
+    World world(setup);
+    world.start();
+    run_step(world, 1000, 4s);
+    const Step step = run_step(world, kFloodRate, 6s);
+    EXPECT_LT(step.slowest_answer, 1s) << step;
+    EXPECT_GT(step.accepted_per_second, 4000) << step;
+  }
+}
+
 TEST_P(ProtocolOverloadedTree, OneSlowHostSetsTheRate) {
   World world(GetParam().make());
   world.start();

@@ -52,8 +52,14 @@ void Writers::answer(const Probe& probe, Sequence received) {
 std::uint64_t Writers::next_credit(bool backlog, Time now) {
   if (backlog) backlog_at_ = now;
   double most = 0;
-  for (const auto& [origin, writer] : writers_) most = std::max(most, writer.recent_work);
-  credit_ = std::max(kLeastCredit, static_cast<std::uint64_t>(most));
+  double all = 1;
+  for (const auto& [origin, writer] : writers_) {
+    most = std::max(most, writer.lasting_work);
+    all += writer.lasting_work;
+  }
+  // A writer has two commits' work on its way, so with only that a slow store's batches could hardly grow.
+  const double room_to_grow = 1 + 0.4 * (1 - 1.0 * root_.config.queue_time / horizon());
+  credit_ = std::max(kLeastCredit, static_cast<std::uint64_t>(recent_work_ * most / all * room_to_grow));
   // With no backlog, the credit must not be what holds the rate down.
   if (now - backlog_at_ > 2 * horizon()) {
     const std::uint64_t slack = 2 * credit_ * root_.config.queue_time.count() / horizon().count();
@@ -69,13 +75,15 @@ std::uint64_t Writers::next_credit(bool backlog, Time now) {
 
 void Writers::note_commit(const Batch& batch, Duration took, Time now) {
   commit_time_ += (took - commit_time_) / 8;
-  const double kept =
-      std::exp(-std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / horizon());
-  for (auto& [origin, writer] : writers_) writer.recent_work *= kept;
+  const double horizons = std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / horizon();
+  recent_work_ *= std::exp(-horizons);
+  const double kept = std::exp(-horizons / kHorizonsOfAShare);
+  for (auto& [origin, writer] : writers_) writer.lasting_work *= kept;
   batch.for_each_run([&](const Run& run, Position position) {
     Writer& writer = writers_[run.origin];
     writer.active_at = now;
-    writer.recent_work += static_cast<double>(run.work());
+    recent_work_ += static_cast<double>(run.work());
+    writer.lasting_work += static_cast<double>(run.work());
     writer.untold_work += run.work();
     if (writer.last_record <= complete_.position) writer.first_open = position;
     writer.last_record = {position.value + run.count() - 1};

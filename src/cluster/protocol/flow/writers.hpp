@@ -1,7 +1,9 @@
 // What the root tells the hosts that write: how much each may have on its way, and what has become of it.
 //
-// - The credit is one number for all. While records are left waiting it is what the best served writer had
-//   committed in about `queue_time`, so the queue takes that long to drain at any capacity.
+// - The credit is one number for all. While records are left waiting it is the best served writer's share of
+//   what was committed in about `queue_time`, so the queue takes that long to drain at any capacity.
+// - That share is taken over a longer time. One batch may be nearly all one writer's, and every writer would
+//   then get the credit of all.
 // - A few writers talk to the root directly. The rest go through the tree, and learn everything from batches.
 // - A direct writer is told at once what is complete. That needs no commit: claims stay true, and the rule
 //   counts only removals that are committed, so it holds even if this root has been replaced.
@@ -33,11 +35,13 @@ class Writers {
   [[nodiscard]] bool any_indirect() const { return writers_.size() > direct_; }
 
  private:
+  static constexpr double kHorizonsOfAShare = 4;
+
   struct Writer {
     Time active_at;
     bool direct = false;
     bool sent_directly = false;     ///< Its last run, so it has had a Grant.
-    double recent_work = 0;         ///< Committed; it fades over horizon().
+    double lasting_work = 0;        ///< Committed; it fades over kHorizonsOfAShare.
     std::uint64_t untold_work = 0;  ///< Committed since its last Grant.
     Position first_open;            ///< No record before this awaits word of its completion.
     Position last_record;
@@ -53,6 +57,7 @@ class Writers {
   LogPoint complete_;
   LogPoint healthy_;
   std::optional<Punctual> punctual_;
+  double recent_work_ = 0;  ///< All that was committed; it fades over horizon().
   std::uint64_t credit_ = 0;
   std::uint64_t least_total_credit_ = 0;
   Duration commit_time_{};  ///< Smoothed.
