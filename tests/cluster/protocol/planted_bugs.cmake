@@ -139,6 +139,8 @@ remove_guard(switches_after_one_flush coordinator/load_watch.cpp "copies >= root
   ProtocolSwitch.WaitsForASecondFlushOfAFileThatEveryCoordinatorHasBuilt)
 remove_guard(switches_after_one_build coordinator/load_watch.cpp "built >= root_.copies_needed()" "built >= 1"
   ProtocolLoad.WaitsForASecondCoordinatorsBuildAndIsAbortedByItsShortage)
+remove_guard(takes_any_copy_for_the_loader coordinator/load_watch.cpp "!readiness.second_hand" "true"
+  ProtocolLoad.ACopyBetweenCoordinatorsExcusesNoSilentOrigin)
 remove_guard(switches_on_an_old_report coordinator/load_watch.cpp "confirmed_ >= root_.ledger.last_record()" "true"
   ProtocolLoad.IsNotSwitchedToAfterRecordsThatFollowedItsLoadersDeath)
 remove_guard(switches_when_the_hold_begins coordinator/load_watch.cpp "confirmed_ = readiness.confirmed"

@@ -201,6 +201,7 @@ HostStatus HostMachine::status() const {
   status.announcing = breach_announcements_ > 0;
   status.log_lost = children_.log_lost();
   status.applying = feed_.applying();
+  status.strained = meter_.is_strained();
   std::uint64_t checkpoint = 0;
   for (const CheckpointFile& held : stored_files_.checkpoints)
     checkpoint = std::max(checkpoint, held.point.batches);
