@@ -7,9 +7,9 @@
 //   Agent agent(config, config.index_of("host0"), domain, replica);   // `replica` is the application's
 //   agent.run();                                                      // until another thread calls stop()
 //
-// Limits: 16,384 members, of which at most three are coordinators, and records of 8 MiB.
-// Costs: every host holds a whole replica, and a coordinator what its verdicts need. Unless `reclaim` is
-// `host`, a host that is silent holds up the frees of all, until it comes back or is fenced.
+// Limits: 16,384 members, of which at most five are coordinators, and records of 8 MiB.
+// Costs: every host holds a replica, and a coordinator holds as much of one as its verdicts need. Unless
+// `reclaim` is `host`, a host that is silent holds up the frees of all, until it comes back or is fenced.
 #pragma once
 
 #include <concepts>
@@ -70,9 +70,9 @@ struct Record {
   const StagedFile* staged = nullptr;
   /// The record was logged by release 0.3.0 or earlier, whose writers were told no verdict.
   bool legacy = false;
-  /// For such a record: no host has joined under this release or 0.4.0, so the log does not say whose it is.
-  /// If the record makes no sense, throw. Ignoring it would let this host join, and give another program's
-  /// log its own name.
+  /// Set for a legacy record if no host has joined since release 0.4.0, so that the log does not name its
+  /// application. If such a record makes no sense, throw: the log is probably another program's, and this
+  /// host must not join and claim it.
   bool unnamed_log = false;
   /// The record comes from this host's cache, whose history the cluster has yet to confirm, and no processor
   /// is reading. If that history was lost, the log may not reach `position` for a long time.
@@ -90,7 +90,8 @@ struct Record {
   /// match.
   FeatureLevel feature_level = kNewestFeatureLevel;
 
-  /// The position to hold what the record unlinks under. Every release() covers an unconfirmed record's.
+  /// Use this as Disposal::gate for the blocks that the record unlinks. No processor can be reading while an
+  /// unconfirmed record is applied, so its gate is the lowest, which any release() opens.
   [[nodiscard]] Position gate() const { return unconfirmed ? Position{1} : position; }
 };
 
@@ -101,8 +102,8 @@ struct Proposal {
   std::uint16_t steps = 0;
 };
 
-/// Proposes in a replica's place while that is slow to make a switch. It runs on a thread of its own, beside
-/// Replica::snapshot_part and Replica::prepare_switch.
+/// Makes proposals for a replica while that replica is busy with the switch to a loaded file. It runs on a
+/// thread of its own, beside Replica::snapshot_part and Replica::prepare_switch.
 class Lookout {
  public:
   virtual ~Lookout() = default;
@@ -122,7 +123,8 @@ class PartialReplica {
     /// Runs the work on the replica's thread, between batches and not before that position, and waits for it.
     /// Throws what the work threw, or Error once `stop` is requested.
     std::function<void(const std::function<void()>& work)> on_replicas_thread;
-    /// Within such work, before readers get the part. It must have had no load since the checkpoint.
+    /// Call this inside such work, before readers get the part. The part must have had no load since the
+    /// checkpoint.
     std::function<void(Part)> note_gained;
     std::stop_token stop;
   };
@@ -135,9 +137,10 @@ class PartialReplica {
   [[nodiscard]] virtual bool holds_all() const = 0;
   /// Called after each batch. If parts are lacking, starts to keep their records and returns true.
   virtual bool begin_gaining() = 0;
-  /// Follows on a thread of its own, with a snapshot from that moment or later. It may throw.
+  /// Called after begin_gaining(), on a thread of its own, with a snapshot from that moment or later. It may
+  /// throw.
   virtual void gain(std::istream& snapshot, const Gain& gain) = 0;
-  /// Follows that, or takes its place. Drops what is unfinished.
+  /// Called after gain(), or instead of it. It drops whatever is unfinished.
   virtual void end_gaining() = 0;
 };
 
@@ -157,8 +160,9 @@ class Replica {
   /// that has data before its first agent is refused.
   [[nodiscard]] virtual bool has_data() const { return false; }
 
-  /// Makes the change, deterministically, and holds what it unlinks under `record.gate()`. An update that
-  /// makes no sense must be ignored, since every replica will meet it. Override either this or decide().
+  /// Makes the change deterministically, and retires the blocks that it unlinks with `record.gate()` as their
+  /// gate. An update that makes no sense must be ignored, since every replica will meet it. Override either
+  /// this or decide().
   virtual void apply(const Record& /*record*/) {
     throw Error("the replica overrides neither apply nor decide");
   }
@@ -169,7 +173,8 @@ class Replica {
     apply(record);
     return {};
   }
-  /// Frees what was held under positions up to `through`. May repeat an earlier position.
+  /// Frees the blocks whose gates are at most `through`, as Domain::open_gate() does. A position may be
+  /// repeated.
   virtual void release(Position through) = 0;
   /// Writes the state after the last applied record. Called on coordinators only.
   virtual void snapshot(std::ostream& out) = 0;
@@ -184,13 +189,14 @@ class Replica {
   /// which release() may pass what is in force, and advance_to() may be called.
   [[nodiscard]] virtual bool has_private_blocks() const { return false; }
   /// As restore(), but processors are reading. Builds the snapshot, which is of `position`, beside the live
-  /// state, switches to it, and holds the old state under `position`. If it throws, readers keep what they
-  /// had. It may be repeated, with the same position or a later one.
+  /// state, switches to it, and retires the old state with `position` as its gate. If it throws, readers keep
+  /// what they had. It may be repeated, with the same position or a later one.
   virtual void advance_to(std::istream& /*in*/, Position /*position*/) {
     throw Error("the replica cannot be replaced under its readers");
   }
 
-  /// These bracket each run of apply calls: the place to go busy and prefetch, and to go idle again.
+  /// These are called before and after each run of apply calls. Go busy and prefetch in the first, and go
+  /// idle in the second.
   virtual void begin_batch(std::span<const Record> /*records*/) {}
   virtual void end_batch() {}
 
@@ -224,7 +230,7 @@ class Replica {
   [[nodiscard]] virtual LogTime proposal_due() const { return LogTime::max(); }
   /// Called on the root from that time on, between batches. The record may be lost, or logged after others
   /// that this replica has not seen. So it must carry its conditions, and be proposed again while it is due.
-  /// While the root's replica lags, it is also called on another member, by the root's clock.
+  /// While the root's replica lags, it is also called on another member, with the root's time.
   virtual std::optional<Proposal> propose(LogTime /*now*/) { return std::nullopt; }
   /// Called on coordinators when the switch is the next record. The result is dropped before decide() gets
   /// that record. With none, proposals wait for the switch.

@@ -33,9 +33,9 @@ struct ClientOptions {
   /// Whether a request waits, in order and for most of `timeout`, while the cluster has no room or no root.
   /// Otherwise it is refused at once by a cap, or within 1 s by overload or a log that has just filled.
   bool wait_for_room = false;
-  /// A stop parts the client from its agent for good, as its process's death would. The agent drops the
-  /// requests that wait in it. Every call returns soon, and a request that was sent ends as kUnknown.
-  /// The client copies the token.
+  /// Requesting this stop disconnects the client from its agent for good, as its process's death would. The
+  /// agent drops the requests that wait in it. Every call returns soon, and a request that was sent ends as
+  /// kUnknown. The client copies the token.
   const std::stop_token* stop = nullptr;
 };
 
@@ -75,17 +75,18 @@ class Client {
   void submit(const Submission& submission, Done accepted);
   Receipt submit(const Submission& submission);
 
-  /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced. If this
-  /// host leaves first, or the log is lost, these and synchronize end with false or kUnknown. So they do for
-  /// a position that was not yet in force when this client lost touch for over 256 changes of root.
+  /// Waits until every host has applied `position` and no reader anywhere can hold what it replaced. These
+  /// two and synchronize() end with false or kUnknown if this host leaves first, or if the log is lost. They
+  /// also end so if this client was disconnected for over 256 changes of root before the position came into
+  /// force.
   [[nodiscard]] bool wait_in_force(Position position, std::chrono::milliseconds timeout = kForever);
   void when_in_force(Position position, Done done);
 
-  /// Waits until this host and most others have passed `position`, and all that hosts_behind() then leaves
-  /// unnamed. That is less than being in force: a host that is left out may still use what the record
-  /// replaced. A few hosts are left out once they are about 50 ms later than usual. With an `allowance`, none
-  /// is left out until the wait has lasted that long, unless the root has named it as behind. They end early
-  /// as the two above do.
+  /// Waits until every host has passed `position`, except those that hosts_behind() then names. It always
+  /// waits for this host and for most of the others. That is less than being in force: a host that is left
+  /// out may still use what the record replaced. A few hosts are left out once they are about 50 ms later
+  /// than usual. With an `allowance`, none is left out until the wait has lasted that long, unless the root
+  /// has named it as behind. The wait ends early for the same reasons as wait_in_force().
   [[nodiscard]] bool wait_healthy(Position position, std::chrono::milliseconds timeout = kForever,
                                   std::chrono::milliseconds allowance = {});
   void when_healthy(Position position, Done done, std::chrono::milliseconds allowance = {});
@@ -97,7 +98,7 @@ class Client {
   /// Waits until this host's domain admits readers, as it does from its join until it leaves or is fenced.
   /// That needs neither the agent nor a root to be running.
   [[nodiscard]] bool wait_until_joined(std::chrono::milliseconds timeout = kForever);
-  /// The agent's latest word, which may be 0.2 s old unless this client is writing or waiting.
+  /// The agent's latest report, which may be 0.2 s old unless this client is writing or waiting.
   [[nodiscard]] Progress progress() const;
   /// The host's incarnation when this client last heard that it had joined, or else zero. It costs one load.
   [[nodiscard]] Incarnation incarnation() const;
@@ -111,15 +112,15 @@ class Client {
   /// The hosts that the root has named as silent, stalled or over 1 s behind, and the stragglers(). It asks
   /// only this member.
   std::vector<std::string> hosts_behind();
-  /// The hosts that may not have passed progress().healthy, while that leaves out any which the root has not
-  /// named. It does not block, so a callback may use it.
+  /// The hosts that may not have passed progress().healthy. The list is empty unless a host that the root has
+  /// not yet named is being left out. It does not block, so a callback may use it.
   [[nodiscard]] std::vector<std::string> stragglers() const;
   /// The settings in the log, as of the call or later, spelled as in the cluster file.
   std::map<std::string, std::string> settings();
   /// Returns once the log has the value. Each member acts on it when it gets that far.
   void set_setting(std::string_view key, std::string_view value);
-  /// Logs where a host is to be found and fenced, whatever the members' cluster files say. Its own file must
-  /// agree.
+  /// Logs the address at which a host is dialled and fenced. It overrides the other members' cluster files,
+  /// but the host's own file must have it too.
   void set_host_address(std::string_view host, std::string_view address);
   /// What each coordinator says of itself, as this member can reach it. It needs no root. One that does not
   /// answer within a second or half of the timeout, or runs release 0.7.0, has an empty `state`.
@@ -137,9 +138,10 @@ class Client {
   std::string hand_over(std::string_view successor = {});
   /// As this member knows them, each with what it says of itself. It needs no root.
   std::vector<CoordinatorInfo> list_coordinators();
-  /// Throws Error unless every voter that remains is ready. It changes no cluster file, and may be repeated.
+  /// Removes coordinators from the cluster. Throws Error unless every voter that remains is ready. It changes
+  /// no cluster file, and may be repeated.
   void remove_coordinators(const std::vector<std::string>& names);
-  /// Sends a request to each of the hosts, and wakes none of their processors.
+  /// Counts the hosts' busy, idle and offline processors. It asks each host's agent, and wakes no processor.
   ProcessorCounts count_processors(const std::vector<MemberId>& hosts);
   /// Adds up Replica::tallies of every host in this member's log, along a tree. It needs no root.
   Tallies add_up(std::uint32_t subject);
@@ -191,9 +193,10 @@ FeatureLevel applied_feature_level(const Domain& domain);
 /// folders are another cluster's.
 std::vector<MemberIndex> running_members(const Config& config);
 
-/// Admits a coordinator, of which the name and the address are needed, where ca.key is. `out` gets its
-/// cluster file and certificates, and `cluster_file` lists it too. It votes once its agent has started and
-/// caught up. Returns it with its ports and id. The call may be repeated.
+/// Adds a coordinator. Call it on the machine that has ca.key, and give at least the newcomer's name and
+/// address. Its cluster file and certificates are written to `out`, and it is added to `cluster_file`. It
+/// votes once its agent has started and caught up. Returns the member with its ports and id. The call may be
+/// repeated.
 Member add_coordinator(const std::filesystem::path& cluster_file, const Member& newcomer,
                        const std::filesystem::path& out,
                        std::chrono::milliseconds timeout = std::chrono::seconds(30));

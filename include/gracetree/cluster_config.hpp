@@ -30,7 +30,7 @@ enum class Reclaim : std::uint8_t {
 
 /// A member's place in Config::members.
 using MemberIndex = std::uint32_t;
-/// What members know each other by, for good. It is the member's place, unless a file gives ids.
+/// A member's permanent number in the cluster. It is its MemberIndex, unless the cluster file gives ids.
 using MemberId = std::uint32_t;
 
 struct Member {
@@ -41,7 +41,7 @@ struct Member {
   std::uint16_t etcd_client_port = 0;  ///< Coordinators only.
   std::uint16_t etcd_peer_port = 0;    ///< Coordinators only.
   std::string domain;                  ///< The shared-memory domain that holds this member's replica.
-  bool near_root = false;  ///< Seats a host at the top of the tree: for those that write, or only relay.
+  bool near_root = false;              ///< Puts a host that writes, or only relays, at the top of the tree.
   std::vector<unsigned> housekeeping_cores;  ///< In place of Config::housekeeping_cores, unless empty.
   MemberId id = 0;   ///< Zero is one more than the last id that no `add` command gave.
   std::string site;  ///< Changes enter a site at two hosts, and fan out there.
@@ -71,7 +71,7 @@ struct Config {
   std::filesystem::path tls_directory;
   /// A path, or a name to find on PATH.
   std::filesystem::path etcd_program = "etcd";
-  /// Writers are refused while the untrimmed log is this large. Control records are not.
+  /// Writers are refused while the untrimmed log is this large. The cluster's own records are still accepted.
   std::uint64_t log_limit_bytes = std::uint64_t{768} << 20;
 
   std::uint32_t fanout = 0;       ///< Children of each relay; zero leaves it to tree_fanout().
@@ -97,8 +97,8 @@ struct Config {
   std::uint64_t retired_limit_bytes = 1'000'000'000;
   /// A coordinator writes a checkpoint after this many bytes of log.
   std::uint64_t checkpoint_bytes = std::uint64_t{128} << 20;
-  /// A coordinator writes one after this many already, while that takes under 2% of its time. So a member
-  /// that has lost its memory has little log to replay.
+  /// A coordinator writes a checkpoint after only this many bytes, as long as checkpoints take under 2% of
+  /// its time. A member that has lost its memory then has little log to replay.
   std::uint64_t early_checkpoint_bytes = std::uint64_t{1} << 20;
   /// The most that each coordinator's disk keeps of earlier changes. Zero means 4 GiB.
   std::uint64_t history_bytes = 0;
@@ -109,15 +109,15 @@ struct Config {
 
   /// Run by the root as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION` once a host has been silent for
   /// `fence_after`. Exit status 0 must mean that the machine's power is off. If a machine with the host's
-  /// identity has booted and joined since, `returned` follows. That one must stay on, and status 0 means that
-  /// no other runs.
+  /// identity has booted and joined since, the argument `returned` is added. The program must then leave that
+  /// machine on, and status 0 means that no other machine has that identity.
   std::vector<std::string> fence_program;
   /// Run instead, as `PROGRAM [ARGUMENTS...] HOST ADDRESS INCARNATION UUID`, if another machine or container
   /// has since joined under the host's name. The arguments describe the old one, and exit status 0 must mean
   /// that none of its processes can run again.
   std::vector<std::string> fence_replaced_program;
   std::chrono::milliseconds fence_after{30'000};
-  /// The operator's word that no two machines ever have one firmware UUID and one host's folder. A host's
+  /// Declares that no two machines ever have the same firmware UUID and the same host's folder. A host's
   /// reboot then needs no fence. Like a fence, it is taken on trust.
   bool machines_are_never_cloned = false;
   /// How many coordinators the cluster began with. Zero means that `members` still has them all.

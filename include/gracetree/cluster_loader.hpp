@@ -54,9 +54,10 @@ struct LoadOptions {
   /// that thread, so a call that blocks for 10 s can get the load refused.
   std::function<void(const LoadProgress&)> progress;
   Part part = 0;
-  /// For a program that loads for another. Called on the caller's thread each time that the switch needs to
-  /// know that the load is still wanted. It should ask the other program, and return once that has answered.
-  /// If this or `progress` throws, the load ends as if its caller had died, and the exception passes on.
+  /// For a program that loads on behalf of another, such as a server. Called on the caller's thread each time
+  /// that the switch needs to know that the load is still wanted. It should ask the other program, and return
+  /// once that has answered. If this or `progress` throws, the load ends as if its caller had died, and the
+  /// exception passes on.
   std::function<void()> confirm{};
 };
 

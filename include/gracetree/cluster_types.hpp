@@ -17,12 +17,14 @@ namespace gracetree::cluster {
 
 /// A record's place in the log, from 1. Membership and other control records take positions too.
 enum class Position : std::uint64_t {};
-/// One life of a host's domain. Readers never outlive it.
+/// Numbers the domains that a host has had: a reboot gives it a new one. Each reader belongs to one
+/// incarnation.
 enum class Incarnation : std::uint64_t {};
 /// Names a cluster-wide handler. Zero is no handler.
 enum class HandlerKind : std::uint32_t {};
 
-/// Names one record's handler for good. A destination stores to_string(ticket) to recognise a repeat.
+/// Identifies the handler call of one record, for ever. A destination stores to_string(ticket) to recognise a
+/// repeat.
 ///
 /// Tickets have no order and are not positions, because a log that is restored from an older copy uses its
 /// positions again.
@@ -65,7 +67,7 @@ struct Submission {
   FeatureLevel needs = FeatureLevel::k0_7;
 };
 
-/// What a replica made of a record. Every replica reaches the same verdict.
+/// How a replica judged a record. Every replica reaches the same verdict.
 struct Verdict {
   /// The cause of a rollback that another load overtook. Applications do not return it.
   static constexpr std::uint32_t kOvertaken = 0xFFFF'FFFF;
@@ -107,7 +109,7 @@ std::string_view describe(Outcome outcome);
 struct Receipt {
   Outcome outcome = Outcome::kOk;
   Position position{};  ///< Zero unless the record is known to be in the log.
-  Verdict verdict{};    ///< For kOk and kRejected: what the replicas made of the record.
+  Verdict verdict{};    ///< For kOk and kRejected: how the replicas judged the record.
 
   explicit operator bool() const { return outcome == Outcome::kOk; }
 };
@@ -229,8 +231,8 @@ struct NodeStatus {
   bool lacks_quorum = false;
   /// Coordinators: it votes again only once an absent one returns, or after `gracetree coordinators vouch`.
   bool needs_vouch = false;
-  /// Coordinators: the version of their list under which this one has all of the data and is ready to vote.
-  /// Negative while it is not.
+  /// Coordinators: once this one has all of the data and is ready to vote, the version of the list of
+  /// coordinators for which that holds. Negative until then.
   std::int64_t proven_for = -1;
 
   /// Whether a coordinator leads, and whether a host's processors may read.
@@ -267,7 +269,7 @@ struct Status {
   std::map<std::string, std::uint64_t> report_counts;
   /// How many `hosts` there are, and how many of those are silent or behind, even in a summary.
   std::uint64_t host_count = 0, silent_count = 0, behind_count = 0;
-  /// Most hosts have passed this, and all that are not HostStatus::behind.
+  /// Most hosts have passed this position, including every host that is not HostStatus::behind.
   Position healthy_through{};
   /// The cluster's settings, spelled as in the cluster file, and how many times they have been set.
   std::map<std::string, std::string> settings;

@@ -36,11 +36,12 @@ inline constexpr const char* kDefaultDirectory = "/dev/shm";
 // The time limit of a wait that has none.
 inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
 
-// What a safe point may do on a core that other threads need too, so that they take it between sections. With
-// a core of its own, a reader never pauses and keeps its scheduling policy, whichever is chosen.
+// How a reader shares its core with other threads. A reader that is preempted inside a section holds up every
+// free, so it is better to give up the core at a safe point. A reader with a core of its own never pauses and
+// keeps its scheduling policy, whichever is chosen.
 enum class Sharing : std::uint8_t {
-  never_yield,       // nothing: the kernel preempts the reader anywhere, and frees wait until it runs again
-  yield,             // take turns with other busy readers, and wait out ticks beside other threads
+  never_yield,       // the kernel preempts the reader anywhere, and frees wait until it runs again
+  yield,             // yield to other readers, and stay outside sections while a timer tick is due
   yield_long_slice,  // also use SCHED_BATCH with a long slice, for as long as it takes turns
 };
 
@@ -64,26 +65,27 @@ struct Options {
   std::filesystem::path directory = kDefaultDirectory;
   bool create = true;        // if false, open() fails when there is no such domain
   bool housekeeping = true;  // if false, start no housekeeper: for status tools, or when others do
-  bool runs_frees = true;    // if false, this process runs no heap frees but those of its writers' queues
+  bool runs_frees = true;    // if false, this process runs only the heap frees of its own writers
   std::vector<unsigned> housekeeping_cores;  // empty: the cores that the process started with
   Sharing sharing = Sharing::yield_long_slice;
   std::chrono::nanoseconds stall_after = std::chrono::seconds{1};  // a longer section is reported
-  std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};   // an idle writer's wait at the cap
+  std::chrono::nanoseconds hold_limit = std::chrono::seconds{1};   // how long a writer may wait at the cap
   bool log_reports = true;  // to standard error, by one of the processes that ask for it
   // Gets every report of the domain, on a thread of its own.
   std::function<void(const Report&)> on_report;
   // Gets each free that this process runs, on the thread that runs it. It must be quick, and must not
   // call into the domain. Each free is seen once, or again with `adopted` set.
   std::function<void(const Free&)> on_free;
-  // How much of the blocks, and as much of the regions, this process's core dump holds. A debugger shows
-  // false values for the rest.
+  // This process's core dump holds this many bytes of blocks, and as many of regions. A debugger shows false
+  // values for the rest.
   std::uint64_t core_dump_bytes = std::uint64_t{256} << 20;
 };
 
 // The code of a kind of free. Neither function may throw, or wait for a grace period.
 struct KindHandler {
   std::function<void(const Free&)> run;
-  // Asked before `run` if an earlier claimant died in the middle of this free.
+  // Asked before `run` if another thread died in the middle of this free. If it returns true, `run` is
+  // skipped.
   std::function<bool(const Free&)> already_ran;
 };
 
@@ -109,22 +111,22 @@ class Domain {
   // free. A file that is damaged or cut short is refused, and leaves nothing behind.
   static void import_from(const std::filesystem::path& file, std::string_view name,
                           const Options& options = {});
-  // The same for a plain copy of a segment's file, on the caller's word that nothing changed the domain while
-  // it was copied. If the word is false, live blocks may be handed out again.
+  // The same for a plain copy of a segment's file. The caller must be sure that nothing changed the domain
+  // while it was copied, since live blocks could otherwise be allocated a second time.
   static void import_copy(const std::filesystem::path& file, std::string_view name,
                           const Options& options = {});
-  // Gives the caller's word for a file that open() refuses. An original keeps its id, and a copy gets a new
-  // one.
+  // Makes a file usable that open() refuses as a possible copy. The caller says what it is: an original keeps
+  // its id, and a copy gets a new one.
   static void vouch(std::string_view name, Origin origin, const Options& options = {});
   // The domains in the directory that this user may read, by name.
   static std::vector<SegmentInfo> list(const std::filesystem::path& directory = kDefaultDirectory);
 
-  // As they were given to open(). The name is empty for an anonymous domain.
+  // The name and the directory that were given to open(). The name is empty for an anonymous domain.
   const std::string& name() const noexcept;
   const std::filesystem::path& directory() const noexcept;
   // Tells this segment from one that was made again under its name, and from an import of its data.
   DomainId id() const noexcept;
-  // Whose the domain is, unless nobody has said.
+  // The owner that set_owner() recorded, if any.
   std::optional<Owner> owner() const;
   // Records the owner, in one crash-safe step. False, with nothing changed, if owner() is not `expected`.
   bool set_owner(const std::optional<Owner>& expected, Owner desired) const;
@@ -157,11 +159,12 @@ class Domain {
 
   // Lets this process run frees of the named kind, on threads of the library's. Up to 127 kinds a domain.
   Kind register_kind(std::string_view name, KindHandler handler) const;
-  // The kind, for a process that retires it but leaves the running to others.
+  // Names a kind without registering code, for a process whose frees of that kind are run by others.
   Kind kind(std::string_view name) const;
 
-  // The calls that wait, for threads that are not busy processors. (Processor has the same calls.) They
-  // return Status::in_section if the calling thread is in a section of this domain or in a handler.
+  // The next four calls wait. A busy processor uses the same calls of Processor instead. They return
+  // Status::in_section if the calling thread is in a section of this domain or in a handler.
+
   // Waits until every section that was open at the call has ended.
   Status synchronize(std::chrono::nanoseconds limit = kForever) const noexcept;
   // The same, but spends CPU and hurries readers to end sooner. May return Status::over_limit.
@@ -201,13 +204,13 @@ class Domain {
   // As Options::on_report, until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> subscribe(std::function<void(const Report&)> callback) const;
 
-  // For a cluster's agent, which alone changes the membership. False if the word does not hold `expected`.
+  // For a cluster's agent, which alone changes the membership. The change fails unless it was `expected`.
   Membership membership() const noexcept;
   bool change_membership(Membership expected, Membership desired) const noexcept;
   // Waits until the membership admits readers.
   Status wait_until_admitted(std::chrono::nanoseconds limit = kForever) const noexcept;
-  // The live processors that are busy or in a section, but for exempt ones. If the membership stopped
-  // admitting readers before the call, no other can be reading, or begin to.
+  // The live processors that are busy or in a section, except those with Admission::exempt. If the membership
+  // stopped admitting readers before the call, no other processor is reading or can begin to read.
   std::vector<ProcessorInfo> readers() const;
 
   // Totals for the whole domain. Like the next three, it blocks and wakes nobody.

@@ -1,4 +1,4 @@
-// Which segment a domain is, and whose.
+// A domain's identity and its owner.
 #pragma once
 
 #include <array>
@@ -8,7 +8,7 @@
 namespace gracetree {
 
 // A random number, made with a segment. A segment that is made again under the same name gets another, and so
-// does one that is imported. Zero is nobody's.
+// does one that is imported. No segment has the id zero.
 struct DomainId {
   std::array<std::uint64_t, 2> words{};
 

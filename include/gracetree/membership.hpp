@@ -1,13 +1,13 @@
-// Whether a domain's processors may read: the word through which a cluster's agent admits its host's readers.
+// Whether a domain's processors may read. A cluster's agent sets this as its host joins and leaves.
 #pragma once
 
 #include <cstdint>
 
 namespace gracetree {
 
-// One word of the domain, which outlives every process. While it does not admit readers, a processor that
-// would begin a section waits instead: in busy(), in a Guard or Interrupt, and in a call that replaces.
-// Sections that are open, and busy processors, go on. Domain::readers() lists them.
+// The membership is stored in the domain, so it outlives every process. While it does not admit readers, a
+// processor that would begin a section waits instead: in busy(), in a Guard or Interrupt, and in a call that
+// replaces. Sections that are open, and busy processors, go on. Domain::readers() lists them.
 struct Membership {
   enum class State : std::uint8_t {
     standalone,  // an ordinary domain, which belongs to no cluster. Admits readers
@@ -27,7 +27,7 @@ struct Membership {
   constexpr bool operator==(const Membership&) const = default;
 };
 
-// Whom Membership binds.
+// Whether a processor obeys the Membership.
 enum class Admission : std::uint8_t {
   members_only,
   // For the processors with which a replica applies the log. They never wait, and are not counted as readers.

@@ -81,14 +81,16 @@ class Draft {
   Status status_ = Status::ok;
 };
 
-// The rest of one replace(). All of it happens or none, wherever the writer is killed.
+// Further work for one replace(). It happens together with the swap or not at all, even if the writer is
+// killed.
 struct Change {
   Disposal disposal;                 // for the old block and for `also_retire`
   std::span<Draft> also_publish;     // drafts that the new block points to
   std::span<const Ref> also_retire;  // blocks that the swap makes unreachable
   // Do not retire the old block: the new one points to it, or the caller sees to its free.
   bool keep_old = false;
-  // What is retired lives on in copies, so handlers and Options::on_free find those blocks zeroed.
+  // The retired blocks' contents have been copied to new blocks, so handlers and Options::on_free see them as
+  // zeros.
   bool moved = false;
 };
 
@@ -105,7 +107,7 @@ struct BatchResult {
   Status status = Status::ok;  // if not ok, why the next one was not made
 };
 
-// Proof of one enter_interrupt(), good for one exit_interrupt().
+// Returned by enter_interrupt(), and valid for one exit_interrupt().
 enum class InterruptToken : std::uint64_t { none = 0 };
 
 // What the inlined safe point and guard use; not for programs. The C interface repeats this layout.
@@ -190,7 +192,8 @@ class Processor {
   }
   Mode mode() const noexcept;
 
-  // A safe point. This is also where the processor sits out ticks and yields; see Sharing.
+  // A safe point: the processor no longer holds anything that it has read. On a shared core it may also yield
+  // here; see Sharing.
   void quiescent() noexcept {
     check_thread();
     if (safe_point_due()) [[unlikely]]
@@ -205,7 +208,7 @@ class Processor {
            --watch_.countdown <= 0;
   }
   SafePointWatch& watch() noexcept { return watch_; }
-  // The time for which safe points have been off the core, in yields and ticks.
+  // The total time that safe points have spent yielding, or waiting for timer ticks to pass.
   std::chrono::nanoseconds time_yielded() const noexcept;
 
   // A section on a processor in any mode. Sections nest. Guard is the scoped form.
@@ -240,9 +243,9 @@ class Processor {
   }
 
   // Keeps a block that the open section has reached until the pin is released; see pin.hpp. On failure the
-  // pin is empty. Its status is `invalid` outside a section, for anything but the start of a block, and in a
-  // domain that allows no pins. It is `over_limit` at kMaxPins, and `memory_full` if the table of pins cannot
-  // grow.
+  // pin is empty. Its status is `invalid` outside a section, for anything but the start of a published block,
+  // and in a domain that allows no pins. It is `over_limit` at kMaxPins, and `memory_full` if the table of
+  // pins cannot grow.
   [[nodiscard]] Pin pin(Ref block) noexcept;
 
   // 1 to kMaxBlockBytes. On failure the draft is empty and has the reason.
@@ -281,8 +284,8 @@ class Processor {
   [[nodiscard]] BatchResult replace(std::span<Swap> swaps, const Disposal& disposal = {}) noexcept;
   // Starts fetching the heap's record of a block that is soon to be replaced or retired. Any Ref is safe.
   void prefetch(Ref block) const noexcept;
-  // Optional. Does now what makes a retirement slow once in a while, as the first is: taking a queue, and
-  // room for this many bytes under the cap. For a caller that is about to take a lock which others wait for.
+  // Optional. A retirement is occasionally slow, because it must take a queue or reserve room under the cap.
+  // This does that work in advance for so many bytes. Call it before taking a lock that others wait for.
   void prepare_to_retire(std::size_t bytes) noexcept;
 
   // Frees a block that is already unreachable, after a grace period.
@@ -301,7 +304,7 @@ class Processor {
   // As in Domain, but first runs all of this processor's due heap frees, which spares waking a housekeeper.
   void open_gate(std::uint64_t gate) noexcept;
 
-  // As in Domain. On a busy processor each is a safe point.
+  // These are as in Domain. On a busy processor, each is also a safe point.
   Status synchronize(std::chrono::nanoseconds limit = kForever) noexcept;
   Status synchronize_expedited(std::chrono::nanoseconds limit = kForever) noexcept;
   Status barrier(std::chrono::nanoseconds limit = kForever) noexcept;
@@ -342,8 +345,8 @@ class Guard {
   Processor& processor_;
 };
 
-// The trampoline: the first object in a signal handler that reads. It is async-signal-safe, nests, and
-// keeps the prior depth on its own stack, so that nothing inside it can leave the count wrong.
+// A read section for a signal handler. Make it the handler's first object. It is async-signal-safe and nests.
+// It keeps the prior depth on its own stack, so that nothing inside it can leave the count wrong.
 class Interrupt {
  public:
   explicit Interrupt(Processor& processor) noexcept;

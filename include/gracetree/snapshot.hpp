@@ -15,7 +15,7 @@ namespace gracetree {
 
 enum class Mode : std::uint8_t { idle, busy, offline };
 
-// Totals that cost time in proportion to the writers, not to the processors or the heap.
+// The domain's totals. Reading them takes time in proportion to the number of writers.
 struct Counters {
   Ticket started;
   Ticket completed;
@@ -87,7 +87,8 @@ struct Snapshot {
   std::vector<NodeInfo> nodes;
   std::uint64_t pins = 0;
   std::vector<PinInfo> old_pins;  // up to 64, the oldest first
-  // How late the housekeepers are with their next patrol. It grows while all of those processes are stopped.
+  // How late the housekeepers are with their next periodic check. It grows while all of those processes are
+  // stopped.
   std::chrono::nanoseconds housekeeping_overdue{};
 };
 

@@ -244,9 +244,9 @@ class RuleClient {
   RuleCounts counters();
 
   // For a program that passes on others' changes, as `gracetree serve` does. The receipt's position is a new
-  // session for RuleScope. Changes of the session `previous` are refused from there on, if their author is
-  // this client's, up to any slash. So are those of a session that is older than the 512 newest that this
-  // author has ended.
+  // session for RuleScope. From there on, changes of the session `previous` are refused if they have this
+  // client's author. Only the part of an author before any slash counts. A session that is older than the
+  // last 512 which this author has ended is refused too.
   ChangeReceipt begin_session(std::uint64_t previous = 0);
 
   // Any client may change the tables. One whose own table is deleted gets kNoTable from then on, or
@@ -255,8 +255,8 @@ class RuleClient {
   // A quota below the table's size is refused as kOverQuota. The table's revision does not change.
   ChangeReceipt set_table(std::string_view name, const TableSettings& settings);
   ChangeReceipt delete_table(std::string_view name);
-  // Goes the way of a load, with `confirm` and `progress`, so that no change comes between the last
-  // confirmation and the deletion.
+  // Deletes the table by the same steps as a load, with `confirm` and `progress`, so that no change comes
+  // between the last confirmation and the deletion.
   ChangeReceipt delete_table(const TableInfo& table, const LoadOptions& options);
 
   // Each change is `KEY=VALUE`, or `KEY-` to remove a label. The receipt has no revision.
@@ -272,9 +272,11 @@ class RuleClient {
   // sizes. Those stay 0 if no holder answers. Throws cluster::Error if this host cannot catch up.
   std::vector<TableInfo> tables();
 
-  // This host's table, in the domain that it had when the client was made. That is open with no housekeeper.
+  // This host's table, in the domain that it had when the client was made. The client runs no housekeeper
+  // there.
   const Table& table() const;
-  // Whether the host had caught up when the client was made. If not, the name may be a later table's by then.
+  // Whether the host had caught up when the client was made. If not, its table may already have been deleted,
+  // and another created under the same name.
   bool has_latest_table() const;
   // For wait_in_force(), synchronize() and status().
   cluster::Client& cluster();

@@ -1,6 +1,6 @@
 // Most tables have a compiled form, in which lookups are several times faster. Answers are the same with or
 // without it. TableBuilder makes one, and every change edits it. Edits slowly make it worse and fill it up,
-// so a table that keeps changing should be compiled again now and then. A Writer sees to that by itself once
+// so a table that keeps changing should be compiled again now and then. A Writer does that by itself once
 // the table has more than 65,535 rules.
 #pragma once
 

@@ -5,7 +5,7 @@
 //   history.revert(41, client);
 //
 // Limits: as far back as Config::history_bytes reaches. Costs: each call replays a checkpoint and the log
-// after it in this process, which takes about 50 bytes for each rule of the cluster. It holds no change up.
+// after it in this process, which takes about 50 bytes for each rule of the cluster. It delays no change.
 #pragma once
 
 #include "gracetree/classifier/cluster.hpp"

@@ -52,7 +52,7 @@ class Table {
   static constexpr std::size_t kMaxBurst = 256;
 
   // Opens a table of the program's own, first creating it if the domain has none. A table grows by itself;
-  // `expected_rules` only spares it growing that far. These calls upgrade the table of an earlier release,
+  // `expected_rules` only sets its first size. These calls upgrade the table of an earlier release,
   // and throw Error if that fails or the table is of a later one. This call never gives a cluster's table: it
   // throws in a member's domain, and in one that its name, cluster::default_cluster_file() or
   // /etc/gracetree/cluster.toml shows to be meant for a member.
@@ -63,8 +63,8 @@ class Table {
   // at the root of another mount.
   static Table create(const Domain& domain, std::uint32_t expected_rules = 0);
   // Opens the cluster's table. Where create() is allowed it also opens a program's own, and elsewhere throws
-  // Error for that. Nothing if there is no table. On a host that has yet to join, also while this process has
-  // a reader from before the agent's start.
+  // Error for that. Gives nothing if there is no table. On a host that has yet to join, it also gives nothing
+  // while this process has a reader that began before the agent started.
   static std::optional<Table> open(const Domain& domain);
   // The same for any table of a cluster's host. The call above opens `main`. Throws NotHeld.
   static std::optional<Table> open(const Domain& domain, std::string_view name);
@@ -122,7 +122,7 @@ class Table {
   Totals totals() const noexcept;
   std::uint64_t revision() const noexcept { return totals().revision; }
 
-  // The one whose heap holds the table.
+  // The domain whose heap holds the table.
   const Domain& domain() const { return domain_; }
   // The internal layout, for tests and benchmarks.
   Index index() const noexcept;

@@ -5,7 +5,7 @@
 //
 // Limits: a host remembers its latest changes in a ring, of 20 MiB in the default heap. Earlier ones come
 // from the coordinators' history, in a thread of the watch, with the limits and costs of a RuleHistory.
-// Costs: a watcher that keeps up only reads that ring, every 5 ms. None can hold anything up.
+// Costs: a watcher that keeps up only reads that ring, every 5 ms. A watcher never delays a change or a free.
 #pragma once
 
 #include "gracetree/classifier/rule_file.hpp"

@@ -1,10 +1,11 @@
 // Changing a table while readers classify. Any number of writers may run, in any processes.
 //
 // A change is all or nothing, wherever its writer is killed or paused. Single replacements that keep their
-// rule's match run side by side, and other changes take turns. Others pass a killed writer at once, and a
-// paused one after 0.2 ms, or 26 ms while it rebuilds a large index or once it has been passed twice in a
-// row. The exception is a writer that is paused with Change::keep_old, whose readers the domain may not know:
-// after 10 s behind that one, or 200 ms in a read section, a change gives Status::timed_out.
+// rule's match run side by side, and other changes take turns. Other writers take the turn from a killed
+// writer at once, and from a paused one after 0.2 ms. They wait 26 ms instead if it is rebuilding a large
+// index, or has lost its turn twice in a row. The exception is a writer that is paused with Change::keep_old,
+// whose readers the domain may not know: after 10 s behind that one, or 200 ms in a read section, a change
+// gives Status::timed_out.
 #pragma once
 
 #include <optional>
