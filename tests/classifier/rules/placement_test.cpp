@@ -291,7 +291,8 @@ TEST_F(Placements, ATableMayBeDeletedWhileItArrives) {
 TEST(PlacementCodec, DamagedBytesAreRefusedOrMeanWhatTheyEncodeTo) {
   const Layout layout{
       {}, {}, {{3, {"t", {Selector::parse("a=b"), Selector::parse("5%")}, {9, 8, true}, {7}, 4}}}};
-  const LayoutChange allot{.kind = LayoutKind::kAllot, .least = {5, 6, true}, .wanted = {1 << 30}};
+  const LayoutChange allot{
+      .kind = LayoutKind::kAllot, .least = {5, 6, true}, .wanted = {1 << 30}, .added = 7};
   const std::string record = encode_change(for_table(300), {{parse_edit("insert 1 any")}});
   std::ostringstream sections;
   const auto section = [](std::ostream& out) {

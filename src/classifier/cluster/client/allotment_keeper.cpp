@@ -8,6 +8,8 @@ namespace {
 
 using Kind = LayoutChange::Kind;
 
+constexpr std::uint64_t kMostRivals = 32;
+
 // Other clients' changes may be on their way too, and a client with many is likely to have such rivals. A
 // table that is well within its own room needs no allotment.
 Allotment with_margin(Allotment use, std::uint64_t on_their_way = 0) {
@@ -52,9 +54,12 @@ AllotmentKeeper::Claim AllotmentKeeper::begin(std::span<const RuleEdit> edits, s
   if (!figures.is_placed() || !needs_room(edits)) return {};
   const unsigned sides = figures.in_rollout() ? 2 : 1;
   Claim claim;
+  std::uint64_t inserted = 0;
   for (const RuleEdit& edit : edits) {
     if (edit.operation == Operation::kErase || keeps_block(edit)) continue;
     claim.bytes += sides * kIndexBytesOfRule;
+    if (edit.operation == Operation::kInsert)
+      inserted += sides * (kIndexBytesOfRule + Domain::rounded_bytes(largest_given({&edit, 1})));
     claim.counters += has_counter(edit.details.get()) ? sides : 0;
   }
   if (claim.bytes == 0) return {};
@@ -63,25 +68,35 @@ AllotmentKeeper::Claim AllotmentKeeper::begin(std::span<const RuleEdit> edits, s
   claimed_.bytes += claim.bytes;
   claimed_.counters += claim.counters;
   // After the claims, which end only once the table has the changes.
-  Allotment needed = with_margin(use_of(figures), claimed_.bytes);
+  const Allotment use = use_of(figures), ceiling = figures.shared.allotment.ceiling.get();
+  Allotment needed = with_margin(use, claimed_.bytes);
   needed.counters += claimed_.counters;
   const bool is_asked_for =
       !emergency && last_request_ && !last_request_->is_answered && last_request_->wanted.covers(needed);
+  // Many rivals may all count on the room that they see. So unless that is ample, each adds its own.
+  const bool is_ample = use.bytes + kMostRivals * claimed_.bytes <= std::max(ceiling.bytes, kOwnRoom);
+  const std::uint64_t lacking = is_ample ? 0 : left_of(inserted, credit_);
+  const std::uint64_t ahead = lacking != 0 ? std::max(claimed_.bytes / 8, kOwnRoom) : 0;
+  credit_ = left_of(credit_, inserted);
   lock.unlock();
-  if (!is_asked_for && !figures.shared.allotment.ceiling.get().covers(needed)) ask_for(needed, emergency);
+  if (lacking != 0 || (!is_asked_for && !ceiling.covers(needed))) ask_for(needed, lacking, ahead, emergency);
   return claim;
 }
 
 // The request is noted only once it is on its way, so that no other thread's change overtakes it.
-void AllotmentKeeper::ask_for(const Allotment& needed, bool emergency) {
+void AllotmentKeeper::ask_for(const Allotment& needed, std::uint64_t lacking, std::uint64_t ahead,
+                              bool emergency) {
   const auto request = std::make_shared<Request>();
   request->wanted = generous(needed);
-  client_.submit({.update = encode({.kind = Kind::kAllot, .wanted = request->wanted}, emergency),
-                  .emergency = emergency,
-                  .needs = cluster::FeatureLevel::k0_8},
-                 [request](const cluster::Receipt& /*receipt*/) { request->is_answered = true; });
+  const auto added = static_cast<std::uint32_t>(std::min<std::uint64_t>(lacking + ahead, UINT32_MAX));
+  client_.submit(
+      {.update = encode({.kind = Kind::kAllot, .wanted = request->wanted, .added = added}, emergency),
+       .emergency = emergency,
+       .needs = cluster::FeatureLevel::k0_8},
+      [request](const cluster::Receipt& /*receipt*/) { request->is_answered = true; });
   const std::lock_guard lock(mutex_);
   last_request_ = request;
+  credit_ += ahead;
 }
 
 void AllotmentKeeper::end(const Claim& claim) {
@@ -89,6 +104,7 @@ void AllotmentKeeper::end(const Claim& claim) {
   const std::lock_guard lock(mutex_);
   claimed_.bytes -= claim.bytes;
   claimed_.counters -= claim.counters;
+  if (claimed_.bytes == 0) credit_ = 0;  // Another client may now give it back.
 }
 
 ChangeReceipt AllotmentKeeper::require_for_load(const Allotment& next) {

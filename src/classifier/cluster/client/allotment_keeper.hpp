@@ -40,12 +40,15 @@ class AllotmentKeeper {
 
   std::string encode(const LayoutChange& change, bool emergency = false);
   ChangeReceipt submit(const LayoutChange& change);
-  void ask_for(const Allotment& needed, bool emergency);
+  // It also adds `lacking` bytes for the change in hand, and `ahead` for later ones.
+  void ask_for(const Allotment& needed, std::uint64_t lacking, std::uint64_t ahead, bool emergency);
 
   cluster::Client& client_;
   ChangeEncoder& encoder_;
   std::mutex mutex_;  // Guards the rest.
   Claim claimed_;
+  std::uint64_t credit_ =
+      0;  // that this client has added to the allotment, and its insertions have not taken
   std::shared_ptr<Request> last_request_;
 };
 
