@@ -238,6 +238,7 @@ std::string LayoutChange::encode() const {
   if (kind == Kind::kPlace) out.byte(keeps_hosts ? 1 : 0);
   if (kind > Kind::kPlace) encode_allotment(out, least);
   if (kind == Kind::kAllot) encode_allotment(out, wanted);
+  if (kind == Kind::kAllot) out.number(added);
   return bytes;
 }
 
@@ -262,6 +263,7 @@ std::optional<LayoutChange> LayoutChange::decode(std::string_view bytes) try {
   if (change.kind == Kind::kPlace) change.keeps_hosts = in.byte() != 0;
   if (change.kind > Kind::kPlace) change.least = decode_allotment(in);
   if (change.kind == Kind::kAllot) change.wanted = decode_allotment(in);
+  if (change.kind == Kind::kAllot) change.added = in.number<std::uint32_t>();
   require_format(in.done(), "the change is too long");
   return change;
 } catch (const FormatError&) {

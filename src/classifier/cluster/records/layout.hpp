@@ -118,6 +118,7 @@ struct LayoutChange {
   // ceiling to `least`, and kRelease gives back what is beyond both.
   Allotment least = {};
   Allotment wanted = {};
+  std::uint32_t added = 0;  // kAllot also wants this many bytes more than the table has at that point
 };
 
 }  // namespace gracetree::classifier

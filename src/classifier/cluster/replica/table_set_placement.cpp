@@ -199,7 +199,8 @@ Rejection TableSet::allot(const cluster::Record& record, const Conditions& condi
     placement.ceiling = placement.ceiling.at_most(change.least);
     return Rejection::kNone;
   }
-  const Allotment wanted = change.wanted.at_least(change.least).at_least(allotted);
+  const Allotment wanted =
+      change.wanted.at_least(change.least).at_least(allotted).at_least({allotted.bytes + change.added});
   std::uint64_t beside = 0;
   if (wanted.second_side && !allotted.second_side) {
     const std::optional<std::uint64_t> for_slot = bytes_for_one_more_table(record);
