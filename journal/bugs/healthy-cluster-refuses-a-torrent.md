@@ -41,3 +41,14 @@ Batches of 4 MiB, with credit sized for commits of up to 0.4 s, still refused ov
 One run without them refused 13,900. They were not kept.
 
 Overlapping commits and the simpler wait in the agent did not help either. One run with both refused 13,392 records.
+
+etcd flushes its database as well as its log, and commits wait for both, so a trace showed commits of 0.3 to 0.8 s. A record waits for up to two of them, which leaves no time to queue. These tries were each one to three runs on a busy machine.
+
+| Try | Refused of 24,000 | The slowest verdict |
+|---|---|---|
+| None | 12,500 | Over 1.6 s |
+| etcd flushes its database only once a second, or after 64 writes | 12,400 | |
+| Batches of 8 MiB, and credit for commits of 0.6 s | 8,000 | 2.3 s |
+| Both | 4,100 | 2.1 s |
+
+Larger batches took up to 1 s to commit, so they refuse fewer records only by making verdicts later. None was kept.

@@ -39,3 +39,6 @@ With four copies on four cores, it failed 3 of 8 runs with verdicts of up to 1.2
 
 The wait in the agent now [follows the host's own answers](../fair-queues.md#one-rule-for-refusing), which a slow replica elsewhere also delays. Run alone, the open case's longest verdict took 0.54 s.
 With five copies on four cores, a variant of that rule still failed 4 of 20 runs, with verdicts of up to 1.2 s, where 0.7.0 failed 2 of 5. The root's lead over the slow replica alone can take 0.6 s, so the case stays open.
+
+Later it passed 18 of 18 runs with four or five copies on four cores, and failed about half with six. In the one that was traced, the shared disk made commits take 0.3 to 0.7 s. A record had then waited 0.5 s in the agent, or sat at the root through two such commits.
+In the simulator, with one slow replica and 1.4 times its load, no verdict is late with commits of 80 ms, and most runs have one with commits of 250 ms. [A steadier credit](../floods-and-neighbours.md#a-credit-that-one-batch-could-raise) does not change that.
