@@ -93,6 +93,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Bulk work yields to changes](bulk-work-yields.md)
 - [The path of a change](path-of-a-change.md)
 - [Keeping one writer's backlog out of the others' way](fair-queues.md)
+- [Winning back the floods' rates, and what still delays other tables](floods-and-neighbours.md)
 - [Waiting for a core](waiting-for-a-core.md)
 - [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)

@@ -68,4 +68,3 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Coordinators | A kill just after a restart, before the keeper is ready, loses the proof of that disk |
 | Pins | A pin inside a structure does not count against the cap. |
 | Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept |
-| Protocol | `StarvedCoordinatorsSetTheRate` passes with 0.98 s against 1 s |
