@@ -62,7 +62,15 @@ whole, and so could take no side. And such a disk counted for neither side of a 
 
 One loss remains, with a word and an old disk, and it needs no such restart: [a seal outlives the word](bugs/seal-outlives-a-vouch.md).
 
+## A site that is killed
+
+Killing the root and one standby of five at 50,000 changes a second cost 313, 378 and 525 ms, where the root alone costs about 100. If the dead standby was the root's successor, the next one waited out its turn
+of 150 ms. It then called no election, since its etcd still named the dead leader, and so waited for the slower search of `election.hpp` as well.
+
+A standby that refuses connections, and has not said that the root is gone, now gets no turn. Ranking only those that have said so would be simpler, but two standbys that had heard different words would both go first.
+On four crowded cores at 2,000 a second, the worst waits of alternating runs were 173, 142 and 455 ms before, and 139, 136 and 237 ms after. Those runs did not choose which standby died, so they only steer.
+
 ## What is checked
 
 `restart-sim` runs three voters, five, and changes between three and six. It requires each write on two disks of three, or three of five, and in every later
-leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late.
+leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late. About one seed in 10,000 is reported as stuck behind a learner (885392659), when the model loses the answer to the same join twice running.
