@@ -74,3 +74,5 @@ On four crowded cores at 2,000 a second, the worst waits of alternating runs wer
 
 `restart-sim` runs three voters, five, and changes between three and six. It requires each write on two disks of three, or three of five, and in every later
 leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late. About one seed in 10,000 is reported as stuck behind a learner (885392659), when the model loses the answer to the same join twice running.
+About one in 10,000 of `vouched-of-five` stays stuck (168740250): a member is removed just as it is promoted, while two others are gone. The model leaves its etcd running. Real etcd ends once it is removed,
+which should let that member rejoin, but this has not been run.
