@@ -38,7 +38,34 @@ Hosts of a real fleet do both at the same instant too, and may share disks and l
   Dropping the host at once would leave a healthy host with a hiccup out of several times as many waits, so it first gets 200 ms.
 - **A member whose parent goes away asks a backup at once,** over the link that is open already.
 
+## What they gain
+
+These are single runs of `bench/day/run --hosts 100 --hosts-in-memory --fault-s 1.8 --load 25000`, on one machine from which the hypervisor took 8 to 86 s in a run. Cells are the worst healthy wait in ms.
+The variants were switched in one build. 0.7.0 was not run beside them.
+
+| Event | All the changes, two runs | Without the turns | Without the last two changes | Target |
+|---|---|---|---|---|
+| None: p99 | 31, 32 | 90 | | |
+| None: the worst | 70, 44 | 160 | | |
+| Calm waits that left out a healthy host | None, none | 0.90% | | 0.1% |
+| A leaf is paused | 72, 96 | 137 | 95 | 100 |
+| A middle relay is paused | 75, 83 | 73 | 94 | 100 |
+| A top relay is paused | **112, 103** | 107 | 123 | 100 |
+| A top relay is cut off | 73, 79 | 73 | 82 | 100 |
+| A reader stalls | 81, 80 | 73 | 72 | 100 |
+| Hosts restart in turn | **76, 102** | 103 | 89 | 50 |
+| The coordinators restart in turn | 84 | | | 100 |
+| The root is killed; with a top relay | 98; 190 | | | 200; 250 |
+| The root is paused | **606** | | | 600 |
+| Two leaves are paused; the top fifth is cut off | 75; 234 | | | |
+
+Without the turns, a spell of 137 to 160 ms came every 10 s. With them there was none. The median wait during a paused leaf fell from 60 ms to 17 and 23. Asking a backup at once gained nothing that these runs can show.
+
+**What is left.** The paused top relay was slow in all four runs, and the same relay cut off was not. In the one run that was timed in slices, the slow slice came about 2 s after the pause began.
+So the cause is probably the relay's return, when it works through its sockets' backlog and its children move back. That was not traced. The restarts' target of 50 ms lies within the range of a calm period's worst waits here.
+An earlier set of runs lost 30 to 55% of its cores to the hypervisor. Its calm waits reached 177 to 1,790 ms, and 190 with no caches at all, so it settles nothing.
+
 ## The false report that was none
 
 Slow-disk events had listed a `silent-host` report. A root's status keeps its earlier reports, and the event listed them all. After one paused leaf, two of three slow-disk events showed that leaf's report again, whenever the same coordinator was the root.
-The coordinators' logs had no other. Each event now lists only its own reports.
+The coordinators' logs had no other, and seven such events with no earlier fault had none. Each event now lists only its own reports.
