@@ -26,6 +26,12 @@ struct HostFigures {
   const Table main = Table::open(table.domain()).value_or(table);
   const SharedState& main_shared = SharedState::of(main);
   const RoomLimits limits;
+  // The table that took the most room when footprint() was last this.
+  mutable struct {
+    std::mutex mutex;
+    std::optional<std::uint64_t> footprint;
+    std::optional<TableInfo> table;
+  } largest;
 };
 
 // Any thread may make any call.

@@ -13,16 +13,23 @@ std::string format_size(std::uint64_t bytes) {
   return fmt::format("{:.4g} {}", amount, kUnits[unit]);
 }
 
-std::string name_holder_of_room(const HostFigures& host) {
-  const std::vector<TableInfo> tables = list_tables(host.main.domain());
-  const auto largest = std::ranges::max_element(tables, {}, &TableInfo::used_bytes);
-  if (largest == tables.end() || largest->id == host.table.id()) return {};
+std::string name_holder_of_room(const HostFigures& host, Wanting wanting) {
+  // A stream may be refused many times over, and a cluster may have thousands of tables.
+  const std::lock_guard lock(host.largest.mutex);
+  if (const std::uint64_t footprint = host.footprint();
+      std::exchange(host.largest.footprint, footprint) != footprint) {
+    const std::vector<TableInfo> tables = list_tables(host.main.domain());
+    host.largest.table =
+        tables.empty() ? std::nullopt : std::optional(std::ranges::max(tables, {}, &TableInfo::used_bytes));
+  }
+  const std::optional<TableInfo>& largest = host.largest.table;
+  if (!largest || (wanting == Wanting::kOwnTable && largest->id == host.table.id())) return {};
   return fmt::format("the table {} takes {} of the {} that all the tables share", largest->name,
                      format_size(largest->used_bytes), format_size(host.limits.now().room));
 }
 
-std::string explain_no_room(const HostFigures& host) {
-  const std::string holder = name_holder_of_room(host);
+std::string explain_no_room(const HostFigures& host, Wanting wanting) {
+  const std::string holder = name_holder_of_room(host, wanting);
   if (const std::uint64_t held = host.held_bytes(); held != 0) {
     return fmt::format(
         "the table has no room while {} MB of old tables and rules wait to be freed{}{}; `gracetree status` "

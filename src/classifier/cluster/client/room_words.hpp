@@ -7,15 +7,18 @@
 
 namespace gracetree::classifier {
 
+// What the room was wanted for.
+enum class Wanting : std::uint8_t { kOwnTable, kNewTable };
+
 // Such as "640 bytes" or "1.6 MB".
 std::string format_size(std::uint64_t bytes);
 
 // Such as "the table team takes 134 MB of the 141 MB that all the tables share". It names the table that
 // takes the most room, and is empty if that is the client's own.
-std::string name_holder_of_room(const HostFigures& host);
+std::string name_holder_of_room(const HostFigures& host, Wanting wanting = Wanting::kOwnTable);
 
 // These give the reason of a receipt.
-std::string explain_no_room(const HostFigures& host);
+std::string explain_no_room(const HostFigures& host, Wanting wanting = Wanting::kOwnTable);
 std::string explain_quota(const HostFigures& host);
 std::string explain_low_quota(const HostFigures& host, std::string_view table);
 

@@ -127,11 +127,11 @@ void HeapRoom::tidy_for(std::uint64_t next, const LoadContext& load) {
 void HeapRoom::make_for_load(std::uint64_t next, const LoadContext& load) {
   await_old_tables(next, load);
   const Domain& domain = table_.domain();
-  const Counters heap = domain.counters();
-  // With slack, a load that has room need not wait for held frees.
-  if (has_slack(domain) && heap.heap_used_bytes + next > heap.heap_bytes && has_room(next) &&
-      domain.barrier(kShortWait) != Status::ok)
+  // With slack, a load that has room needs no frees. Those that are about to run save memory.
+  if (has_slack(domain) && has_room(next) && !build_was_short_) {
+    if (!surely_fits(next)) (void)domain.barrier(kShortWait);
     return;
+  }
   await(next, load);
   tidy_for(next, load);
 }
