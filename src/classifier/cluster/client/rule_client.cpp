@@ -345,7 +345,8 @@ class RuleClient::Impl {
         client.submit({.update = encode_for_tables(operation, name, settings),
                        .needs = is_new_kind ? cluster::FeatureLevel::k0_8 : cluster::FeatureLevel::k0_7}));
     if (receipt && operation == TableOperation::kDelete) await_old_tables();
-    explain_room(receipt);
+    if (receipt.rejection == Rejection::kNoRoom)
+      receipt.reason = explain_no_room(encoder.last_host(), Wanting::kNewTable);
     if (receipt.rejection == Rejection::kOverQuota)
       receipt.reason = explain_low_quota(encoder.last_host(), name);
     return receipt;

@@ -130,7 +130,13 @@ class Restore {
   void refuse_shortage(const Domain& backup) const {
     const sets::Moment sets(sets::SetStore::find(backup));
     std::uint64_t needed = sets && sets.root().sets != 0 ? footprint(sets.root()) : 0;
-    for (const TableInfo& table : list_tables(backup)) needed += table.used_bytes;
+    std::vector<TableInfo> tables = list_tables(backup);
+    // A checkpoint does not say its level, and sizes count counters only once the replica has met that.
+    if (const SharedState* const main = SharedState::find(backup); main != nullptr && !main->size.get()) {
+      for (TableInfo& table : tables)
+        table.size_bytes += local_counts(backup, table.id).size() * kBytesOfCounter;
+    }
+    needed += room_to_restore(tables);
     const std::uint64_t room =
         table_status(main_.table().domain(), config_).value_or(TableStatus{}).room_bytes;
     if (needed <= room) return;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 #include <future>
 #include <sstream>
@@ -19,6 +20,24 @@ namespace {
 // and builds it before it goes on with the log.
 constexpr std::size_t kTablesInGroup = 256;
 constexpr std::uint64_t kRulesInGroup = 4 * InlineLoad::kMostRules;
+
+// The tables that fit however full the room is come last.
+std::vector<std::vector<TableInfo>> groups_of(std::span<const TableInfo> wanted) {
+  std::vector tables(wanted.begin(), wanted.end());
+  std::stable_partition(tables.begin(), tables.end(),
+                        [](const TableInfo& table) { return table.size_bytes > kOwnRoom; });
+  std::vector<std::vector<TableInfo>> groups;
+  std::uint64_t rules = 0;
+  for (TableInfo& table : tables) {
+    if (groups.empty() || groups.back().size() == kTablesInGroup || rules >= kRulesInGroup) {
+      groups.emplace_back();
+      rules = 0;
+    }
+    rules += table.rules;
+    groups.back().push_back(std::move(table));
+  }
+  return groups;
+}
 
 class TableRestore {
  public:
@@ -147,13 +166,26 @@ void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
                     const cluster::ClientOptions& options, RuleClient& main,
                     std::span<const TableInfo> wanted, InspectableReplica& backup) {
   TableRestore restore(config, host, options, main, backup);
-  while (!wanted.empty()) {
-    std::size_t count = 0;
-    for (std::uint64_t rules = 0; count < std::min(wanted.size(), kTablesInGroup) && rules < kRulesInGroup;)
-      rules += wanted[count++].rules;
-    restore.restore(wanted.first(count));
-    wanted = wanted.subspan(count);
+  for (const std::vector<TableInfo>& group : groups_of(wanted)) restore.restore(group);
+}
+
+// Small tables need no room for their rules, but once they have them, those take the room of later records.
+std::uint64_t room_to_restore(std::span<const TableInfo> wanted) {
+  const std::vector<std::vector<TableInfo>> groups = groups_of(wanted);
+  const auto in_rollout = [](const TableInfo& table) { return !table.staged_on.empty(); };
+  std::uint64_t room = 0;
+  for (const std::vector<TableInfo>& group : groups) {
+    const bool ends_with_loads = &group == &groups.back() && std::ranges::none_of(group, in_rollout);
+    for (const TableInfo& table : group) {
+      if (table.id != kMainTable) room += kBytesOfTable;
+      if (in_rollout(table)) {
+        room += kBytesOfTable + std::max(table.used_bytes, table.size_bytes);
+      } else if (!ends_with_loads || table.size_bytes > kOwnRoom) {
+        room += table.size_bytes;
+      }
+    }
   }
+  return room;
 }
 
 }  // namespace gracetree::classifier

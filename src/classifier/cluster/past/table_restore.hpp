@@ -17,5 +17,7 @@ TablesByName by_name(std::span<const TableInfo> tables);
 void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
                     const cluster::ClientOptions& options, RuleClient& main,
                     std::span<const TableInfo> wanted, InspectableReplica& backup);
+// The least room in which that succeeds.
+std::uint64_t room_to_restore(std::span<const TableInfo> wanted);
 
 }  // namespace gracetree::classifier

@@ -111,6 +111,9 @@ class DomainReplica final : public InspectableReplica {
     tables_.main().release(through);
     sets_.release();
     tables_.tidier().note_release();
+    // The figures that `status` shows need not wait for a record.
+    if (agent_ == nullptr) agent_ = cluster::ResumeState::find(tables_.domain());
+    if (agent_ != nullptr && judges_by_size(agent_->feature_level)) tables_.follow(agent_->feature_level);
   }
 
   void snapshot(std::ostream& out) override {
@@ -408,6 +411,7 @@ class DomainReplica final : public InspectableReplica {
   Arrivals arrivals_{tables_, [this] { forget_deadlines(); }};
   RestoreMark restore_mark_{SharedState::of(tables_.domain()).restore_mark};
 
+  const cluster::ResumeState* agent_ = nullptr;
   std::atomic<LogTime> proposal_due_{};
   DueTables due_tables_;
   bool knows_deadlines_ = false;
