@@ -44,6 +44,12 @@ A load still takes spans of its own for each size of which one thread adds 8 MiB
 Half of the reserve for each table let two tables block a third. A fixed share for each of 10,000 tables would be too small for a flood of mitigations.
 So a table may borrow half of what the others have left, and always 32 KiB, which its own 128 KiB have paid for.
 
+## Figures
+
+With 43 million rules of 256 bytes, a host and a coordinator took 15.033 GB of `/dev/shm` eight seconds after the load, and 15.029 GB under release 0.7.0. Each ran once, and the coordinator may still have been giving memory back.
+
+In six random histories near the room, one host ran 0.7.0 and one the frozen rule. They ended with the same rules, through 175 refusals for lack of room.
+
 ## What is left
 
 - A domain with no slack has only the tidier, which there keeps a cap's worth of spans empty. A change can wait for held frees in it, and the ends of spans are not covered.
