@@ -200,7 +200,7 @@ void Machine::be_host() {
     parents.push_back(&dial(seat < o.root_fanout ? 0 : above, kChild, tree));
   }
   const long stride = o.hosts() / kWriters;
-  Link* root = self % stride == 5 % stride && self / stride < kWriters ? &dial(0, kWriter) : nullptr;
+  Link* root = self % stride == stride / 2 && self / stride < kWriters ? &dial(0, kWriter) : nullptr;
   admit(listener, children);
   for (int reader = 0; reader < 4 && o.busy_percent > 0; ++reader) {
     std::thread([rest_us = 250 * (400 / o.busy_percent - 1)] {
