@@ -167,6 +167,8 @@ class FileFetcher::Download {
     };
     if (source == context_.id() || should_cancel()) return false;
     heard_at_ = Clock::now();
+    // TCP's slow start needs about twice the round trips of a handshake to carry a first chunk.
+    slow_start_ = 2 * context_.transport.slowness().handshake_allowance(source);
     // Every other copy of a new load comes through its origin's link, so no source can be quicker.
     is_from_host_ = !context_.coordinators().is_one(source);
     is_only_source_ = is_from_host_ && source == owner_.origin_of(id_) && context_.is_coordinator();
@@ -255,7 +257,7 @@ class FileFetcher::Download {
       const auto now = Clock::now();
       return (silence_ < kLongestSilence && !is_only_source_ && !owner_.own_link_.is_slow(now) ? began
                                                                                                : now) +
-             silence_;
+             silence_ + (bytes > 0 ? slow_start_ : 0ms);
     });
   }
 
@@ -263,6 +265,7 @@ class FileFetcher::Download {
   bool is_cut_off_ = false;            // No coordinator has answered in this round.
   std::optional<MemberIndex> detour_;  // As of this round's start.
   milliseconds silence_ = kFirstSilence;
+  milliseconds slow_start_{};  // What a distant source gets beyond that, for a frame that has begun.
   // Of the chunk that is due. Only more is progress, or a source that always breaks off would be waited for.
   std::size_t longest_part_ = 0;
   const Clock::time_point began_ = Clock::now();
