@@ -61,4 +61,4 @@ Both misses come from fixed costs. The two hosts imply about 60 MB for a host wi
 
 - A change with a handler is refused for a placed table, since the host that runs a handler might not know the verdict. The client checks this, so one that is on its way when a table is first placed may lose its handler.
 - A client that is killed between a load and the release leaves the table's allotment large, until the table's next load or deletion of a rule.
-- A cluster still has at most 256 named tables. See [quotas.md](quotas.md).
+- [many-tables.md](many-tables.md) has how the limit of 256 named tables was raised.

@@ -71,8 +71,12 @@ void put(std::map<TableId, Value>& all, TableId table, std::optional<Value> valu
 }
 
 template <typename Value>
-std::optional<Value> decode_value(Decoder in) {
-  return !in.done() ? std::optional(Value::decode(in)) : std::nullopt;
+std::map<TableId, Value> decode_each(const std::map<TableId, std::string_view>& values) {
+  std::map<TableId, Value> all;
+  for (const auto& [table, bytes] : values) {
+    if (Decoder in(bytes); !in.done()) all.emplace_hint(all.end(), table, Value::decode(in));
+  }
+  return all;
 }
 
 void put_labels(HostLabels& all, const std::string& host, HostLabels of_host) {
@@ -84,12 +88,14 @@ void put_labels(HostLabels& all, const std::string& host, HostLabels of_host) {
 template <typename IsWanted>
 Layout replay(std::string_view entries, IsWanted is_wanted, LayoutDecision* decision = nullptr) {
   Layout layout;
+  std::map<TableId, std::string_view> rollouts, placements;
   for (Decoder in(entries); !in.done();) {
     const auto kind = static_cast<Kind>(in.byte());
     if (kind == Kind::kPadding) continue;
     const TableId table = in.number();
     const std::string_view name = in.text();
-    Decoder value(in.text());
+    const std::string_view bytes = in.text();
+    Decoder value(bytes);
     if (kind == Kind::kAllLabels) {
       layout.labels = decode_labels(value);
     } else if (kind == Kind::kLabels) {
@@ -97,10 +103,11 @@ Layout replay(std::string_view entries, IsWanted is_wanted, LayoutDecision* deci
     } else if (kind == Kind::kDecision) {
       if (decision != nullptr) *decision = decode_decision(value);
     } else if (is_wanted(table, name)) {
-      kind == Kind::kRollout ? put(layout.rollouts, table, decode_value<Rollout>(value))
-                             : put(layout.placements, table, decode_value<Placement>(value));
+      (kind == Kind::kRollout ? rollouts : placements)[table] = bytes;
     }
   }
+  layout.rollouts = decode_each<Rollout>(rollouts);
+  layout.placements = decode_each<Placement>(placements);
   return layout;
 }
 

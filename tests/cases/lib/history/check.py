@@ -125,7 +125,7 @@ class History:
     def __init__(self, record):
         self.broken, self.counts = [], Counter()
         self.clients, self.requests, self.sections = {}, [], []
-        self.own_tables, self.own_requests, self.own_records = modules.joined("OWN_TABLES"), [], []
+        self.own_tables, self.own_requests, self.own_records = frozenset(modules.joined("OWN_TABLES")), [], []
         self.seen = defaultdict(list)  # the other entries by kind, each with its client
         self.steps = [Step(0, {"main": EMPTY})]
         self.lives = {0: [0]}  # for each table's id, the step of each revision

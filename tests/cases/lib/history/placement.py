@@ -24,8 +24,8 @@ WHERE = "a host answers for a table exactly while it is placed there"
 REQUIRED = (WHOLE, KEPT, WHERE)
 
 
-def command(host):
-    return Command(host, TABLE, timeout=random.choice([2, 5]))
+def command(host, table=TABLE, timeout=None):
+    return Command(host, table, timeout=timeout or random.choice([2, 5]))
 
 
 def policy(action):
@@ -46,8 +46,8 @@ def move(host):
     time.sleep(0.3 + random.random() * 0.7)
 
 
-def write(host):
-    c, action, number = command(host), random.randrange(2, 10**9), random.randint(1, RULES)
+def write(host, table=TABLE):
+    c, action, number = command(host, table), random.randrange(2, 10**9), random.randint(1, RULES)
     if random.random() < 0.03:
         c.write("place-change", {"lines": [None, action]}, "rules", "load", "-", lines=policy(action))
     else:
@@ -55,16 +55,17 @@ def write(host):
     time.sleep(random.random() * 0.03)
 
 
-def read(host):
-    c, began = command(host), time.monotonic_ns()
-    result = c.run("rules", "list", "--json", "--table", TABLE, *c.timed)
+def read(host, table=TABLE, timeout=None):
+    c, began = command(host, table, timeout), time.monotonic_ns()
+    result = c.run("rules", "list", "--json", "--table", table, *c.timed)
     if result.returncode == 0:
         listed = json.loads(result.stdout)
-        c.note("placed-answer", began=began, held=True, revision=listed["revision"],
+        c.note("placed-answer", table=table, began=began, held=True, revision=listed["revision"],
                actions=[int(re.search(r"action (\d+)", line)[1]) for line in listed["rules"]])
     elif "which is placed on" in result.stderr:
-        c.note("placed-answer", began=began, held=False)
+        c.note("placed-answer", table=table, began=began, held=False)
     time.sleep(0.03)
+    return result.returncode == 0
 
 
 ROLES = {"mover": move, "placed-writer": write, "placed-reader": read}
@@ -83,12 +84,17 @@ def end(run):
 
 
 def contents(h):
-    requests = {r.lines[1]: r for r in h.own_requests if r.table == TABLE and r.op == "place-change"}
+    for table in sorted({TABLE} | {seen["table"] for seen in h.seen["placed-answer"]}):
+        contents_of(h, table)
+
+
+def contents_of(h, table):
+    requests = {r.lines[1]: r for r in h.own_requests if r.table == table and r.op == "place-change"}
     confirmed = [r for r in requests.values() if r.effect == APPLIED and r.revision]
     h.expect(len({r.revision for r in confirmed}) == len(confirmed), KEPT, "two changes have one revision")
     touches = lambda r, number: r.lines[0] in (None, number)
     by_revision = {}
-    for seen in filter(lambda seen: seen["held"], h.seen["placed-answer"]):
+    for seen in filter(lambda seen: seen["held"] and seen["table"] == table, h.seen["placed-answer"]):
         revision, actions = seen["revision"], seen["actions"]
         if not h.expect(len(actions) == RULES and by_revision.setdefault(revision, actions) == actions, WHOLE, seen):
             continue
@@ -104,7 +110,7 @@ def contents(h):
 
 def holders(h):
     notes = sorted(h.seen["placed"], key=lambda note: note["t"])
-    for seen in h.seen["placed-answer"]:
+    for seen in filter(lambda seen: seen["table"] == TABLE, h.seen["placed-answer"]):
         last = next((note for note in reversed(notes) if note["t"] < seen["t"]), None)
         if last and last["holders"] and last["t"] < seen["began"]:
             h.expect(seen["held"] == (seen["client"].host in last["holders"]), WHERE, seen, last)

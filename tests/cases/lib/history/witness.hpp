@@ -12,6 +12,13 @@ using namespace gracetree::classifier;
 using cluster::Position;
 using cluster::StagedFile;
 
+// The tables of crowd.py are too many to note with each record, and would crowd out the others' readers.
+inline std::vector<TableInfo> followed_tables(const Domain& domain) {
+  std::vector<TableInfo> tables = list_tables(domain);
+  std::erase_if(tables, [](const TableInfo& table) { return table.name.starts_with("crowd-"); });
+  return tables;
+}
+
 class Witness final : public cluster::Replica {
  public:
   explicit Witness(const Domain& domain)
@@ -21,8 +28,8 @@ class Witness final : public cluster::Replica {
 
   // Each record is a batch of its own, so that the tables can be listed after it.
   cluster::Verdict decide(const cluster::Record& record) override {
-    const std::size_t tables_before = list_tables(domain_).size();
-    const auto layout_before = layout();
+    const Summary before = summary_ ? *summary_ : summary_of(followed_tables(domain_));
+    summary_.reset();
     edits_ = 0;
     cluster::Verdict verdict;
     {
@@ -30,14 +37,15 @@ class Witness final : public cluster::Replica {
       const std::shared_ptr<void> ending(nullptr, [this](void*) { stock_->end_batch(); });
       verdict = stock_->decide(record);
     }
-    const std::vector<TableInfo> tables = list_tables(domain_);
-    if (verdict.took_effect() && (edits_ != 0 || record.staged || record.interrupted ||
-                                  tables.size() != tables_before || layout() != layout_before))
+    const std::vector<TableInfo> tables = followed_tables(domain_);
+    summary_ = summary_of(tables);
+    if (verdict.took_effect() && (edits_ != 0 || record.staged || record.interrupted || summary_ != before))
       note_record(record, tables);
     return verdict;
   }
   void advance_to(std::istream& in, Position position) override {
     Entry("gap")("position", position);
+    summary_.reset();
     stock_->advance_to(in, position);
   }
 
@@ -46,7 +54,10 @@ class Witness final : public cluster::Replica {
   void release(Position through) override { stock_->release(through); }
   void snapshot(std::ostream& out) override { stock_->snapshot(out); }
   std::function<void(std::ostream&)> freeze() override { return stock_->freeze(); }
-  void restore(std::istream& in) override { stock_->restore(in); }
+  void restore(std::istream& in) override {
+    summary_.reset();
+    stock_->restore(in);
+  }
   bool has_private_blocks() const override { return stock_->has_private_blocks(); }
   cluster::Readiness stage(const StagedFile& file, std::istream& in, std::stop_token stop) override {
     return stock_->stage(file, in, stop);
@@ -72,13 +83,14 @@ class Witness final : public cluster::Replica {
     return first == update.npos ? "" : update.substr(first, update.find('!', first) + 1 - first);
   }
 
-  // The labels, and the revision of each table that is in a rollout.
-  std::pair<HostLabels, std::vector<std::uint64_t>> layout() const {
+  // The count of tables, the labels, and the revision of each table that is in a rollout.
+  using Summary = std::tuple<std::size_t, HostLabels, std::vector<std::uint64_t>>;
+  Summary summary_of(const std::vector<TableInfo>& tables) const {
     std::vector<std::uint64_t> revisions;
-    for (const TableInfo& table : list_tables(domain_)) {
+    for (const TableInfo& table : tables) {
       if (!table.staged_on.empty()) revisions.push_back(table.revision);
     }
-    return {host_labels(domain_), revisions};
+    return {tables.size(), host_labels(domain_), revisions};
   }
 
   void note_edit(Position position, const Rule& before, const Rule& after) {
@@ -109,7 +121,8 @@ class Witness final : public cluster::Replica {
 
   const Domain domain_;
   const std::unique_ptr<cluster::Replica> stock_;
-  unsigned edits_ = 0;  // of the present record
+  std::optional<Summary> summary_;  // after the last record
+  unsigned edits_ = 0;              // of the present record
 };
 
 }  // namespace history
