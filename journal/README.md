@@ -65,6 +65,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [One rule for capacity](capacity.md)
 - [Labels and staged rollouts](rollouts.md)
 - [Placing tables on some hosts](placement.md)
+- [Ten thousand tables](many-tables.md)
 - [Knowing whether a rule has changed since a revision](conditional-edits.md)
 - [Rules change by transaction](rule-transactions.md)
 - [A coordinator's replica](compact-replica.md)
