@@ -15,6 +15,7 @@ incarnation takes its figures from the new domain. An agent that starts with a s
 
 **On the way.** If the host's domain was removed by hand meanwhile, its agent cannot tell that the heap was lowered. A waiting change then has the effect that it would have had
 just before. It is applied in the members' [slack](../capacity.md), and leaves the table past its room. The case `removed-domain-forgets-a-lowered-heap` shows this, after a fence of the removed domain.
+A member with no slack, or too little, still stops until `heap_bytes` is raised again. The case `lowered-heap-stops-a-host-without-slack` shows that, and is expected to fail.
 To tell, the agent would need the last heap in its folder, which is a stored format. Refusing every change that is older than a new domain would also refuse sound ones.
 
 **Cost.** Three more loads for each change. A client keeps each domain mapped that it has used. Such changes must be sent again, even with `wait_for_room`.

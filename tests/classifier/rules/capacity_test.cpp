@@ -2,6 +2,7 @@
 #include "classifier/cluster/replica/capacity.hpp"
 
 #include <latch>
+#include <sstream>
 
 #include "host/heap/tidying.hpp"
 #include "host/segment/attachment.hpp"
@@ -104,6 +105,74 @@ class Capacity : public testing::Test {
 // A record has its room in whole MiB. Beside one named table, the least holds this many plain rules and 64
 // bytes.
 constexpr std::uint32_t kRulesInLeastRoom = 5734;
+
+constexpr std::uint32_t kLarge = 64 << 10;  // 160 such rules take 10 MiB
+
+TEST_F(Capacity, ALoadsRoomIsJudgedAtItsSwitch) {
+  ASSERT_EQ(change_tables(TableOperation::kCreate, "t"), Rejection::kNone);
+  ASSERT_EQ(load(1, 640, kLarge), Rejection::kNone);
+  let_frees_run();
+  const std::string image = image_with(320, kLarge);
+  std::vector<RuleEdit> insertions, deletions;
+  for (std::uint32_t number = 1000; number < 1160; ++number) {
+    insertions.push_back(insertion(number, kLarge));
+    deletions.push_back({Operation::kErase, number});
+  }
+  const auto switch_over = [&] {
+    const Verdict verdict = host_.decide(
+        {.update = host_.header, .staged = &host_.staged, .reclaimed = Position{host_.position}});
+    if (!verdict.took_effect()) host_.replica->discard(host_.staged.load);
+    return rejection_of(verdict);
+  };
+  ASSERT_EQ(host_.stage(image, conditions(kMainTable)), cluster::Readiness::kReady);
+  ASSERT_TRUE(host_.change(insertions, conditions(1)).took_effect());
+  EXPECT_EQ(switch_over(), Rejection::kNoRoom);
+
+  // A load that had no room when it was staged has it at the switch. The applier then stages it again.
+  ASSERT_EQ(host_.stage(image, conditions(kMainTable)), cluster::Readiness::kReady);
+  ASSERT_TRUE(host_.change(deletions, conditions(1)).took_effect());
+  EXPECT_THROW(switch_over(), Error);
+  host_.replica->release(Position{host_.position});
+  ASSERT_EQ(host_.stage(image, conditions(kMainTable)), cluster::Readiness::kReady);
+  EXPECT_EQ(switch_over(), Rejection::kNone);
+}
+
+TEST_F(Capacity, AFullRoomIsRestoredAndAdvancedToAndThenJudgedAlike) {
+  ASSERT_EQ(change_tables(TableOperation::kCreate, "t"), Rejection::kNone);
+  ASSERT_EQ(load(1, 400, kLarge), Rejection::kNone);
+  std::uint32_t next = 1;
+  while (change(kMainTable, {insertion(next, next % 2 == 0 ? kLarge : 4096)}) == Rejection::kNone) ++next;
+  for (std::uint32_t number = 4; number < next; number += 4)
+    ASSERT_EQ(change(kMainTable, {{Operation::kErase, number}}), Rejection::kNone);
+  let_frees_run();
+
+  Member late(members_domain(), {.threads = 1});
+  late.restore(coordinator_.snapshot());
+  EXPECT_TRUE(late.snapshot() == host_.snapshot());
+  while (change(kMainTable, {insertion(next, 20'000)}) == Rejection::kNone) ++next;
+  late.position = host_.position;
+  late.replica->release(Position{late.position - 1});
+  std::istringstream later(coordinator_.snapshot());
+  late.replica->advance_to(later, Position{late.position});
+  EXPECT_TRUE(late.snapshot() == host_.snapshot());
+
+  late.replica->release(Position{late.position});
+  for (Rejection verdict = Rejection::kNone; verdict == Rejection::kNone; ++next) {
+    const std::string update = encode_change(conditions(kMainTable), {{insertion(next, 256)}});
+    verdict = decide(update);
+    ASSERT_EQ(rejection_of(late.decide({.update = update, .reclaimed = reclaimed_})), verdict);
+  }
+}
+
+TEST_F(Capacity, ARollbackNeedsRoomAsALoadDoes) {
+  ASSERT_EQ(load(kMainTable, 640, kLarge), Rejection::kNone);
+  const auto roll_back_to = [&](std::uint32_t rules) {
+    host_.replica->release(Position{host_.position});
+    return rejection_of(host_.load(image_with(rules, kLarge), conditions(kMainTable), true));
+  };
+  EXPECT_EQ(roll_back_to(640), Rejection::kNoRoom);
+  EXPECT_EQ(roll_back_to(480), Rejection::kNone);
+}
 
 TEST_F(Capacity, TheRoomTakesExactlyWhatTheSizesSay) {
   room_.room = kMiB;
