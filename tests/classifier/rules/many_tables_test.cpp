@@ -111,6 +111,33 @@ TEST(InlineLoads, FillOnlyATableThatHasHadNoChangeAndMayBeRepeated) {
   }
 }
 
+TEST(InlineLoads, ThatAreDamagedAtRandomAreJudgedAlikeByBothStores) {
+  const std::string image =
+      image_of(std::array{parse_rule_line("1 any"), parse_rule_line("2 ipv4 counter comment two")});
+  AnyMember host(small_domain(), {.threads = 1}),
+      coordinator(small_domain(), {.threads = 1, .compact = true});
+  std::mt19937 dice(1);
+  TableId table = 0;
+  bool is_empty = false;
+  for (int round = 0; round < 2000; ++round) {
+    if (!is_empty) {
+      const std::string name = std::to_string(++table);
+      for (AnyMember* member : {&host, &coordinator}) ASSERT_TRUE(member->create(name).took_effect());
+    }
+    Conditions header = in_table(table);
+    header.revision = 0;
+    std::string record = InlineLoad::encode(header, image);
+    for (unsigned left = 1 + dice() % 4; left != 0; --left)
+      record[1 + dice() % (record.size() - 1)] = static_cast<char>(dice());
+    const Verdict verdict = host.decide({.update = record});
+    ASSERT_EQ(coordinator.decide({.update = record}), verdict) << round;
+    is_empty = !verdict.took_effect();
+    if (table == 100) break;
+  }
+  EXPECT_GT(table, 1) << "some damage leaves a sound record";
+  EXPECT_TRUE(host.snapshot() == coordinator.snapshot());
+}
+
 // There are enough entries for the list to be written anew many times.
 TEST(StoredLayouts, AreReadAsTheyWereLastSet) {
   const Domain domain = small_domain();
