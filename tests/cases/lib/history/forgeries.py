@@ -152,7 +152,10 @@ def forgeries(record, h):
         "a rollback's count": [lambda: f.receipt(f.request("rollback"), discarded=10**9)],
         "an empty change's revision": [lambda: f.receipt(f.request("change", lambda r: not r.lines), revision=10**9)],
         "if-revision": [lambda: f.entry_of("send", r := made(), condition=r.revision)],
-        "if-unchanged-since": [lambda: f.entry_of("send", f.request("change", lambda r: r.since and r.landed), since=0)],
+        "if-unchanged-since": [
+            lambda: f.entry_of("send", f.request("change", lambda r: r.since and r.landed and meets_an_earlier_change(h, r)), since=0),
+            lambda: f.entry_of("send", f.request("change", lambda r: r.since and r.landed), since=10**9),
+        ],
         "a table keeps to its quota": [
             lambda: f.request("load", lambda r: r.table in QUOTAS) and f.altered("events", lambda entry: entry is h.settings, quota=1000)
         ],
@@ -206,6 +209,11 @@ def forgeries(record, h):
         "an expiry comes within 1 s": [f.late_expiries],
         **{check: forges for added in modules.each("forgeries") for check, forges in added(f).items()},
     }
+
+
+def meets_an_earlier_change(h, r):
+    """In a table that has had no load, a new rule is unchanged since revision 0."""
+    return h.steps[r.landed].before.first_changed(r.lines, 0) is not None
 
 
 def last_of_a_client(h):
