@@ -47,7 +47,9 @@ class Forger:
         return self.entry_of("done", r, **fields)
 
     def step(self, kind):
-        return middle(step for step in self.h.steps[1:] if step.kind == kind and not step.entry["interrupted"])
+        """A module's own write, such as a revert, has that module's checks and forgeries."""
+        plain = (step for step in self.h.steps[1:] if not (step.request and step.request.op in self.h.added_writes))
+        return middle(step for step in plain if step.kind == kind and not step.entry["interrupted"])
 
     def witnessed(self, step, kind="record", **fields):
         return self.altered("witness", lambda entry: (entry["k"], entry["position"]) == (kind, step.position), **fields)
