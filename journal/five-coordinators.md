@@ -73,6 +73,12 @@ On four crowded cores at 2,000 a second, the worst waits of alternating runs wer
 ## What is checked
 
 `restart-sim` runs three voters, five, and changes between three and six. It requires each write on two disks of three, or three of five, and in every later
-leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late. About one seed in 10,000 is reported as stuck behind a learner (885392659), when the model loses the answer to the same join twice running.
-About one in 10,000 of `vouched-of-five` stays stuck (168740250): a member is removed just as it is promoted, while two others are gone. The model leaves its etcd running. Real etcd ends once it is removed,
-which should let that member rejoin, but this has not been run.
+leader's log while one disk of three, or two of five, are lost or old. It has no snapshots and no keeper that is late. Three disks are required from the moment that a fifth voter has joined.
+A whole disk may be set aside only if a restart on a word left out that very disk, and only until all have settled.
+
+About one seed in 10,000 was stuck, for two reasons. The seeds replay at c17543b5.
+
+- Seed 885392659 of `three` was a fault of the product. A joiner that lost the answer to its join left the queue to read its disk again. A learner that never catches up then saw nobody to give way to,
+  and took another turn, twice as long. A joiner now stays in the queue, as it already did among five.
+- Seed 168740250 of `vouched-of-five` was a fault of the model. A member was removed just as it was promoted, while two others were gone, and the model left its etcd running. Real etcd 3.4.23 and 3.5.16 ended
+  within 0.2 s, whether it ran at the time or was started afterwards. The model now ends it after 2 s of being refused by a peer, and the member then rejoins.

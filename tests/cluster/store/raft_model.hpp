@@ -86,6 +86,7 @@ class Raft {
     bool hung = false;
     bool leads = false;
     std::map<MemberId, std::size_t> matched;
+    int refused_for = 0;  ///< Ticks.
   };
 
   std::vector<Process> processes;
@@ -111,6 +112,19 @@ class Raft {
       }
     }
     return std::nullopt;
+  }
+
+  /// etcd ends once a peer that it dials answers that it has been removed. The model lets it linger first.
+  void end_if_removed(Coordinator at) {
+    constexpr int kLingers = 200;
+    const Folder* own = awake(at);
+    const auto refuses = [&](const ListedMember& member) {
+      const Coordinator peer = member.coordinator.value_or(at);
+      return awake(peer) != nullptr && linked(at, peer) && awake(peer)->removed.contains(own->id);
+    };
+    if (own != nullptr && std::ranges::any_of(own->members, refuses) &&
+        ++processes[at].refused_for > kLingers)
+      processes[at] = {};
   }
 
   /// Returns the entry's index, unless it is a change of membership that overlaps another.

@@ -265,6 +265,7 @@ class World {
     for (Coordinator each = 0; each < size(); ++each) heal(each);
     await([&] { return is_whole(); }, 120s, fmt::format("stuck {}", when));
     least_voters_ = list_.least_voters();
+    left_out_.clear();
   }
 
   /// All serve from folders that hold every acknowledged write, and the generation in use.
@@ -298,6 +299,7 @@ class World {
     now_ += kTick;
     for (Coordinator at = 0; at < size(); ++at) {
       if (machines_[at].full && draw(30) == 0) raft_.processes[at] = {};
+      raft_.end_if_removed(at);
       if (draw(30) == 0) raft_.campaign(at);
       for (Coordinator to = 0; to < size(); ++to) {
         const bool is_slow = to != at && is_copying(to);
@@ -314,6 +316,8 @@ class World {
         require(holds_all(*raft_.awake(at)), "an acknowledged write was lost");
     }
     if (!spoiled_.empty() && gone_.empty() && is_whole()) spoiled_.clear();
+    if (least_voters_ < list_.least_voters() && gone_.empty() && is_whole())
+      least_voters_ = list_.least_voters();
   }
 
   [[nodiscard]] bool holds_all(const Folder& folder) const {
@@ -514,18 +518,18 @@ class World {
         disk.displaced = action.displaced;
         break;
       case Kind::kAbandon:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !left_out_.contains(at);
         agent.held = nullptr;
         disk = {.list = disk.list};
         break;
       case Kind::kGiveUp:
-        abandoned_whole_disk_ |= !spoiled_.contains(at) && !has_left_out_a_disk_;
+        abandoned_whole_disk_ |= !spoiled_.contains(at) && !left_out_.contains(at);
         if (agent.held != nullptr) agent.held->is_given_up = true;
         break;
       case Kind::kStartAlone:
-        has_left_out_a_disk_ |= operator_vouches_ && std::ranges::any_of(machines_, [&](const Machine& each) {
-                                  return each.disk.agreed != action.ancestry;
-                                });
+        for (Coordinator each = 0; operator_vouches_ && each < size(); ++each) {
+          if (machines_[each].disk.agreed != action.ancestry) left_out_.insert(each);
+        }
         if (agent.held == nullptr) {
           const auto id = ++ids_;
           agent.held = &disk.folders.emplace_back(Folder{
@@ -596,13 +600,13 @@ class World {
   Raft raft_;
   std::deque<Machine> machines_;
   VoterList first_list_;
-  VoterList list_;                 // As last logged.
-  std::set<Coordinator> spoiled_;  // Their disks have been lost or old since all last served.
-  std::set<Coordinator> gone_;     // They are not started again.
-  std::size_t least_voters_ = 0;   // It falls with the list, and rises once a fifth voter has joined.
+  VoterList list_;                  // As last logged.
+  std::set<Coordinator> spoiled_;   // Their disks have been lost or old since all last served.
+  std::set<Coordinator> left_out_;  // Of a restart on a word, since all last settled. They may be ahead.
+  std::set<Coordinator> gone_;      // They are not started again.
+  std::size_t least_voters_ = 0;    // It falls with the list, and rises once a fifth voter has joined.
   bool is_resizing_ = false;
-  bool has_left_out_a_disk_ = false;  // A restart on the operator's word has, and that disk may be ahead.
-  bool disk_replaced_ = false;        // Since the last write began.
+  bool disk_replaced_ = false;  // Since the last write began.
   bool abandoned_whole_disk_ = false;
   bool bloated_ = false;
   bool operator_vouches_ = false;  // Now and then, for each disk that is not lost or old.

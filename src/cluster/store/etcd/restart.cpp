@@ -159,8 +159,9 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   }
   // The next probe shows whether a change of members took effect.
   if (stage_ == Stage::kVote || action.kind == Kind::kKeepSeat) return;
-  // Another joiner may have been quicker, and leaving the queue for that would starve this one.
-  if (stage_ == Stage::kMakeRoom && !done && list_.needs_dooming()) return fail(result.error);
+  // Another joiner may have been quicker, or the answer lost. Leaving the queue for that would starve this
+  // one.
+  if (stage_ == Stage::kMakeRoom && !done) return fail(result.error);
   if (stage_ == Stage::kLearn) {
     if (done) start_voting(now);  // Otherwise the list of members shows whether it took effect.
     return;
