@@ -71,3 +71,32 @@ Cells are each of three runs' worst healthy wait, in ms. The hypervisor kept the
 
 **Does the new wait misfire where hosts lose time?** It leaves such hosts out, in 0.5 to 14% of calm waits. The hosts that were most often last had mostly lost 7 to 39% of their time, so they were really late.
 It gains little there: the p99 of a calm wait was 87 to 159 ms, against 95 to 276 until in force. One run's calm p50 was half again as long as 0.7.0's. A writer's host was the last in half of its changes, but I did not find the cause.
+
+## The operator's procedures
+
+These ran at 8452626b with spare gateways added, on a quiet machine with six hosts and 50,000 changes a second. The hypervisor kept its cores waiting for at most 0.7 s in a run.
+Cells are each of three runs' worst healthy wait, in ms. No change was refused, no answer was wrong, and no wait left out a healthy host.
+
+```sh
+bench/day/run NEW --coordinators 1 --calm-s 3 calm grow-to-3 grow-to-5 kill-site cut-site shrink-to-3 replace-root calm
+bench/day/run OLD --upgrade-to NEW --calm-s 3 calm restart-coords restart-hosts upgrade-coords upgrade-hosts upgrade-finish restart-coords
+```
+
+| Event | Wait | Target |
+|---|---|---|
+| One coordinator grows to three | 45, 46, 50 | 1 s |
+| Three grow to five | 20, 21, 31 | 100 |
+| Five shrink to three, and the root is one of those removed | 47, 53, 43 | 100 |
+| The root is replaced | 46, 49, 53 | 100 |
+| The root and another of five are killed | 313, 378, 525 | |
+| They are cut off | 589, 524, 571 | |
+| The coordinators of 0.7.0 restart in turn | 455, 521, 450 | |
+| They are upgraded in turn | 560, 485, 451 | No more than the old restarts |
+| The hosts of 0.7.0 restart in turn | 131, 118, 124 | |
+| They are upgraded in turn | 124, 109, 120 | The same |
+| `upgrade finish` | 12, 14, 13 | |
+| The upgraded coordinators restart in turn | 50, 47, 49 | |
+
+An upgrade's longest wait is like that of the old release's own restarts, though in one run it was 105 ms longer. The judge used to skip every change of a writer whose host was restarting. It now counts those refusals too.
+
+Two killed coordinators cost three to five times what a killed root does, because the next standby waited a turn for the dead one. That was changed after these runs, and has not been timed on a quiet machine.

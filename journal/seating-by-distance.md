@@ -92,4 +92,4 @@ In the first run, three healthy hosts of the farthest site were reported as sile
 
 **An empty fleet** of 100 hosts served a million rules again after 13.5 s, and half of them after 6.1 s. Each host's listing matched the one that it had before.
 
-The same commands take any number of machines. Mend the rack before trying 1,000.
+[Later runs](distant-sites-on-500-machines.md) had spare gateways, and 496 hosts. `--away` now needs the event `go-away`.

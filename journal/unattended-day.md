@@ -29,3 +29,8 @@ A clone is left out, because the UUID cannot tell the program which of the two i
 ## What stalled
 
 [A new table waited 30 s](bugs/new-table-waits-for-a-deleted-tables-file.md) for the file of a table that had been deleted.
+
+## The long form
+
+One run of 200 s with seed 11 had 45 events, and all of its 3.3 million checks held. A replaced host's predecessor was fenced about 3 s after the fault began, with `fence_after_ms = 2000`.
+Apart from that stall, one wait stood out. A crashed coordinator that still ran 0.7.0 took 14 s to rejoin etcd, and I did not find out why. The case judges no bound on time, except that the cluster settles within 45 s.
