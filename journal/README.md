@@ -179,6 +179,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Growing, failing and profiling a fleet, on 11 to 110 machines](fleet-second-profile.md)
 - [The fleet on 500 machines](fleet-on-500-machines.md)
 - [The fleet beside 0.5.0, and on 500 machines again](fleet-beside-0-5.md)
+- [Distant sites on 500 machines](distant-sites-on-500-machines.md)
 
 ## Checking
 

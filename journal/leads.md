@@ -72,3 +72,5 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept |
 | Table | A process of 0.7.0 that sweeps a table from before the upgrade may leak the blocks that were moved to shared spans. A coordinator once took 74 bytes for each of 1.1 million plain rules, where the manual says 46 |
 | Table | Edits that are scattered over 10,000 tables take 7 to 15 µs each, against 1 µs in one table. No test guards the fix for a load that waited for its own dropped forms behind a stalled reader |
+| Fleet | Beside a burst in another table, 12 to 17% of healthy waits on 496 distant hosts left out a healthy host. In one refill of three, 189 empty hosts logged that they could not catch up, mostly for want of a sound checkpoint, and then did |
+| Stores | If the first hosts of a site's three trees of sources all give up their coordinators, they join each other's trees, and wait for each other for 6 s or more |
