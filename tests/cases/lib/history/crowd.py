@@ -5,14 +5,15 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from history import placement
-from history.forgeries import NoMaterial
+from history.forgeries import HOUR
+from history.record import APPLIED
 
 OWN_TABLES = tuple(f"crowd-{number}" for number in range(270))
 SELECTORS = [], ["--on", "name=host0"], ["--on", "holds=yes"]
 ON_EACH_HOST = ("crowd-reader", "crowd-writer")
 REMOTE = ("crowd-writer",)
 
-HELD = "each of many tables is held in the end"
+HELD = "each of many tables is held in the end, with its last confirmed change"
 REQUIRED = (HELD,)
 
 
@@ -54,7 +55,11 @@ def end(run):
 def all_are_held(h):
     if h.seen["crowd-read"]:
         since = max(each["t"] for each in h.seen["fault"])
-        held = {seen["table"] for seen in h.seen["placed-answer"] if seen["held"] and seen["t"] > since}
+        confirmed = [r for r in h.own_requests if r.op == "place-change" and r.effect == APPLIED and r.revision]
+        is_current = lambda seen: all(r.revision <= seen["revision"] for r in confirmed if r.table == seen["table"] and r.done < seen["began"])
+        answers = sorted(h.seen["placed-answer"], key=lambda seen: seen["t"])
+        last = {seen["table"]: seen for seen in answers if seen["held"] and seen["t"] > since}
+        held = {table for table, seen in last.items() if is_current(seen)}
         h.expect(held >= set(OWN_TABLES), HELD, set(OWN_TABLES) - held)
 
 
@@ -63,8 +68,8 @@ JUDGES = (all_are_held,)
 
 def forgeries(f):
     def hold_none():
-        if not f.h.seen["crowd-read"]:  # Only the beginning of a long record is forged.
-            raise NoMaterial
-        return f.everywhere("placed-answer", lambda seen: {"held": False})
+        """Only the beginning of a long record is forged, so this adds its end."""
+        late = f.h.events[-1]["t"] + HOUR
+        return f.added("events", {"k": "fault", "t": late}, {"k": "crowd-read", "t": late + 1})
 
     return {HELD: [hold_none]}
