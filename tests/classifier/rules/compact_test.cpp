@@ -237,6 +237,36 @@ TEST(CompactReplica, KeepsNothingOfALargeChange) {
   EXPECT_EQ(live_blocks(member.domain), before);
 }
 
+// Release 0.7.0 keeps up to 16 KB of steps in the root, whoever made that.
+TEST(CompactReplica, FinishesTheStepsThatThePreviousReleaseLeftInARoot) {
+  constexpr std::size_t kStepsAt = 104, kRoom = 16 << 10;
+  AnyMember killed(small_domain(), kCompact);
+  killed.level = cluster::FeatureLevel::k0_7;
+  killed.edit("insert 1000 dport 1");
+  const Ref block = compact::Header::of(killed.domain).live_block();
+  ASSERT_EQ(offsetof(compact::Root, few_steps), kStepsAt);
+  ASSERT_GE(killed.domain.block_bytes(block), kStepsAt + kRoom);
+
+  std::vector<Step> steps;
+  for (const RuleLine& line : plain_lines(kRoom / sizeof(compact::StoredStep)))
+    steps.push_back({.after = {Rule{line.key, 0, 1}, kMinRuleBytes}});
+  compact::Root& root = *killed.domain.get<compact::Root>(block);
+  root.step_bytes = compact::bytes_of(steps);
+  compact::write_steps(steps, {killed.domain.get<std::byte>(block) + kStepsAt, kRoom});
+  Totals totals = root.totals();
+  ++totals.revision;
+  totals.rules += steps.size();
+  totals.bytes += steps.size() * Domain::rounded_bytes(kMinRuleBytes);
+  root.begin_steps(totals);
+  EXPECT_EQ(listing_of(killed.domain).rules.size(), totals.rules);
+
+  AnyMember successor(killed.domain, kCompact);
+  successor.level = killed.level;
+  successor.position = killed.position;
+  ASSERT_TRUE(successor.edit("replace 1 action 2").took_effect());
+  EXPECT_EQ(listing_of(killed.domain).rules.size(), totals.rules);
+}
+
 TEST(CompactReplica, FreesWhatItsPredecessorBuiltForAnIdleTable) {
   AnyMember killed(small_domain(), kCompact);
   killed.create("idle");

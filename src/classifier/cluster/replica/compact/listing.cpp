@@ -30,7 +30,8 @@ void append(RuleClient::Listing& listing, const std::optional<NewRule>& rule) {
 
 // Nothing if the table changed meanwhile. The caller is in a read section.
 std::optional<RuleClient::Listing> try_listing(const Domain& domain, Header& header) {
-  Root* const root = header.live(domain);
+  const Ref block = header.live_block();
+  Root* const root = domain.get<Root>(block);
   if (root == nullptr) return RuleClient::Listing{};
   const std::uint64_t state = root->state;
   const auto is_unchanged = [&] {
@@ -38,7 +39,7 @@ std::optional<RuleClient::Listing> try_listing(const Domain& domain, Header& hea
     return root->state == state;
   };
   const std::span<std::byte> stored =
-      Root::has_steps_left(state) ? root->steps(domain) : std::span<std::byte>();
+      Root::has_steps_left(state) ? Root::steps(domain, block) : std::span<std::byte>();
   if (!is_unchanged()) return std::nullopt;
   const std::vector<std::byte> steps(stored.begin(), stored.end());
   if (!is_unchanged()) return std::nullopt;
