@@ -56,7 +56,6 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Checks | The recorded history does not check the causes `NONE`, `OUTGROWN` and `SESSION_ENDED`, or compare interrupted replays. A forgery that lacks material only prints |
 | Stores | An interrupted upgrade from 0.4.0, and then a failed start of 0.4.0, once had `log.sqlite-wal` refused as damaged |
 | Protocol | A root whose etcd alone dies does not hand over. On overloaded cores, up to 13% of healthy waits left out a healthy host while the backlog of a slow disk at the root drained |
-| Upgrades | Once in three runs, on crowded cores, `history/rolling-upgrade` did not settle for 45 s after a coordinator had gone back to 0.7.0 and been killed as it started. Changes still came into force. The logs were not kept |
 | Protocol | With 100 local hosts, a paused top relay costs 103 to 112 ms, probably as it returns. In `gracetree-sim setbacks --shared --fanout 0 --writers 2`, a failed rack costs the readers 103 ms against a bound of 100 |
 | Commands | The revert of an expiry succeeds, and its rules expire again at once |
 | Stores | After a blackout of five distant coordinators, one logged "cannot apply the log: the loaded rules have not been staged" once, and the run's answers were all right |

@@ -44,9 +44,10 @@ void Store::editing(Work work) try {
 }
 
 Root& Store::plant_root(Slot& slot, Processor& processor) {
-  Draft draft = processor.make<Root>();
+  const bool may_go_back = !host::SharedSpans::are_allowed(processor.domain());
+  Draft draft = processor.allocate(may_go_back ? Root::long_bytes() : sizeof(Root));
   require(draft.status());
-  Root& root = *draft.as<Root>();
+  Root& root = *new (draft.data()) Root{};
   require(host::SharedSpans::begin_structure(processor, draft, root.structure));
   Draft leaf = processor.allocate(sizeof(Leaf), root.structure);
   require(leaf.status());
@@ -159,14 +160,15 @@ void Store::apply(const JudgedChange& change, const Terms& terms) {
       plant_root(live_slot(), processor());
       settle();
     }
-    Root& root = *header_.live(domain_);
+    const Ref block = header_.live_block();
+    Root& root = *domain_.get<Root>(block);
     root.step_bytes = bytes_of(change.steps);
     if (const Ref held = root.many_steps.load();
-        root.step_bytes > (held ? domain_.block_bytes(held) : root.few_steps.size())) {
+        root.step_bytes > (held ? domain_.block_bytes(held) : Root::room_for_steps(domain_, block))) {
       Draft steps = allocate(processor(), std::bit_ceil(root.step_bytes), root);
       require(processor().replace(root.many_steps, std::move(steps), {.moved = true}));
     }
-    write_steps(change.steps, root.steps(domain_));
+    write_steps(change.steps, Root::steps(domain_, block));
     const Totals before = root.totals();
     root.begin_steps({terms.revision.value_or(before.revision + 1), change.totals.rules, change.totals.bytes,
                       terms.mark.value_or(before.mark)});
@@ -226,7 +228,7 @@ void Store::make_steps(Root& root) {
       if (step->put.key.number != 0) editor.put(step->put, step->bytes, step->details());
     }
   };
-  for_each_step(root.steps(domain_), [&](const StoredStep& step) {
+  for_each_step(Root::steps(domain_, header_.live_block()), [&](const StoredStep& step) {
     numbers[count] = std::max(step.erased.number, step.put.key.number);
     steps[count++] = &step;
     if (count < steps.size()) return;

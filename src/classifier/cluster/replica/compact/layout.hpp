@@ -91,9 +91,21 @@ struct Root {
   // Makes the change count whose steps have been written, and later says that they are made.
   void begin_steps(const Totals& after);
   void end_steps() { state.store(state.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
-  std::span<std::byte> steps(const Domain& domain) {
-    return {step_bytes <= few_steps.size() ? few_steps.data() : domain.get<std::byte>(many_steps.load()),
-            step_bytes};
+
+  // Release 0.7.0 takes every root to have this much room for steps. So until no member can go back to it, a
+  // root's block goes on past `few_steps`.
+  static constexpr std::size_t kLongSteps = 16 << 10;
+  static std::size_t long_bytes() { return offsetof(Root, few_steps) + kLongSteps; }
+  // These two take the root's block.
+  static std::size_t room_for_steps(const Domain& domain, Ref block) {
+    return domain.block_bytes(block) >= long_bytes() ? kLongSteps : sizeof few_steps;
+  }
+  static std::span<std::byte> steps(const Domain& domain, Ref block) {
+    const Root& root = *domain.get<Root>(block);
+    return {root.step_bytes <= room_for_steps(domain, block)
+                ? domain.get<std::byte>(block) + offsetof(Root, few_steps)
+                : domain.get<std::byte>(root.many_steps.load()),
+            root.step_bytes};
   }
 
   std::uint32_t zero = 0;  // where a rule has its number; see holds_rule()
@@ -143,7 +155,8 @@ struct Header {
     return reinterpret_cast<Header*>(domain.find_region(kRegion).data());
   }
 
-  Root* live(const Domain& domain) const { return domain.get<Root>(roots[switches % 2].load()); }
+  Ref live_block() const { return roots[switches % 2].load(); }
+  Root* live(const Domain& domain) const { return domain.get<Root>(live_block()); }
   Slot& spare() { return roots[(switches + 1) % 2]; }
   // Any thread or process may ask, outside sections too.
   Totals totals(const Domain& domain) const;
