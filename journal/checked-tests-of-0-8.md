@@ -139,4 +139,34 @@ A killed coordinator can now prove its disk, so a kill no longer stands for a po
 
 `docs/promises.md` is no weaker. It gains promises about pins, rollouts, placed tables, address sets and five coordinators, and a killed coordinator that can prove its disk counts again at once.
 "The other two" became "enough others", and the linked rule is unchanged for three coordinators with no proof. The other changes are of wording.
-The README has a new known issue that breaks the promise about a disk that is put back, which is `paused-agent-with-no-keeper-trusts-old-files`.
+The README then had a new known issue that broke the promise about a disk that is put back, `paused-agent-with-no-keeper-trusts-old-files`. It has since been fixed.
+
+## The changes from 61e353b2 to c12baef9
+
+Two model reviewers who had written none of the changes read every modified test. They ran nothing.
+
+### Looser, and mended
+
+| Tests | What was looser, and what was done |
+|---|---|
+| The simulator of etcd's restart | One restart on the operator's word excused every disk that was set aside, and two copies passed for long after a growth to five. Both checks are now exact. |
+| `Room.*`, and the room in `Load.ItsConditionsAreJudgedAtTheSwitch` | They run only at level 0.7, whose rule they describe. `Capacity.*` gained a load that is judged at its switch, a rollback, and a restore and advance of a full room. The other tests of `Room.*` have no twin at level 0.8. |
+| `removed-domain-forgets-a-lowered-heap` | Its timeout is 3 s again. It passes because of the slack, so `lowered-heap-stops-a-host-without-slack` keeps the bug open. |
+| `history/many-tables`, which is new | Its last check had no forgery, and would have passed the loss of a table's last change. It now has one, and requires that change. No reviewer read this last edit. |
+
+### Wrong, and replaced
+
+| Tests | Why |
+|---|---|
+| `killed-backup-and-restore-run-again` | A restore no longer opens a socket for a small table, so the kills missed its middle. It now has large tables too, and is also killed at each record that it sends. |
+| `failed-catch-up-empties-a-remade-table` | With slack, its host had room after all. A limit on files takes the slack away. |
+| Two forgeries of the recorded history | Each could pick a record for which the forged answer was right, and the run then failed. |
+| Five details of the model of etcd | Each was corrected after a failing seed. Three agree with etcd's source or issues, one with runs of real etcd, and one rests on reasoning. |
+
+### Looser by design
+
+The planted bug `overlooks_forks` may be caught by either of two checks, both of which a sound build must pass. `bench/day` limits a failed rack to 40 hosts, and its figures say so.
+
+### The promises
+
+`docs/promises.md` is no weaker. Two known issues break its promise about a disk that is put back: `seal-outlives-a-vouch` and `old-lone-disk-confirms-a-lost-change`.
