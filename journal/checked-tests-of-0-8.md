@@ -161,6 +161,8 @@ Two model reviewers who had written none of the changes read every modified test
 | `killed-backup-and-restore-run-again` | A restore no longer opens a socket for a small table, so the kills missed its middle. It now has large tables too, and is also killed at each record that it sends. |
 | `failed-catch-up-empties-a-remade-table` | With slack, its host had room after all. A limit on files takes the slack away. |
 | Two forgeries of the recorded history | Each could pick a record for which the forged answer was right, and the run then failed. |
+| The planted bug `reads_before_own_join` | Its first seed now meets a healthy position that passes the early readers before it meets a free that does. Either violation counts. |
+| `CompactReplica.FinishesTheStepsThatThePreviousReleaseLeftInARoot`, which is new | It had miscounted 0.7.0's offset of the steps, which is 112. |
 | Five details of the model of etcd | Each was corrected after a failing seed. Three agree with etcd's source or issues, one with runs of real etcd, and one rests on reasoning. |
 
 ### Looser by design

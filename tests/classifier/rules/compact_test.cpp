@@ -239,7 +239,7 @@ TEST(CompactReplica, KeepsNothingOfALargeChange) {
 
 // Release 0.7.0 keeps up to 16 KB of steps in the root, whoever made that.
 TEST(CompactReplica, FinishesTheStepsThatThePreviousReleaseLeftInARoot) {
-  constexpr std::size_t kStepsAt = 104, kRoom = 16 << 10;
+  constexpr std::size_t kStepsAt = 112, kRoom = 16 << 10;
   AnyMember killed(small_domain(), kCompact);
   killed.level = cluster::FeatureLevel::k0_7;
   killed.edit("insert 1000 dport 1");
