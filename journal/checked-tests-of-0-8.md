@@ -143,7 +143,7 @@ The README then had a new known issue that broke the promise about a disk that i
 
 ## The changes from 61e353b2 to c12baef9
 
-Two model reviewers who had written none of the changes read every modified test. They ran nothing.
+Three model reviewers who had written none of the changes read every modified test. They ran nothing.
 
 ### Looser, and mended
 
@@ -152,7 +152,7 @@ Two model reviewers who had written none of the changes read every modified test
 | The simulator of etcd's restart | One restart on the operator's word excused every disk that was set aside, and two copies passed for long after a growth to five. Both checks are now exact. |
 | `Room.*`, and the room in `Load.ItsConditionsAreJudgedAtTheSwitch` | They run only at level 0.7, whose rule they describe. `Capacity.*` gained a load that is judged at its switch, a rollback, and a restore and advance of a full room. The other tests of `Room.*` have no twin at level 0.8. |
 | `removed-domain-forgets-a-lowered-heap` | Its timeout is 3 s again. It passes because of the slack, so `lowered-heap-stops-a-host-without-slack` keeps the bug open. |
-| `history/many-tables`, which is new | Its last check had no forgery, and would have passed the loss of a table's last change. It now has one, and requires that change. No reviewer read this last edit. |
+| `history/many-tables`, which is new | Its last check had no forgery, and would have passed the loss of a table's last change. It now has one, and requires that change. No forgery exercises that second part. |
 
 ### Wrong, and replaced
 
@@ -161,7 +161,7 @@ Two model reviewers who had written none of the changes read every modified test
 | `killed-backup-and-restore-run-again` | A restore no longer opens a socket for a small table, so the kills missed its middle. It now has large tables too, and is also killed at each record that it sends. |
 | `failed-catch-up-empties-a-remade-table` | With slack, its host had room after all. A limit on files takes the slack away. |
 | Two forgeries of the recorded history | Each could pick a record for which the forged answer was right, and the run then failed. |
-| The planted bug `reads_before_own_join` | Its first seed now meets a healthy position that passes the early readers before it meets a free that does. Either violation counts. |
+| The planted bug `reads_before_own_join` | Its first seed now meets a healthy position that passes the early readers before it meets a free that does. Either violation counts, and a second test from the next seed requires the early free. |
 | `CompactReplica.FinishesTheStepsThatThePreviousReleaseLeftInARoot`, which is new | It had miscounted 0.7.0's offset of the steps, which is 112. |
 | Five details of the model of etcd | Each was corrected after a failing seed. Three agree with etcd's source or issues, one with runs of real etcd, and one rests on reasoning. |
 

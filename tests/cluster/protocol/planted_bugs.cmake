@@ -72,6 +72,8 @@ plant_bug(relay_passes_maximum wire/messages.cpp "other.passed < passed" "other.
 # Nobody waits for those readers, so either a free or a healthy position passes them first.
 plant_bug(reads_before_own_join host/host.cpp "feed_.applied().position >= self->session_at" "true"
   "freed early|a healthy position left out a host that is not named" ${chaos})
+plant_bug(frees_under_readers_before_own_join host/host.cpp "feed_.applied().position >= self->session_at" "true"
+  "freed early" ${chaos} --seed 2)
 plant_bug(frees_ahead_of_the_log host/replica_feed.cpp "freed_ = batch->freed_through;" "freed_ = applied_.position;"
   "freed early" ${chaos})
 plant_bug(accepts_repeats flow/intake.cpp "origin.expected = member->accepted.next();"

@@ -80,7 +80,9 @@ bool move_blocks(const Table& table, Move& move) {
   // The table's own edits may have finished the rebuild since the last step.
   if (const Index index = table.index(); move.old_index == index.id()) {
     Rebuilder rebuilder(table, lock, move.processor);
-    move.is_over = rebuilder.renew(table.totals().rules, kEditsInStep) != Status::ok;
+    move.is_over = false;
+    // A full heap may have no span for a new index until the rules have moved, so they go on without it.
+    if (rebuilder.renew(table.totals().rules, kEditsInStep) != Status::ok) move.old_index = {};
     if (!rebuilder.active()) move.bytes = index.shape().bytes();
     wants_compiling = wants_compiling || !rebuilder.active();
   } else if (move.plan.concerns(root.structure)) {
