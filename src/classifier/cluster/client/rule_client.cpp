@@ -163,9 +163,19 @@ class RuleClient::Impl {
   ChangeReceipt check_load(RuleClient& self, std::span<const RuleLine> lines,
                            const std::optional<Contents>& contents, const LoadOptions& options,
                            Allotment& needs) {
-    ChangeReceipt now = self.catch_up();
+    const ChangeReceipt now = self.catch_up();
     if (!now) return not_begun(now);
     const Table current = current_table();
+    ChangeReceipt checked = judge_load(now, current, lines, contents, options, needs);
+    if (checked || current.exists()) return checked;
+    // A table that was deleted meanwhile reads as empty, so those figures were not its own.
+    const ChangeReceipt later = self.catch_up();
+    return later ? checked : not_begun(later);
+  }
+
+  ChangeReceipt judge_load(ChangeReceipt now, const Table& current, std::span<const RuleLine> lines,
+                           const std::optional<Contents>& contents, const LoadOptions& options,
+                           Allotment& needs) {
     const Totals live = current.totals();
     if (!contents) return refusal(Rejection::kMalformed, live.revision);
     if (auto refused = layout.check_load(current, options.stage)) return *std::move(refused);
