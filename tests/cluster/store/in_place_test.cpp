@@ -61,6 +61,21 @@ TEST_F(EtcdInPlace, TwoServeAfterEachRestartsCleanly) {
   }
 }
 
+TEST_F(EtcdInPlace, AWitnessThatIsSlowToAnswerStillGivesASeal) {
+  lose_the_third();
+  const int witness = supervisors_[1]->health().pid;
+  ASSERT_GT(witness, 0);
+  ::kill(witness, SIGSTOP);
+  const std::jthread waker([witness] {
+    std::this_thread::sleep_for(1s);
+    ::kill(witness, SIGCONT);
+  });
+  stop_cleanly(0);
+  start(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_EQ(get(0), "on two disks");
+}
+
 TEST_F(EtcdInPlace, ACopyOfASealedDiskCannotUseTheSealAgain) {
   lose_the_third();
   stop_cleanly(1);

@@ -21,6 +21,8 @@ constexpr auto kPoll = 10ms;
 constexpr auto kQuietPeriod = 1s;
 /// For a question asked while a call to etcd waits, which must leave that call most of its time.
 constexpr auto kQuickTimeout = 100ms;
+/// For a busy or distant witness. One that is cut off delays a clean stop by this much.
+constexpr auto kWitnessPatience = 2s;
 /// A probe may have to connect, and its read goes to the leader, which asks a quorum.
 constexpr int kProbeRoundTrips = 5;
 constexpr auto kStartPatience = 3s;
@@ -658,16 +660,18 @@ void Supervisor::seal() {
   try {
     if (!machine_.may_mark()) return machine_.state().phase == Phase::kVoting ? mark_.clear() : void();
     pass_on_leadership();
-    const auto lives = [this](const Seal& seal) {
+    const auto lives = [this](const Seal& seal, std::chrono::milliseconds timeout) {
       try {
-        Client(config_, place_, voters_.members.at(seal.witness)).leads(kQuickTimeout);
+        Client(config_, place_, voters_.members.at(seal.witness)).leads(timeout);
         return true;
       } catch (const Unavailable&) {
         return false;
       }
     };
     const auto seals = machine_.seals();
-    const auto seal = std::ranges::find_if(seals, lives);
+    auto seal = std::ranges::find_if(seals, [&](const Seal& each) { return lives(each, kQuickTimeout); });
+    // The first is the one that was heard last.
+    if (seal == seals.end() && !seals.empty() && lives(seals.front(), kWitnessPatience)) seal = seals.begin();
     stop_etcd();
     mark_.clear();
     if (!disk_.is_whole()) return;
