@@ -163,6 +163,8 @@ Three model reviewers who had written none of the changes read every modified te
 | Two forgeries of the recorded history | Each could pick a record for which the forged answer was right, and the run then failed. |
 | The planted bug `reads_before_own_join` | Its first seed now meets a healthy position that passes the early readers before it meets a free that does. Either violation counts, and a second test from the next seed requires the early free. |
 | `CompactReplica.FinishesTheStepsThatThePreviousReleaseLeftInARoot`, which is new | It had miscounted 0.7.0's offset of the steps, which is 112. |
+| `Certificates.ARevocationIsNotConfirmedByOneCoordinator` | It once ran its command while a killed agent's socket was still open. It now waits for that to close. |
+| The forgery of a placed table's answers | It is made only if the forged part of the record has an answer that the check judges. |
 | Five details of the model of etcd | Each was corrected after a failing seed. Three agree with etcd's source or issues, one with runs of real etcd, and one rests on reasoning. |
 
 ### Looser by design

@@ -114,8 +114,10 @@ TEST_F(Certificates, OneWhoseAddressHasChangedIsNamedAndIssuedAgain) {
 }
 
 TEST_F(Certificates, ARevocationIsNotConfirmedByOneCoordinator) {
-  up("2");
+  const Config config = up("2");
   for (const char* name : {"coordinator1", "coordinator2"}) signal(name, SIGKILL);
+  // A dying agent lets go of its folder before its socket.
+  ASSERT_TRUE(eventually([&] { return running_members(config).size() == 3; }));
   EXPECT_THAT(run({"certificates", "revoke", "host1", "--timeout", "1"}),
               HasSubstr("not confirmed, since coordinator1, coordinator2 did not"));
 }

@@ -108,12 +108,18 @@ def contents_of(h, table):
             h.expect(action == (last.lines[1] if last else 1) or is_unconfirmed and has_gap, KEPT, seen, last, maker)
 
 
-def holders(h):
+def settled_answers(h):
+    """Each answer that began after a move had ended, with the note of that move."""
     notes = sorted(h.seen["placed"], key=lambda note: note["t"])
     for seen in filter(lambda seen: seen["table"] == TABLE, h.seen["placed-answer"]):
         last = next((note for note in reversed(notes) if note["t"] < seen["t"]), None)
         if last and last["holders"] and last["t"] < seen["began"]:
-            h.expect(seen["held"] == (seen["client"].host in last["holders"]), WHERE, seen, last)
+            yield seen, last
+
+
+def holders(h):
+    for seen, last in settled_answers(h):
+        h.expect(seen["held"] == (seen["client"].host in last["holders"]), WHERE, seen, last)
 
 
 JUDGES = (contents, holders)
@@ -124,9 +130,13 @@ def forgeries(f):
         seen = {action for each in f.h.seen["placed-answer"] for action in each.get("actions", ())}
         return f.receipt(middle(r for r in f.h.own_requests if r.table == TABLE and r.effect == APPLIED and r.lines[1] in seen), effect=REFUSED)
 
+    def turn_every_answer():
+        middle(settled_answers(f.h))  # Only the beginning of a long record is forged, and that may have none.
+        return f.everywhere("placed-answer", lambda seen: {"held": not seen["held"], "revision": 1, "actions": []})
+
     return {
         WHOLE: [lambda: f.everywhere("placed-answer", lambda seen: {"actions": seen.get("actions", [0])[1:]})],
         KEPT: [refuse_a_change_that_was_seen,
                lambda: f.everywhere("placed-answer", lambda seen: {"actions": [1] * RULES})],
-        WHERE: [lambda: f.everywhere("placed-answer", lambda seen: {"held": False})],
+        WHERE: [turn_every_answer],
     }
