@@ -156,6 +156,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Where the time goes](where-the-time-goes.md)
 - [A day with faults](day-with-faults.md)
 - [The main job and backups after overlapping commits](figures-after-overlapping-commits.md)
+- [The final figures of 0.8.0](figures-of-0-8.md)
 - [Distances in the simulator](simulated-distances.md)
 - [Baselines](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)
