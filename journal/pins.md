@@ -41,11 +41,13 @@ So a domain with pins has segment version 6, which 0.7.0 refuses. Other domains 
 
 With the revoking of allowances removed, `PinnedBytesFillTheCap` failed. With a freer that ignores the pin of the second block in each batch, the external checker reported frees under pins within a second.
 
+## Many pins on many threads
+
+A pin cost 170 to 270 ns when 24 threads each held a thousand or more. A processor gave up each group that it filled, so groups passed from core to core.
+It now keeps its filled groups until the next roll call. That [gave](figures-of-0-8.md#pins) 97 ns with 1,000 pins each, and 84 with 10,000 in one longer run on a busy machine.
+A run of 0.2 s with 10,000 took 1,610 ns, probably because the search for a first group now passes over everybody's kept ones. What remains has not been profiled.
+
 ## Not done
-
-A pin costs 170 to 270 ns when 24 threads each hold a thousand or more. We guess that this is because a processor gives up each group that it fills, so groups pass from core to core. That has not been profiled.
-We wrote a version in which each processor keeps a list of its own groups, but only a crowded machine was free to time it, where it looked no better. It is not in the tree.
-
 
 A release wakes nobody, so a parked free waits for a housekeeper's next review. A pin on a block inside a structure does not count against the cap, because that block was never retired by itself. The map gives no pins, since its values move.
 [performance.md](../docs/performance.md#pins) has the figures.
