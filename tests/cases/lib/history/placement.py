@@ -130,13 +130,14 @@ def forgeries(f):
         seen = {action for each in f.h.seen["placed-answer"] for action in each.get("actions", ())}
         return f.receipt(middle(r for r in f.h.own_requests if r.table == TABLE and r.effect == APPLIED and r.lines[1] in seen), effect=REFUSED)
 
-    def turn_every_answer():
-        middle(settled_answers(f.h))  # Only the beginning of a long record is forged, and that may have none.
-        return f.everywhere("placed-answer", lambda seen: {"held": not seen["held"], "revision": 1, "actions": []})
+    def answer_always(held):
+        """Only the beginning of a long record is forged, and that may have no answer which this makes wrong."""
+        middle(seen for seen, _ in settled_answers(f.h) if seen["held"] != held)
+        return f.everywhere("placed-answer", lambda seen: {"held": held, "revision": 1, "actions": []})
 
     return {
         WHOLE: [lambda: f.everywhere("placed-answer", lambda seen: {"actions": seen.get("actions", [0])[1:]})],
         KEPT: [refuse_a_change_that_was_seen,
                lambda: f.everywhere("placed-answer", lambda seen: {"actions": [1] * RULES})],
-        WHERE: [turn_every_answer],
+        WHERE: [lambda: answer_always(False), lambda: answer_always(True)],
     }
