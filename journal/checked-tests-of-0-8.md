@@ -141,9 +141,9 @@ A killed coordinator can now prove its disk, so a kill no longer stands for a po
 "The other two" became "enough others", and the linked rule is unchanged for three coordinators with no proof. The other changes are of wording.
 The README then had a new known issue that broke the promise about a disk that is put back, `paused-agent-with-no-keeper-trusts-old-files`. It has since been fixed.
 
-## The changes from 61e353b2 to c12baef9
+## The changes after 61e353b2
 
-Three model reviewers who had written none of the changes read every modified test. They ran nothing.
+Four model reviewers who had written none of the changes read every modified test. They ran nothing.
 
 ### Looser, and mended
 
@@ -164,7 +164,7 @@ Three model reviewers who had written none of the changes read every modified te
 | The planted bug `reads_before_own_join` | Its first seed now meets a healthy position that passes the early readers before it meets a free that does. Either violation counts, and a second test from the next seed requires the early free. |
 | `CompactReplica.FinishesTheStepsThatThePreviousReleaseLeftInARoot`, which is new | It had miscounted 0.7.0's offset of the steps, which is 112. |
 | `Certificates.ARevocationIsNotConfirmedByOneCoordinator` | It once ran its command while a killed agent's socket was still open. It now waits for that to close. |
-| The forgery of a placed table's answers | It is made only if the forged part of the record has an answer that the check judges. |
+| The forgery of a placed table's answers | It is made in each direction, and only if the forged part of the record has an answer that it makes wrong. |
 | Five details of the model of etcd | Each was corrected after a failing seed. Three agree with etcd's source or issues, one with runs of real etcd, and one rests on reasoning. |
 
 ### Looser by design
