@@ -55,8 +55,11 @@ Domain open_domain(const check::Channel& channel, bool keeps_house) {
     for (std::size_t at = 0; at + sizeof(Tag) <= free.bytes.size(); at += sizeof(Tag)) {
       Tag tag{};
       std::memcpy(&tag, &free.bytes[at], sizeof tag);
-      const auto* const place = shared.place_of(tag);
-      if (place != nullptr && *place == free.block.offset() + at) stream.freed(tag);
+      auto* const place = shared.place_of(tag);
+      if (place == nullptr || *place != free.block.offset() + at) continue;
+      stream.freed(tag);
+      // A block of another size may later hold a key at this place, and the key may equal the tag.
+      *place = 0;
     }
     std::ranges::fill(free.bytes, std::byte{0x5a});
   };
