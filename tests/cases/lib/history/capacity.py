@@ -115,7 +115,8 @@ JUDGES = (verdicts, contents)
 
 def forgeries(f):
     def lose_a_rule():
-        changed = middle(each["revision"] for each in f.h.seen["full-change"] if each["rules"])
+        listed = {(each["name"], each["revision"]) for each in f.h.seen["full-listing"]}
+        changed = middle(each["revision"] for each in f.h.seen["full-change"] if each["rules"] and (each["name"], each["revision"]) in listed)
         return f.everywhere("full-change", lambda each: {"rules": each["rules"][each["revision"] == changed:]})
 
     return {

@@ -192,7 +192,7 @@ def forgeries(record, h):
         "staleness is true": empty_after(h.accepted, began=0),
         "a watch begins with a new change": [lambda: f.everywhere("seen", lambda entry: {"author": "nobody@host0"})],
         "no watch is told of a lost change": [
-            lambda: f.entry_of("send", f.request("watch", lambda r: not r.reason, UNKNOWN), reason="given up")
+            lambda: f.entry_of("send", f.request("watch", lambda r: r.done == NEVER, UNKNOWN), reason="given up")
         ],
         "a watch gives each change once": [f.skipped_event],
         "counters are of a table that exists": [lambda: f.entry_of("send", f.request("counters"), table="none")],

@@ -248,17 +248,32 @@ def forgeries(f):
     of_rules, of_table = lambda: revert(lambda step: not is_switch(step)), lambda: revert(is_switch)
     barred = lambda: f.request("revert", lambda r: CONFLICT.search(r.reason), REFUSED)
     lacked = lambda: f.request("at-revision", lambda r: RANGE.search(r.reason), UNKNOWN)
+    steps_at = lambda r, revision: [life[revision] for life, _, most in lives_met(f.h, r) if revision <= most]
+
+    def follows_a_switch(step):
+        """The first revision may be undone after later changes, if they all edit other rules."""
+        earlier = [f.h.steps[at] for at in f.h.lives[step.before.id][1: step.after.revision]]
+        return not is_switch(step) and len(earlier) > 1 and any(map(is_switch, earlier))
+
+    def is_needed(r):
+        """A change may leave every rule as it was, and its revert then needs no record."""
+        return CONFLICT.search(r.reason) and all(is_switch(step) or step.before.digest != step.after.digest for step in steps_at(r, r.value))
+
+    def is_new(r):
+        return r.value and all(step.after.digest != r.answer for step in steps_at(r, r.value - 1))
+
     return {
-        "a revert undoes no later change": [lambda: f.entry_of("send", of_rules(), value=1)],
+        "a revert undoes no later change": [lambda: f.entry_of("send", revert(follows_a_switch), value=1)],
         "a revert puts the old rules back": [lambda: f.witnessed(f.h.steps[of_rules().landed], "edit", rule=[1, 0, 0, 0])],
         "a revert puts the old table back": [lambda: f.witnessed(f.h.steps[of_table().landed], sum=1)],
-        "an accepted revert is in the log": [lambda: f.receipt(barred(), effect=APPLIED)],
+        "an accepted revert is in the log": [lambda: f.receipt(f.request("revert", is_needed, REFUSED), effect=APPLIED)],
         "a revert is refused only for a later change": [lambda: f.receipt(barred(), reason="revision 1, by nobody has touched")],
-        "a list at a revision": [lambda: f.entry_of("send", r := f.request("at-revision", lambda r: r.value), value=r.value - 1)],
+        "a list at a revision": [lambda: f.entry_of("send", r := f.request("at-revision", is_new), value=r.value - 1)],
         "a list at a time": [lambda: f.entry_of("send", f.request("at-time", lambda r: r.answer), value=0)],
         "only a revision outside the kept range is refused": [lambda: f.entry_of("send", r := lacked(), value=int(RANGE.search(r.reason)[2]))],
         "a history has each change once": [
-            lambda: f.receipt(r := f.request("history", lambda r: r.answer), answer=r.answer[1:]),
+            # An only change may have come during the request, so the answer may lack it.
+            lambda: f.receipt(r := f.request("history", lambda r: len(r.answer) > 1), answer=r.answer[1:]),
             lambda: f.receipt(r := f.request("history", lambda r: r.answer), answer=[[*each[:4], each[5], each[5] + 1] for each in r.answer]),
         ],
     }

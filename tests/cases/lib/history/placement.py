@@ -135,9 +135,17 @@ def forgeries(f):
         middle(seen for seen, _ in settled_answers(f.h) if seen["held"] != held)
         return f.everywhere("placed-answer", lambda seen: {"held": held, "revision": 1, "actions": []})
 
+    def drop_a_rule():
+        middle(seen for seen in f.h.seen["placed-answer"] if seen["held"])
+        return f.everywhere("placed-answer", lambda seen: {"actions": seen.get("actions", [0])[1:]})
+
+    def lose_every_change():
+        confirmed = {r.lines[1] for r in f.h.own_requests if r.op == "place-change" and r.effect == APPLIED and r.revision}
+        middle(seen for seen in f.h.seen["placed-answer"] if confirmed.intersection(seen.get("actions", ())))
+        return f.everywhere("placed-answer", lambda seen: {"actions": [1] * RULES})
+
     return {
-        WHOLE: [lambda: f.everywhere("placed-answer", lambda seen: {"actions": seen.get("actions", [0])[1:]})],
-        KEPT: [refuse_a_change_that_was_seen,
-               lambda: f.everywhere("placed-answer", lambda seen: {"actions": [1] * RULES})],
+        WHOLE: [drop_a_rule],
+        KEPT: [refuse_a_change_that_was_seen, lose_every_change],
         WHERE: [lambda: answer_always(False), lambda: answer_always(True)],
     }

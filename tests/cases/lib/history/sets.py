@@ -128,15 +128,20 @@ def replay(h, writes):
     return states, makers
 
 
+def requests_of(h):
+    return [r for r in h.own_requests if r.table == TABLE]
+
+
 def judge(h):
-    writes = {r.client.name: r for r in h.own_requests if r.op in ("add", "remove", "sync")}
+    requests = requests_of(h)
+    writes = {r.client.name: r for r in requests if r.op in ("add", "remove", "sync")}
     for r in writes.values():
         r.landed = None
     if not (replayed := replay(h, writes)):
         return
     states, makers = replayed
-    known = [r for r in h.own_requests if r.effect == APPLIED and r.op != "lookup"]
-    for r in h.own_requests:
+    known = [r for r in requests if r.effect == APPLIED and r.op != "lookup"]
+    for r in requests:
         earlier = [each for each in known if each.done < r.sent]
         if r.op == "lookup":  # A host answers as it is, so only what is in force, or what it has told of, binds it.
             earlier = [each for each in earlier if each.value]
@@ -161,17 +166,23 @@ REQUIRED = ("a set's change is what was asked", "a burst sees one revision of a 
 
 
 def forgeries(f):
-    own = lambda test, effect=APPLIED: middle(r for r in f.h.own_requests if r.effect == effect and test(r))
+    requests = requests_of(f.h)
+    own = lambda test, effect=APPLIED: middle(r for r in requests if r.effect == effect and test(r))
     changes = lambda: f.h.seen["set-change"][1:]
-    rewritten = lambda **fields: f.altered("set-history", lambda entry: entry.get("revision") == middle(changes())["revision"], **fields)
     is_idle_addition = lambda r: r.op == "add" and not any(r.client.name in each["author"] for each in changes())
     is_refused_removal = lambda r: "has no entry" in r.reason
+    is_late_show = lambda r: r.op == "show" and any(each.effect == APPLIED and each.revision and each.done < r.sent for each in requests)
+
+    def rewritten(**fields):
+        revision = middle(changes())["revision"]
+        return f.altered("set-history", lambda entry: entry.get("revision") == revision, **fields)
+
     return {
         "a set's change takes effect once": [lambda: rewritten(author="nobody")],
         "a set's change is what was asked": [lambda: rewritten(added=["10.9.9.9"])],
         "a removal is refused for a missing entry": [lambda: f.entry_of("send", own(is_refused_removal, REFUSED), lines=[])],
         "a burst sees one revision of a set": [lambda: f.receipt(own(lambda r: r.op == "lookup"), answer=[1] * len(PROBES))],
-        "a set's revision is the latest": [lambda: f.receipt(own(lambda r: r.op == "show" and r.revision > 20), revision=0)],
+        "a set's revision is the latest": [lambda: f.receipt(own(is_late_show), revision=0)],
         "a set's list": [lambda: f.receipt(own(lambda r: r.op == "show"), answer=["10.9.9.9"])],
         "a set's change is not lost": [lambda: f.entry_of("send", own(is_idle_addition), lines=["10.9.9.9"])],
     }
