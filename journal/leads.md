@@ -75,4 +75,3 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Stores | If the first hosts of a site's three trees of sources all give up their coordinators, they join each other's trees, and wait for each other for 6 s or more |
 | Protocol | With 100 local hosts and a paused root, one run of three refused 1,756 changes, and two left a healthy host out of 10 and 15% of that event's waits. Release 0.7.0 did neither |
 | Lookups | In `fw1_10k` with no sets, lookups under changes were slower than 0.7.0's in three runs of three, with 24 million a second against 37. Single rounds jumped between 22 and 38 in both |
-| Stores | `slow-links-never-restart-the-cluster` failed once in 11 runs, on crowded cores and with the slowest link of them, 882 kbit/s. The join finished and one change was taken, but the next was not within 2 s. Copies of the archive or the history may have filled the link |
