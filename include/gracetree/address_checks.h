@@ -1,5 +1,5 @@
-/* In a program that is compiled with GRACETREE_CHECKED and AddressSanitizer, has the library show the
- * sanitizer each anonymous domain's heap. The other headers include this. */
+/* If a program is compiled with GRACETREE_CHECKED and AddressSanitizer, this header makes the library tell
+ * the sanitizer which blocks of each anonymous domain are in use. The other headers include it. */
 #ifndef GRACETREE_ADDRESS_CHECKS_H
 #define GRACETREE_ADDRESS_CHECKS_H
 
@@ -16,7 +16,7 @@ extern "C"
     void
     gracetree_check_addresses(void);
 
-/* It comes before the program's own static objects. */
+/* The priority makes this run before the program's own static objects are constructed. */
 __attribute__((constructor(200))) static void gracetree_begin_address_checks(void) {
   gracetree_check_addresses();
 }

@@ -1,11 +1,13 @@
-/* The inlined read side of the C interface and of liburcu's; not for programs. */
+/* This header has the inlined read side of the C interface and of liburcu's interface. Programs do not use it
+ * directly. */
 #ifndef GRACETREE_WATCH_H
 #define GRACETREE_WATCH_H
 
 #include <stdbool.h>
 #include <stdint.h>
 
-/* SafePointWatch of <gracetree/processor.hpp>, whose calls the inlined ones here repeat. */
+/* This has the layout of SafePointWatch in <gracetree/processor.hpp>, and the calls below do what its calls
+ * do. */
 struct gracetree_watch {
   const uint64_t* started;
   uint64_t seen;
@@ -23,14 +25,15 @@ enum {
   GRACETREE_WATCH_GUARDS = 0x7fffffff
 };
 
-/* False if the library has to open the section, and then *swapped says how far this got. */
+/* Opens a section. It returns false if the library must finish that, and *swapped then says whether the
+ * section's word has already been swapped. */
 static __inline__ bool gracetree_watch_enter(struct gracetree_watch* watch, bool* swapped) {
   uint64_t ready = GRACETREE_WATCH_READY;
   if (watch->guards++ != 0) return true;
   *swapped = *watch->usable && __atomic_compare_exchange_n(watch->section, &ready, GRACETREE_WATCH_IN, false,
                                                            __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
-  /* Orders the swap before the section's reads, which on x86 it is already. Pairs with the fence of a
-   * retirement. */
+  /* This orders the swap before the section's reads, as the swap itself does on x86. It pairs with the fence
+   * of a retirement. */
 #if !defined(__x86_64__)
   __atomic_thread_fence(__ATOMIC_SEQ_CST);
 #endif
@@ -38,7 +41,7 @@ static __inline__ bool gracetree_watch_enter(struct gracetree_watch* watch, bool
          0;
 }
 
-/* False if the library has to end the section. */
+/* Ends a section, or returns false if the library must do that. */
 static __inline__ bool gracetree_watch_leave(struct gracetree_watch* watch) {
   if (watch->guards != 1) {
     watch->guards -= (watch->guards & GRACETREE_WATCH_GUARDS) != 0 ? 1U : 0U;
@@ -49,13 +52,14 @@ static __inline__ bool gracetree_watch_leave(struct gracetree_watch* watch) {
                        0))
     return false;
   watch->guards = 0;
-  /* Release, so that the section's reads precede a free. */
+  /* The release makes the section's reads precede a free. */
   __atomic_store_n(watch->section, GRACETREE_WATCH_READY, __ATOMIC_RELEASE);
   __atomic_signal_fence(__ATOMIC_SEQ_CST);
   return true;
 }
 
-/* Whether a safe point has to call the library. Relaxed: the library reads the number again. */
+/* Returns whether a safe point must call the library. The loads are relaxed, because the library reads the
+ * number again. */
 static __inline__ bool gracetree_watch_due(struct gracetree_watch* watch) {
   return __builtin_expect(
              ((__atomic_load_n(watch->started, __ATOMIC_RELAXED) ^ watch->seen) |

@@ -1,5 +1,5 @@
-/* Changing the rules of a running cluster from C99 or later. Each call follows the rules of its namesake in
- * <gracetree/classifier/cluster.hpp>. See docs/guide/rules.md. */
+/* These calls change the rules of a running cluster, from C99 or later. Each follows the rules of the C++
+ * call with the same name, in <gracetree/classifier/cluster.hpp>. See docs/guide/rules.md. */
 #ifndef GRACETREE_CLASSIFIER_CLUSTER_H
 #define GRACETREE_CLASSIFIER_CLUSTER_H
 
@@ -9,21 +9,24 @@
 extern "C" {
 #endif
 
-/* A connection to one host's agent on this machine. Any number of threads may share it. */
+/* This is a connection to the agent of one host on this machine. Any number of threads may share it. */
 typedef struct gracetree_rules gracetree_rules;
 
-/* Waits until the host has joined; gives NULL if it has not in time. NULL stands for the cluster file that
- * `gracetree up` writes and for the first host that runs here, and a timeout of 0 for 10 s. */
+/* Connects, and waits until the host has joined its cluster. It returns NULL if the host has not joined in
+ * time. A NULL `cluster_file` stands for the file that `gracetree up` writes, a NULL `host` for the first
+ * host that runs here, and a timeout of 0 for 10 s. */
 gracetree_rules* gracetree_rules_connect(const char* cluster_file, const char* host, uint32_t timeout_ms);
-/* The same for any table. `author` is whom watchers see, and may be NULL. */
+/* Works like gracetree_rules_connect(), for the table with this name. Watchers see `author` with each change.
+ * It may be NULL. */
 gracetree_rules* gracetree_rules_connect_table(const char* cluster_file, const char* host,
                                                uint32_t timeout_ms, const char* table, const char* author);
-/* Changes that have no receipt yet get GRACETREE_CHANGE_UNKNOWN. */
+/* Closes the connection. Changes that have no receipt yet get GRACETREE_CHANGE_UNKNOWN. */
 void gracetree_rules_close(gracetree_rules* rules);
-/* The name of the host's domain, for gracetree_open(). It lasts as long as `rules`. */
+/* Returns the name of the host's domain, for gracetree_open(). The text is valid as long as `rules` is. */
 const char* gracetree_rules_domain(const gracetree_rules* rules);
 
-/* An edit that names its rule by number. A field left zero is taken from the rule that it replaces. */
+/* An edit identifies its rule by number. A field that is left zero is taken from the rule that the edit
+ * replaces. */
 typedef struct gracetree_rule_edit {
   gracetree_operation operation;
   uint32_t number;
@@ -60,30 +63,30 @@ typedef enum gracetree_rejection {
   GRACETREE_REJECTED_NO_SET = 32
 } gracetree_rejection;
 
-/* Unless the change was applied, gracetree_last_error() has the cause, on the thread that gets the receipt.
- */
+/* A receipt says what became of a change. Unless the change was applied, gracetree_last_error() gives the
+ * cause, on the thread that gets the receipt. */
 typedef struct gracetree_receipt {
   gracetree_effect effect;
   gracetree_rejection rejection;
   uint32_t edit;      /* the place in the change of the edit that failed */
   uint64_t revision;  /* the table's, after the change or at its rejection */
   uint64_t position;  /* for gracetree_rules_wait_in_force() */
-  uint64_t discarded; /* by a rollback */
+  uint64_t discarded; /* how many changes a rollback discarded */
 } gracetree_receipt;
 
-/* In these calls, the table must be at `if_revision` unless that is NULL. A busy processor must go idle
- * before any that waits. */
+/* In the calls below, a change is refused if `if_revision` is not NULL and the table is at another revision.
+ * A busy processor must go idle before any call that waits. */
 
 /* Makes up to 100,000 edits as one change, and waits for the receipt. */
 gracetree_receipt gracetree_rules_change(gracetree_rules* rules, const gracetree_rule_edit* edits,
                                          size_t count, const uint64_t* if_revision);
-/* The same, without waiting. `done` runs once, on the connection's thread or inside the call, and must make
- * no call that waits. */
+/* Works like gracetree_rules_change(), but does not wait. `done` runs once, either on the connection's thread
+ * or inside this call. It must not make a call that waits. */
 void gracetree_rules_submit(gracetree_rules* rules, const gracetree_rule_edit* edits, size_t count,
                             const uint64_t* if_revision,
                             void (*done)(const gracetree_receipt*, void* context), void* context);
-/* As gracetree_rules_change(), but refused if a change after `revision` has touched any of the edits' rules.
- */
+/* Works like gracetree_rules_change(), but is refused if a change after `revision` has touched any of the
+ * edits' rules. */
 gracetree_receipt gracetree_rules_change_if_unchanged(gracetree_rules* rules,
                                                       const gracetree_rule_edit* edits, size_t count,
                                                       uint64_t revision);
@@ -94,12 +97,12 @@ gracetree_receipt gracetree_rules_change_text(gracetree_rules* rules, const char
 void gracetree_rules_submit_text(gracetree_rules* rules, const char* const* edits, size_t count,
                                  const uint64_t* if_revision,
                                  void (*done)(const gracetree_receipt*, void* context), void* context);
-/* Makes the table hold exactly the rules of a rule file, in blocks of `bytes` (0 for 64). It
- * refuses a file that would leave no rule. */
+/* Makes the table hold exactly the rules of a rule file. Each rule gets a block of `bytes`, where 0 stands
+ * for 64. A file that would leave the table with no rule is refused. */
 gracetree_receipt gracetree_rules_load(gracetree_rules* rules, const char* file, uint32_t bytes,
                                        const uint64_t* if_revision);
-/* These two return to the table from before the last load. The first is refused if that would leave no rule.
- */
+/* These two bring back the table as it was before the last load. The first is refused if that would leave the
+ * table with no rule. */
 gracetree_receipt gracetree_rules_roll_back(gracetree_rules* rules, const uint64_t* if_revision);
 gracetree_receipt gracetree_rules_roll_back_allow_empty(gracetree_rules* rules, const uint64_t* if_revision);
 
@@ -108,15 +111,15 @@ gracetree_receipt gracetree_rules_create_table(gracetree_rules* rules, const cha
 gracetree_receipt gracetree_rules_set_quota(gracetree_rules* rules, const char* name, uint64_t bytes);
 gracetree_receipt gracetree_rules_delete_table(gracetree_rules* rules, const char* name);
 
-/* The next three call back on the caller's thread, with data that is good until the callback returns. They
- * give false on failure; see gracetree_last_error(). */
+/* The next three calls run their callbacks on the caller's thread, with data that is valid until the callback
+ * returns. They return false on failure, and gracetree_last_error() then gives the cause. */
 
-/* This host's tables, `main` first. */
+/* Calls `table` with the name of each of this host's tables, beginning with `main`. */
 bool gracetree_rules_tables(gracetree_rules* rules, void (*table)(const char* name, void* context),
                             void* context);
 
-/* Gives each counter's sum over the hosts, and then, unless `missing_host` is NULL, those that did not
- * answer. */
+/* Calls `rule` with each counter's sum over the hosts. Unless `missing_host` is NULL, it then calls that for
+ * each host that did not answer. */
 bool gracetree_rules_counters(gracetree_rules* rules,
                               void (*rule)(uint32_t number, uint64_t packets, uint64_t bytes, void* context),
                               void (*missing_host)(const char* name, void* context), void* context);
@@ -137,20 +140,22 @@ typedef struct gracetree_watched_change {
   size_t count;
 } gracetree_watched_change;
 
-/* Gives each change after `revision`, in order, and NULL whenever none has come for 100 ms, until `visit`
- * returns false. It fails if the host no longer has the next change. */
+/* Calls `visit` for each change after `revision`, in order, until `visit` returns false. Whenever no change
+ * has come for 100 ms, it calls `visit` with NULL. It fails if the host no longer has the next change. */
 bool gracetree_rules_watch(gracetree_rules* rules, uint64_t revision,
                            bool (*visit)(const gracetree_watched_change* change, void* context),
                            void* context);
 
-/* Whether, within the connection's timeout, no reader on any host can still hold what the change replaced. */
+/* Waits until no reader on any host can still hold what the change replaced. It returns false if the
+ * connection's timeout passes first. */
 bool gracetree_rules_wait_in_force(gracetree_rules* rules, uint64_t position);
-/* The same, but for the hosts that are silent, stalled or late. Before it returns true, it gives
- * their names to `left_out`, unless that is NULL. It always waits for this host and for most hosts. */
+/* Works like gracetree_rules_wait_in_force(), but leaves out hosts that are silent, stalled or late. It
+ * always waits for this host and for most hosts. Before it returns true, it calls `left_out` for each host
+ * that it left out, unless that is NULL. */
 bool gracetree_rules_wait_healthy(gracetree_rules* rules, uint64_t position,
                                   void (*left_out)(const char* host, void* context), void* context);
-/* The same, but it leaves no host out before `allowance_ms` has passed, unless the root names it as behind.
- */
+/* Works like gracetree_rules_wait_healthy(), but leaves out no host before `allowance_ms` has passed, unless
+ * the root reports that host as behind. */
 bool gracetree_rules_wait_healthy_allowing(gracetree_rules* rules, uint64_t position, uint32_t allowance_ms,
                                            void (*left_out)(const char* host, void* context), void* context);
 

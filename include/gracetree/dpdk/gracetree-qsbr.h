@@ -1,7 +1,8 @@
-/* The types and calls of <rte_rcu_qsbr.h>, which programs include in place of this header.
+/* These are the types and calls of <rte_rcu_qsbr.h>. Programs include that header, and not this one.
  *
- * A variable is a domain, and a registered reader id is a processor in it: busy while the id is online. Calls
- * that return an int, but for rte_rcu_qsbr_check(), give 0, or else 1 with rte_errno set. */
+ * A variable is a domain, and a registered reader id is a processor in it, which is busy while the id is
+ * online. Except for rte_rcu_qsbr_check(), a call that returns an int gives 0 on success. On failure it gives
+ * 1 and sets rte_errno. */
 #ifndef GRACETREE_DPDK_QSBR_H
 #define GRACETREE_DPDK_QSBR_H
 
@@ -16,7 +17,8 @@ extern "C" {
 #define RTE_QSBR_THRID_INVALID 0xffffffff
 #define RTE_RCU_QSBR_DQ_MT_UNSAFE 1
 
-/* The fields are the library's. A gracetree_dpdk_reader for each id follows. */
+/* The fields belong to the library. In memory, the variable is followed by a gracetree_dpdk_reader for each
+ * id. */
 struct rte_rcu_qsbr {
   uint64_t unused[2]; /* read by code that was compiled with DPDK's header */
   uint64_t magic;
@@ -44,23 +46,25 @@ struct gracetree_dpdk_reader {
   bool in_tree; /* `place` follows the id's calls */
 } __attribute__((aligned(64)));
 
-/* For the inlined calls alone. The number is random and odd. A view is one address in one process, and is
- * never 0. */
+/* Only the inlined calls use these. The process's number is random and odd. A view identifies one address in
+ * one process, and is never 0. */
 extern uint64_t gracetree_dpdk_process;
 static __inline__ uint64_t gracetree_dpdk_view(const struct rte_rcu_qsbr* v) {
   return gracetree_dpdk_process ^ (uintptr_t)v;
 }
-/* The calling thread's number. Only an id's `last_thread` is sure that the domain stays mapped. */
+/* This is the calling thread's number. Only an id's `last_thread` can be sure that the domain stays
+ * mapped. */
 extern __thread uint32_t gracetree_dpdk_thread __attribute__((tls_model("initial-exec")));
 void gracetree_dpdk_pass_safe_point(struct rte_rcu_qsbr* v, unsigned int thread_id);
 
-/* Variables. The size is 1 if there can be no such variable. */
+/* Variables. rte_rcu_qsbr_get_memsize() returns 1 if no variable can have that many threads. */
 size_t rte_rcu_qsbr_get_memsize(uint32_t max_threads);
 int rte_rcu_qsbr_init(struct rte_rcu_qsbr* v, uint32_t max_threads);
 int rte_rcu_qsbr_dump(FILE* f, struct rte_rcu_qsbr* v);
 
-/* Readers. One thread at a time uses an id, and any thread may. The first call has a symbol of its own, so
- * that the library can tell a reader that was compiled with DPDK's header, which nothing would protect. */
+/* Readers. Any thread may use an id, but only one at a time. The call that registers an id has a symbol of
+ * its own. That lets the library detect a reader that was compiled with DPDK's header, which nothing would
+ * protect. */
 int rte_rcu_qsbr_thread_register(struct rte_rcu_qsbr* v,
                                  unsigned int thread_id) __asm__("gracetree_dpdk_register");
 int rte_rcu_qsbr_thread_unregister(struct rte_rcu_qsbr* v, unsigned int thread_id);
@@ -81,7 +85,8 @@ static __inline__ void rte_rcu_qsbr_unlock(struct rte_rcu_qsbr* v, unsigned int 
   (void)v, (void)thread_id;
 }
 
-/* Writers. The check gives 1 once the token's grace period is over, and until then waits or gives 0. */
+/* Writers. rte_rcu_qsbr_check() returns 1 once the token's grace period is over. Until then it waits if
+ * `wait` is true, and otherwise returns 0. */
 uint64_t rte_rcu_qsbr_start(struct rte_rcu_qsbr* v);
 int rte_rcu_qsbr_check(struct rte_rcu_qsbr* v, uint64_t token, bool wait);
 void rte_rcu_qsbr_synchronize(struct rte_rcu_qsbr* v, unsigned int thread_id);
@@ -90,7 +95,7 @@ void rte_rcu_qsbr_synchronize(struct rte_rcu_qsbr* v, unsigned int thread_id);
 struct rte_rcu_qsbr_dq;
 typedef void (*rte_rcu_qsbr_free_resource_t)(void* p, void* e, unsigned int n);
 
-/* DPDK's compiled tables fill this in, which fixes the order of the fields. */
+/* DPDK's compiled tables fill in this struct, so the order of its fields must not change. */
 struct rte_rcu_qsbr_dq_parameters {
   const char* name;
   uint32_t flags;

@@ -1,4 +1,5 @@
-/* DPDK's <rte_rcu_qsbr.h>, on gracetree. This folder must come before DPDK's on the include path. */
+/* This header provides DPDK's <rte_rcu_qsbr.h> with gracetree. Its folder must come before DPDK's on the
+ * include path. */
 #ifndef GRACETREE_DPDK_RTE_RCU_QSBR_H
 #define GRACETREE_DPDK_RTE_RCU_QSBR_H
 

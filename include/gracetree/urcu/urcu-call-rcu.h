@@ -1,2 +1,2 @@
-/* The older name of <urcu/call-rcu.h>. */
+/* This is the older name of <urcu/call-rcu.h>. */
 #include "urcu/call-rcu.h"

@@ -1,2 +1,2 @@
-/* The older name of <urcu/defer.h>. */
+/* This is the older name of <urcu/defer.h>. */
 #include "urcu/defer.h"

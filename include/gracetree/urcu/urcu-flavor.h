@@ -1,2 +1,2 @@
-/* The older name of <urcu/flavor.h>. */
+/* This is the older name of <urcu/flavor.h>. */
 #include "urcu/flavor.h"

@@ -1,2 +1,2 @@
-/* The older name of <urcu/pointer.h>. */
+/* This is the older name of <urcu/pointer.h>. */
 #include "urcu/pointer.h"

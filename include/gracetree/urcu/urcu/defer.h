@@ -1,2 +1,2 @@
-/* Takes the place of liburcu's header. The calls come with a flavour. */
+/* This takes the place of liburcu's header. Each flavour's header declares the calls. */
 #include "gracetree-calls.h"

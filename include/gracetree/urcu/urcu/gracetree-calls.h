@@ -1,8 +1,9 @@
-/* liburcu's calls, on the process's default domain. Programs include a flavour's header, not this one.
+/* This header declares liburcu's calls, which use the process's default domain. Programs include a flavour's
+ * header, and not this one.
  *
- * The memb, mb, signal and bp flavours are one here, "locked"; "qsbr" is the other. Each call is declared
- * under liburcu's name and linked under gracetree's, so a program that also links liburcu cannot mix the two
- * up. */
+ * The memb, mb, signal and bp flavours share one implementation, called "locked", and the qsbr flavour has
+ * another. Each call is declared under liburcu's name and linked under gracetree's, so a program that also
+ * links liburcu cannot mix the two up. */
 #ifndef GRACETREE_URCU_CALLS_H
 #define GRACETREE_URCU_CALLS_H
 
@@ -94,7 +95,7 @@
   GRACETREE_URCU_CALL(int bare##create_all_cpu_call_rcu_data##end(unsigned long), kind##_create_cpu_helpers)            \
   GRACETREE_URCU_CALL(void bare##free_all_cpu_call_rcu_data##end(void), kind##_free_cpu_helpers)
 #define GRACETREE_URCU_FLAVOUR(rcu, bare, kind) GRACETREE_URCU_NAMES(rcu, bare, , kind)
-/* The names from before liburcu 0.11, such as synchronize_rcu_bp, which it still gives. */
+/* These are the names from before liburcu 0.11, such as synchronize_rcu_bp, which liburcu still provides. */
 #define GRACETREE_URCU_OLD_NAMES(end, kind) GRACETREE_URCU_NAMES(rcu_, , end, kind)
 /* clang-format on */
 /* NOLINTEND(bugprone-macro-parentheses) */

@@ -1,4 +1,4 @@
-/* The inlined read side of liburcu's flavours. Programs include a flavour's header, not this one.
+/* This is the inlined read side of liburcu's flavours. Programs include a flavour's header, and not this one.
  *
  * Each call does the usual case as <gracetree/rcu.hpp> would, and leaves any other to the library. */
 #ifndef GRACETREE_URCU_READS_H
@@ -12,7 +12,7 @@
 extern "C" {
 #endif
 
-/* ThreadRegions of <gracetree/rcu.hpp>. A Processor begins with its watch. */
+/* This has the layout of ThreadRegions in <gracetree/rcu.hpp>. A Processor begins with its watch. */
 struct gracetree_urcu_regions {
   struct gracetree_watch* watch;
   unsigned open;
@@ -20,10 +20,10 @@ struct gracetree_urcu_regions {
 } __attribute__((may_alias));
 
 struct gracetree_urcu_reader {
-  /* Null before the thread's first call. */
+  /* This is null before the thread's first call. */
   struct gracetree_urcu_regions* regions;
   unsigned locks;
-  /* Set while a qsbr thread runs a deferred function offline. */
+  /* This is set while a qsbr thread runs a deferred function offline. */
   bool online_at_lock;
 };
 extern __thread struct gracetree_urcu_reader gracetree_urcu_self;

@@ -1,17 +1,17 @@
-/* The types of liburcu's interface. liburcu's compiled hash table and queue use the first four, which fixes
- * the order of their fields. */
+/* These are the types of liburcu's interface. liburcu's compiled hash table and queue use the first four, so
+ * the order of their fields must not change. */
 #ifndef GRACETREE_URCU_TYPES_H
 #define GRACETREE_URCU_TYPES_H
 
 #include <stdbool.h>
 
-/* Part of an object that is to be given to call_rcu(). The fields are the library's. */
+/* Embed this in an object that you will pass to call_rcu(). The fields belong to the library. */
 struct rcu_head {
   struct rcu_head* next;
   void (*func)(struct rcu_head*);
 };
 
-/* What the hash table wants called around a fork(). */
+/* These are the functions that the hash table needs to have called around a fork(). */
 struct urcu_atfork {
   void (*before_fork)(void*);
   void (*after_fork_parent)(void*);
@@ -24,7 +24,7 @@ struct urcu_gp_poll_state {
   unsigned long grace_period_id;
 };
 
-/* A flavour's calls, for cds_lfht_new_flavor(). */
+/* This holds a flavour's calls, for cds_lfht_new_flavor(). */
 struct rcu_flavor_struct {
   void (*read_lock)(void);
   void (*read_unlock)(void);
@@ -44,7 +44,8 @@ struct rcu_flavor_struct {
   bool (*update_poll_state_synchronize_rcu)(struct urcu_gp_poll_state);
 };
 
-/* A helper: a queue of callbacks and the thread that runs them. The flag is accepted, and changes nothing. */
+/* A helper is a queue of callbacks and the thread that runs them. The flag is accepted, and changes
+ * nothing. */
 struct call_rcu_data;
 #define URCU_CALL_RCU_RT 1U
 

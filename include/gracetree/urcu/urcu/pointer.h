@@ -1,4 +1,5 @@
-/* liburcu's calls on shared pointers. The acquire in rcu_dereference pairs with the release in the others. */
+/* These are liburcu's calls on shared pointers. The acquire in rcu_dereference pairs with the release in the
+ * others. */
 #ifndef GRACETREE_URCU_POINTER_H
 #define GRACETREE_URCU_POINTER_H
 
@@ -40,7 +41,7 @@
 #endif
 #define rcu_assign_pointer(pointer, value) rcu_set_pointer(&(pointer), value)
 
-/* These take its address. The last two give the earlier value. */
+/* These take the variable's address. The last two return its earlier value. */
 #define rcu_set_pointer(address, value)                            \
   __extension__({                                                  \
     __typeof__(*(address)) gracetree_stored = (value);             \

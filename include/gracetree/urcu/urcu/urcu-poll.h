@@ -1,2 +1,2 @@
-/* Takes the place of liburcu's header, which has only the type. The calls come with a flavour. */
+/* This takes the place of liburcu's header, which has only the type. Each flavour's header has the calls. */
 #include "gracetree-types.h"

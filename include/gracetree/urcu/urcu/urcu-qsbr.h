@@ -1,4 +1,4 @@
-/* liburcu's qsbr flavour. With URCU_API_MAP defined, it also gives the short names. */
+/* This header provides liburcu's qsbr flavour. With URCU_API_MAP defined, it also gives the short names. */
 #ifndef GRACETREE_URCU_QSBR_H
 #define GRACETREE_URCU_QSBR_H
 #include "gracetree-calls.h"

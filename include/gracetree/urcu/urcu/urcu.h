@@ -1,4 +1,4 @@
-/* The flavour that RCU_MB or RCU_SIGNAL chooses, or else memb. */
+/* This header provides the flavour that RCU_MB or RCU_SIGNAL chooses, or else the memb flavour. */
 #if defined(RCU_MB)
 #include "urcu-mb.h"
 #elif defined(RCU_SIGNAL)
