@@ -12,7 +12,8 @@ void BlockCache::add(std::span<const BlockVersion> freed) noexcept {
   for (const BlockVersion& claim : freed) {
     const Format format = heap_.format(claim.block.span());
     const unsigned size_class = format.size_class();
-    Shelf* const shelf = format.formatted() && size_class < kCachedClasses ? find(format.pool()) : nullptr;
+    const bool is_cached = format.formatted() && size_class < kCachedClasses && !format.closed();
+    Shelf* const shelf = is_cached ? find(format.pool()) : nullptr;
     if (shelf == nullptr ||
         !try_allocating([&] { shelf->stacks[size_class].blocks.push_back(claim.block); })) {
       heap_.hint(claim.block);

@@ -132,7 +132,7 @@ class Heap {
   // Nothing unless the reference is to the start of a block.
   std::optional<BlockId> locate(Ref ref) const noexcept;
   SpanWord span_word(std::uint32_t span) const noexcept { return SpanWord{spans_[span].word.load()}; }
-  // The format cannot change while a block of the span is not free, except by change_pool().
+  // The format cannot change while a block of the span is not free, except by change_pool() and set_closed().
   Format format(std::uint32_t span) const noexcept { return span_word(span).format(); }
   // These are for a block that is not free.
   std::uint64_t bytes(BlockId block) const noexcept {
@@ -165,8 +165,11 @@ class Heap {
   void disown(std::uint32_t span) noexcept;
   // Moves a span that is cut up, with its blocks, to another pool. False if its word has changed.
   bool change_pool(std::uint32_t span, SpanWord word, Pool pool) noexcept {
-    const Format next{word.format().size_class(), pool};
-    return swap_if(spans_[span].word, word.bits(), word.formatted_as(next).bits());
+    return relabel(span, word, {word.format().size_class(), pool});
+  }
+  // Closes such a span to new blocks, or opens it again. False if its word has changed.
+  bool set_closed(std::uint32_t span, SpanWord word, bool closes) noexcept {
+    return relabel(span, word, word.format().closed(closes));
   }
   // Gives an empty span's memory back to the system. `record` is as in allocate(). False if it cannot.
   bool hollow(std::uint32_t span, ActorId actor, Racy<BlockVersion>& record) noexcept;
@@ -248,6 +251,9 @@ class Heap {
   bool is_withheld(std::uint32_t span, const Request& request) const noexcept;
 
   bool free_checked(BlockVersion claim) noexcept;
+  bool relabel(std::uint32_t span, SpanWord word, Format next) noexcept {
+    return swap_if(spans_[span].word, word.bits(), word.formatted_as(next).bits());
+  }
 
   // extents.cpp
   std::optional<Use> cession_of(std::uint32_t span) const noexcept;

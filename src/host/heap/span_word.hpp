@@ -15,19 +15,24 @@ enum class Pool : std::uint32_t {
   ceded = (1U << 18) - 1
 };
 
-// Has those of the pool's spans that are being emptied, and take no new blocks. See tidying.hpp.
-constexpr Pool closed(Pool pool) { return static_cast<Pool>(static_cast<std::uint32_t>(pool) | 1U << 15); }
-
-// Link 63..46, formatted 7, class 6..0. The link is a Pool, or in an extent's tail the number of its head.
+// Link 63..46, closed 45, formatted 7, class 6..0. The link is a Pool, or in an extent's tail the number of
+// its head.
+//
+// A closed span is being emptied, and takes no new blocks; see tidying.hpp. Release 0.7.0 takes that bit for
+// the top of the epoch, so it still sweeps the span with its pool. It also keeps the bit when it gives the
+// span another format, so the bit counts only in a span that is cut up.
 class Format {
  public:
   static constexpr unsigned kLinkShift = 46;
   static constexpr std::uint64_t kFormatted = 128;
-  static constexpr std::uint64_t kMask = ~std::uint64_t{0} << kLinkShift | (2 * kFormatted - 1);
+  static constexpr std::uint64_t kClosed = std::uint64_t{1} << (kLinkShift - 1);
+  static constexpr std::uint64_t kMask = ~(kClosed - 1) | (2 * kFormatted - 1);
 
   // Of a span that holds nothing.
   constexpr Format() = default;
-  constexpr explicit Format(std::uint64_t bits) : bits_(bits & kMask) {}
+  constexpr explicit Format(std::uint64_t bits) : bits_(bits & kMask) {
+    if (!cut_up()) bits_ &= ~kClosed;
+  }
   constexpr Format(unsigned size_class, Pool pool)
       : bits_(static_cast<std::uint64_t>(pool) << kLinkShift | kFormatted | size_class) {}
   static constexpr Format tail_of(std::uint32_t head) { return {kExtentTail, static_cast<Pool>(head)}; }
@@ -41,16 +46,16 @@ class Format {
   constexpr Pool pool() const { return static_cast<Pool>(bits_ >> kLinkShift); }
   // Only for a tail.
   constexpr std::uint32_t head() const { return static_cast<std::uint32_t>(bits_ >> kLinkShift); }
-  constexpr bool in(Pool wanted) const {
-    return size_class() != kExtentTail && (pool() == wanted || pool() == closed(wanted));
-  }
+  constexpr bool in(Pool wanted) const { return size_class() != kExtentTail && pool() == wanted; }
+  constexpr bool closed() const { return (bits_ & kClosed) != 0; }
+  constexpr Format closed(bool is) const { return Format{(bits_ & ~kClosed) | (is ? kClosed : 0)}; }
   constexpr bool operator==(const Format&) const = default;
 
  private:
   std::uint64_t bits_ = 0;
 };
 
-// A Format, with an epoch in bits 45..9 that every change raises, and `draining` in bit 8.
+// A Format, with an epoch in bits 44..9 that every change raises, and `draining` in bit 8.
 class SpanWord {
  public:
   constexpr explicit SpanWord(std::uint64_t bits) : bits_(bits) {}

@@ -29,16 +29,13 @@ std::uint64_t Tidying::occupied_bytes(const Heap& heap) {
 
 bool Tidying::is_closed(Ref block) const {
   const std::optional<BlockId> id = heap_.locate(block);
-  const Format format = id ? heap_.format(id->span()) : Format{};
-  return format.cut_up() && format.pool() == closed(format.pool()) && format.pool() != Pool::orphaned;
+  return id && heap_.format(id->span()).closed();
 }
 
 Tidying::Tidying(Tracker& tracker, std::span<const Structure> structures, Aim aim)
     : tracker_(tracker), heap_(tracker.heap) {
-  std::map<Pool, Pool> pools;  // by their own names and their closed ones
-  const auto add = [&](Pool pool) { pools[pool] = pools[closed(pool)] = pool; };
-  add(Pool::shared);
-  for (const Structure structure : structures) add(Structures::pool_of(structure));
+  std::set<Pool> pools{Pool::shared};
+  for (const Structure structure : structures) pools.insert(Structures::pool_of(structure));
 
   std::map<Group, std::vector<Candidate>> groups;
   std::uint64_t needed = 0;  // spans, if all were full
@@ -50,7 +47,7 @@ Tidying::Tidying(Tracker& tracker, std::span<const Structure> structures, Aim ai
     } else if (!format.cut_up() || !pools.contains(format.pool())) {
       ++needed;
     } else {
-      Candidate& found = groups[{pools[format.pool()], format.size_class()}].emplace_back(Candidate{span, 0});
+      Candidate& found = groups[{format.pool(), format.size_class()}].emplace_back(Candidate{span, 0});
       for_each_in_use(heap_, span, format.size_class(), [&](BlockState) { ++found.blocks; });
     }
   }
@@ -89,8 +86,7 @@ void Tidying::set_closed(std::uint32_t span, Group group, bool closes) {
   const auto [pool, size_class] = group;
   const SpanWord word = heap_.span_word(span);
   if (!word.format().in(pool) || word.format().size_class() != size_class) return;
-  const Pool wanted = closes ? closed(pool) : pool;
-  if (word.format().pool() != wanted && heap_.change_pool(span, word, wanted)) heap_.hint_span(span);
+  if (word.format().closed() != closes && heap_.set_closed(span, word, closes)) heap_.hint_span(span);
   if (!closes) return;
   if (pool != Pool::shared) return static_cast<void>(owners_.insert(pool));
   for_each_in_use(heap_, span, size_class,

@@ -166,6 +166,31 @@ TEST_F(Structures, OneThatSharesSpansKeepsABlockWhoseOwnFreeIsGated) {
   EXPECT_EQ(live(), 0);
 }
 
+TEST_F(Structures, AClosedSpanTakesNoBlockAndStaysInItsPoolForEarlierReleases) {
+  const Structure structure = publish(0).structure;
+  const Ref sparse = self.keep(self.allocate(1 << 20, structure));
+  const std::array full{self.keep(self.allocate(1 << 20, structure)),
+                        self.keep(self.allocate(1 << 20, structure))};
+  ASSERT_EQ(domain.free_now(full[0]), Status::ok);
+  host::Tracker& tracker = host::Attachment::of(domain).tracker;
+  const host::Tidying plan(tracker, {&structure, 1}, host::Tidying::Aim::kFewestSpans);
+  ASSERT_NE(plan.is_closed(sparse), plan.is_closed(full[1]));
+  for (const Ref block : {sparse, full[1]}) {
+    const std::uint64_t word = tracker.heap.span_word(tracker.heap.locate(block)->span()).bits();
+    EXPECT_EQ(static_cast<host::Pool>(word >> 46), host::Structures::pool_of(structure));
+  }
+  for (int i = 0; i < 4; ++i) EXPECT_FALSE(plan.is_closed(self.keep(self.allocate(1 << 20, structure))));
+  ASSERT_EQ(self.erase(slot, slot.load()), Status::ok);
+  ASSERT_EQ(self.barrier(), Status::ok);
+  EXPECT_EQ(live(), 0);
+}
+
+TEST(SpanFormats, AnExtentThatAnEarlierReleaseMadeOfAClosedSpanIsLikeAnyOther) {
+  using host::Format;
+  for (const Format format : {Format{}, Format::tail_of(7), Format{host::kExtentHead, host::Pool::ceded}})
+    EXPECT_EQ(Format{format.bits() | Format::kClosed}, format);
+}
+
 TEST(BlockStates, KeepTheirOwnerWhenTheirCountComesRound) {
   const host::BlockState last{(std::uint64_t{1} << 49) - (std::uint64_t{2} << 19)};
   host::BlockState state = last.then(host::Use::draft, host::ActorId{3}).owned_by(1234);
