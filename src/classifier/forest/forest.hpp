@@ -115,9 +115,10 @@ struct alignas(64) Forest {
   Ref log;                     // the table's LinkLog
   std::uint64_t index_id = 0;  // in any other index the positions are wrong, and rules are found by number
 
-  // In a forest of release 0.7.0 these two are one whole byte, which is 0 or 1.
+  // Release 0.7.0 reads these three as one whole byte, which must then be 0 or 1.
   bool is_large : 1 = false;  // for a core's own cache
   bool has_set_signs : 1 = false;
+  std::uint8_t spare_bits : 6 = 0;
   bool lists_ipv6_sources = false;  // as planned; answers do not depend on it
   // If has_set_signs: whether many packets reach a rule with a set. Lookups write it, and no answer depends
   // on it.
