@@ -1,6 +1,7 @@
 // Backups, reports without stragglers, and the healthy wait that leaves those out.
 #include <gmock/gmock.h>
 
+#include "cluster/protocol/backup_cost.hpp"
 #include "cluster/protocol/scenarios.hpp"
 #include "cluster/protocol/wire/messages.hpp"
 #include "harness/sim/setbacks.hpp"
@@ -105,21 +106,7 @@ TEST(ProtocolBackups, AreInOtherBranchesAtTheParentsLevelAndSiblingsStartWithDif
 TEST(ProtocolBackups, CostAtMostAFifthMoreMessagesAndMoveNobodyWhileAllIsCalm) {
   World world(busy(39));
   settle(world);
-  std::size_t others = 0;
-  std::size_t of_backups = 0;
-  world.drops = [&](const Frame& frame) {
-    const Message message = from_frame(frame);
-    EXPECT_FALSE(std::holds_alternative<Attach>(message));
-    ++(std::holds_alternative<HeadNews>(message) || std::holds_alternative<HeadRequest>(message) ? of_backups
-                                                                                                 : others);
-    return false;
-  };
-  for (const double rate : {2000, 10, 0}) {
-    world.setup.records_per_second = rate;
-    others = of_backups = 0;
-    world.run_for(4s);
-    EXPECT_LT(5 * of_backups, others) << rate;
-  }
+  expect_cheap_and_calm_backups(world, {2000, 10, 0}, 4s);
 }
 
 TEST(ProtocolBackups, AHostGoesBackOnceItsParentIsLevelAgain) {
