@@ -53,6 +53,6 @@ In six random histories near the room, one host ran 0.7.0 and one the frozen rul
 ## What is left
 
 - A domain with no slack has only the tidier, which there keeps a cap's worth of spans empty. A change can wait for held frees in it, and the ends of spans are not covered.
-- A table from before the upgrade keeps its own spans until it is loaded anew, or the tidier needs them. If a process of 0.7.0 then sweeps it, the blocks that it had moved to shared spans are not freed.
+- A table from before the upgrade keeps its own spans until it is loaded anew, or the tidier needs them.
 - The memory of edited numbers follows from a table's past, so no size counts it. It now grows in steps, but 500 small tables that each go through 200,000 numbers would fill the least slack.
 - Counters have one limit for all the tables, with no reserve.

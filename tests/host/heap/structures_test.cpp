@@ -185,6 +185,31 @@ TEST_F(Structures, AClosedSpanTakesNoBlockAndStaysInItsPoolForEarlierReleases) {
   EXPECT_EQ(live(), 0);
 }
 
+TEST(SharedSpans, LoseTheBlocksOfAStructureThatAnEarlierReleaseHasSwept) {
+  const Domain domain =
+      Domain::anonymous({.heap_bytes = 64 << 20, .max_processors = 4, .housekeeping = false});
+  Processor self(domain, "self");
+  host::Structures& structures = host::Attachment::of(domain).tracker.structures;
+  Structure ended{}, successor{};
+  Draft root = self.allocate(64);
+  ASSERT_EQ(self.begin_structure(root, ended), Status::ok);
+  host::SharedSpans::allow(domain);
+  structures.choose_spans(ended, host::class_of(256), host::Spans::shared);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(self.keep(self.allocate(256, ended)));
+  root = {};
+  structures.vacate(ended);  // as release 0.7.0 does, which finds no block in the structure's own spans
+  EXPECT_EQ(domain.census().live_blocks, 100);
+
+  root = self.allocate(64);
+  ASSERT_EQ(self.begin_structure(root, successor), Status::ok);
+  ASSERT_TRUE(self.keep(self.allocate(256, successor)));
+  ASSERT_EQ(self.barrier(), Status::ok);
+  EXPECT_EQ(domain.census().live_blocks, 1);
+  const Draft third = self.allocate(64);
+  ASSERT_EQ(self.begin_structure(third, successor), Status::ok);
+  EXPECT_EQ(host::Structures::pool_of(successor), host::Structures::pool_of(ended));
+}
+
 TEST(SpanFormats, AnExtentThatAnEarlierReleaseMadeOfAClosedSpanIsLikeAnyOther) {
   using host::Format;
   for (const Format format : {Format{}, Format::tail_of(7), Format{host::kExtentHead, host::Pool::ceded}})
