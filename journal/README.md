@@ -63,6 +63,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A room that every replica can keep](room.md)
 - [Quotas, and a reserve for emergencies](quotas.md)
 - [One rule for capacity](capacity.md)
+- [Sharing memory with release 0.7.0](sharing-memory-with-0-7.md)
 - [Labels and staged rollouts](rollouts.md)
 - [Placing tables on some hosts](placement.md)
 - [Ten thousand tables](many-tables.md)
