@@ -7,3 +7,6 @@
 **Fix.** Both are freed in steps, as removed files are.
 
 **Test.** `Store.FreesAReplacedCopyAndAFailedDraftInSteps`.
+
+**It came back with the history,** which gives each loaded file a second name. The old copy then outlived its name in the store, and was freed at once when the history linked the new copy in its place.
+Every name that the store gives now frees its earlier file in steps. `Store.FreesAReplacedCopyInStepsWhenItLosesItsSecondName` tests that, and [the journal](../slowdowns-since-0-7.md#a-reload) has the trace.

@@ -88,10 +88,7 @@ void FileStore::keep(DraftFile& draft, const std::shared_ptr<FileCopy>& copy, Me
   lock.unlock();
   names_lock.unlock();
   replaced.reset();
-  try {
-    if (earlier) free_in_steps(*earlier);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rest is freed at once
-  }
+  if (earlier) free_in_steps(*earlier);
 }
 
 Pin FileStore::adopt(const fs::path& path) {
@@ -108,8 +105,11 @@ Pin FileStore::adopt(const fs::path& path) {
 }
 
 void FileStore::link(const FileId& id, const fs::path& path) {
-  const std::lock_guard names_lock(names_mutex_);
+  std::unique_lock names_lock(names_mutex_);
+  const RemovedFile earlier(path);  // It may be the last name of a copy that keep() has replaced.
   link_durably(path_of(name_of(id)), path);
+  names_lock.unlock();
+  free_in_steps(earlier);
 }
 
 Pin FileStore::pin(const FileId& id) {
@@ -153,7 +153,10 @@ void FileStore::collect(Scope scope) {
 }
 
 void FileStore::free_in_steps(const RemovedFile& file) const {
-  file.free_in_steps({folder_, folder_ / ".."});  // The shelf's names are in the second.
+  try {
+    file.free_in_steps({folder_, folder_ / ".."});  // The shelf's names are in the second.
+  } catch (const Error&) {                          // NOLINT(bugprone-empty-catch): the rest is freed at once
+  }
 }
 
 FileStore::Entry FileStore::entry_of(const FileId& id) const {

@@ -62,6 +62,24 @@ TEST_F(Store, FreesAReplacedCopyAndAFailedDraftInSteps) {
   EXPECT_LE(draft ? draft->size() : SIZE_MAX, 8U << 20);
 }
 
+// The history has such a name for each loaded file, and the shelf for each checkpoint.
+TEST_F(Store, FreesAReplacedCopyInStepsWhenItLosesItsSecondName) {
+  const std::string contents(20 << 20, 'x');
+  const fs::path second = folder_.path() / "second";
+  FileStore store = open();
+  const Pin pin = store.put(writer_of(contents));
+  store.link(*pin, second);
+  store.link(*pin, second);
+  const File replaced(second, O_PATH);
+  store.put(writer_of(contents));
+  EXPECT_GT(replaced.size(), contents.size());
+
+  store.link(*pin, second);
+  EXPECT_LE(replaced.size(), 8U << 20);
+  EXPECT_TRUE(fs::equivalent(second, path_of(*pin)));
+  EXPECT_TRUE(contents_of(store, *pin) == contents);
+}
+
 TEST_F(Store, GivesBackFilesOfAnySizeAfterARestart) {
   for (const std::size_t bytes :
        {0UL, 100UL, kMinChunkBytes + 100, kMaxChunkBytes + 100, 5 * kMaxChunkBytes}) {
