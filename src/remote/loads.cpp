@@ -76,12 +76,7 @@ std::vector<RuleLine> receive_rules(std::uint64_t heap_bytes, Call& call, const 
 std::optional<TableInfo> confirm_unless_busy(service::HostService& service, std::string_view name,
                                              const Confirm& confirm) {
   constexpr int kMostQuestions = 3;
-  const auto latest = [&]() -> TableInfo {
-    for (const TableInfo& table : service.tables()) {
-      if (table.name == name && table.id != kMainTable) return table;
-    }
-    return {};
-  };
+  const auto latest = [&] { return service.find_table(name).value_or(TableInfo{}); };
   TableInfo before = latest();
   for (int questions = 1;; ++questions) {
     confirm();

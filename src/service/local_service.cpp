@@ -113,6 +113,19 @@ class LocalService final : public HostService {
     std::vector<TableInfo> tables = tables_here();
     return std::ranges::all_of(tables, &TableInfo::is_held) ? tables : client_.tables();
   }
+  std::optional<TableInfo> find_table(std::string_view name) override {
+    catch_up("");
+    try {
+      const std::optional<Table> table = Table::open(open_domain_here(), name);
+      if (!table || table->id() == kMainTable) return std::nullopt;
+      return TableInfo{std::string(name), table->id(), table->revision()};
+    } catch (const NotHeld&) {
+      // Only the hosts that hold it know its revision.
+      const std::vector<TableInfo> all = tables();
+      const auto found = std::ranges::find(all, name, &TableInfo::name);
+      return found != all.end() ? std::optional(*found) : std::nullopt;
+    }
+  }
 
   RuleHistory history_of(std::string_view table) const override {
     return {config_, host_, table, timeout_, stop_};

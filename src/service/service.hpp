@@ -125,6 +125,8 @@ class HostService : public Service {
  public:
   virtual classifier::RuleClient& client() = 0;
   const classifier::Table& table() { return client().table(); }
+  // As tables(), for one named table. Only its name, id and revision are sure to be set.
+  virtual std::optional<classifier::TableInfo> find_table(std::string_view name) = 0;
   // As this host has them now.
   std::vector<classifier::TableInfo> tables_here();
   // The one that the host has now, which may be later than that of table().
