@@ -1,15 +1,18 @@
 """A cluster made by `gracetree up` or `init`, driven as its operator would."""
+import fcntl
 import glob
 import json
 import os
 import re
 import signal
+import struct
 import subprocess
 import time
 
 from rig.core import FILE, folder, gt, rule_lines, until
 
 RULE = "@10.%d.%d.0/24 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF"
+FLOCK = struct.Struct("hhqqi0q")
 
 
 def rule(n):
@@ -47,18 +50,13 @@ def set_key(key, value, file=None):
 
 
 def pid_of(name):
-    """The process that holds the lock of a member's folder."""
+    """The process that holds the lock of a member's folder. /proc/locks would skip it whenever earlier entries go."""
     try:
-        lock = os.stat(os.path.join(folder(name), "lock"))
+        with open(os.path.join(folder(name), "lock")) as lock:
+            kind, *_, pid = FLOCK.unpack(fcntl.fcntl(lock, fcntl.F_GETLK, FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)))
     except FileNotFoundError:
         return None
-    sought = "%02x:%02x:%d" % (os.major(lock.st_dev), os.minor(lock.st_dev), lock.st_ino)
-    for _ in range(3):
-        for line in open("/proc/locks"):
-            words = line.split()
-            if sought in words:
-                return int(words[words.index(sought) - 1])
-    return None
+    return None if kind == fcntl.F_UNLCK else pid
 
 
 def stop(name, how=signal.SIGTERM):
