@@ -4,11 +4,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "classifier/cluster/past/backup_reader.hpp"
 #include "classifier/cluster/past/layout_restore.hpp"
 #include "classifier/cluster/past/table_restore.hpp"
 #include "classifier/cluster/replica/compact/compact_store.hpp"
 #include "classifier/cluster/replica/restore_mark.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 #include "classifier/cluster/replica/stored_tables.hpp"
 #include "classifier/details/details.hpp"
 #include "classifier/sets/moment.hpp"
@@ -44,7 +47,7 @@ class Restore {
     const std::vector<TableInfo> wanted = list_tables(state.tables->domain());
     const std::uint64_t mark = (state.cluster ^ state.point.hash) | 1;
     const std::vector<TableInfo> found = current_tables();
-    refuse_other_data(found, by_name(wanted), mark);
+    refuse_other_data(found, by_name(wanted), mark, state.tables->domain());
     for (const TableInfo& table : found) {
       if (table.revision != 0 && table.placed_on.empty())
         refuse_other_rules(table.name, state.tables->domain());
@@ -76,19 +79,34 @@ class Restore {
     return list_tables(main_.table().domain());
   }
 
-  void refuse_other_data(std::span<const TableInfo> found, const TablesByName& wanted,
-                         std::uint64_t mark) const {
+  void refuse_other_data(std::span<const TableInfo> found, const TablesByName& wanted, std::uint64_t mark,
+                         const Domain& backup) const {
     const bool goes_on = SharedState::of(main_.table()).restore_mark == mark;
     if (found.front().unfinished_restore && !goes_on) throw InputError(kOtherRestore);
     for (const TableInfo& table : found) {
       if (table.name == kMainTableName && table.revision == 0) continue;
       const auto own = wanted.find(table.name);
       if (!goes_on || own == wanted.end() ||
-          (table.revision != 0 &&
-           (table.revision != first_restored_revision(own->second) + table.staged_on.size() ||
-            table.revision > own->second.revision)))
+          (table.revision != 0 && !is_on_way_to(own->second, table, backup)))
         throw InputError(kHasData);
     }
+  }
+
+  // Whether an earlier run, and the expiries since, can have left the table as it was found.
+  bool is_on_way_to(const TableInfo& wanted, const TableInfo& found, const Domain& backup) const {
+    if (std::ranges::mismatch(found.staged_on, wanted.staged_on).in1 != found.staged_on.end()) return false;
+    const std::uint64_t restored = first_restored_revision(wanted) + found.staged_on.size();
+    if (found.revision <= restored) return found.revision == restored;
+    return has_deadlines(backup, wanted.id) ||
+           (!found.staged_on.empty() &&
+            has_deadlines(backup, StoredLayout::read(backup).rollouts.at(wanted.id).second));
+  }
+
+  bool has_deadlines(const Domain& backup, TableId table) const {
+    const RuleClient::Listing listing =
+        compact::list_rules(backup, *find_compact_table(backup, table), options_.timeout);
+    return std::ranges::any_of(listing.details,
+                               [](const Details& each) { return each && each->deadline() != kNever; });
   }
 
   // Somebody else may have brought a table to the backup's revision since an earlier run was killed.

@@ -3,6 +3,7 @@
 #include "classifier/cluster/client/change_encoder.hpp"
 #include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/records/layout.hpp"
+#include "classifier/cluster/replica/stored_layout.hpp"
 
 namespace gracetree::classifier {
 namespace {
@@ -18,15 +19,14 @@ class Sender {
         encoder_(config, config.members[host], client_.cluster(), scope_, client_.table()) {}
 
   const Table& table() const { return client_.table(); }
-  std::string encode(const LayoutChange& change, std::optional<std::uint64_t> if_revision) {
+  std::string encode(const LayoutChange& change) {
     Conditions conditions = encoder_.conditions_with_room();
-    conditions.revision = if_revision;
     conditions.table = table().id();
     return change.in_record(conditions);
   }
-  ChangeReceipt submit(const LayoutChange& change, std::optional<std::uint64_t> if_revision = {}) {
-    return RuleClient::interpret(client_.cluster().submit(
-        {.update = encode(change, if_revision), .needs = cluster::FeatureLevel::k0_8}));
+  ChangeReceipt submit(const LayoutChange& change) {
+    return RuleClient::interpret(
+        client_.cluster().submit({.update = encode(change), .needs = cluster::FeatureLevel::k0_8}));
   }
 
  private:
@@ -48,26 +48,28 @@ ChangeReceipt LayoutRestore::restore_labels(const HostLabels& labels) const {
   return receipt;
 }
 
+// Rules expire meanwhile, so the table's revision does not tell which steps have been taken.
 ChangeReceipt LayoutRestore::restore_rollout(const TableInfo& table, InspectableReplica& backup) const {
   ChangeReceipt receipt{.effect = Effect::kApplied};
   if (table.staged_on.empty()) return receipt;
   Sender sender(config_, host_, options_, table.name);
-  const std::uint64_t first = first_restored_revision(table);
-  for (std::uint64_t revision = sender.table().revision(); revision < table.revision && receipt; ++revision) {
-    const LayoutChange change{revision == first ? Kind::kStage : Kind::kWiden,
-                              {},
-                              {},
-                              Selector::parse(table.staged_on.at(revision - first)),
-                              first + 1};
+  const Layout layout = StoredLayout::read(sender.table().domain());
+  const auto begun = layout.rollouts.find(sender.table().id());
+  Rollout rollout = begun != layout.rollouts.end() ? begun->second : Rollout{};
+  for (std::size_t step = rollout.selectors.size(); step < table.staged_on.size() && receipt; ++step) {
+    const LayoutChange change{.kind = step == 0 ? Kind::kStage : Kind::kWiden,
+                              .selector = Selector::parse(table.staged_on[step]),
+                              .staged_at = rollout.staged_at};
     if (change.kind == Kind::kWiden) {
-      receipt = sender.submit(change, revision);
+      receipt = sender.submit(change);
       continue;
     }
-    const std::string header = sender.encode(change, revision);
+    const std::string header = sender.encode(change);
     receipt = interpret_load(
         cluster::Loader(config_, host_)
             .load([&](std::ostream& out) { backup.write_side(table.id, Side::kStaged, 0, out); },
                   {.header = header, .timeout = options_.timeout, .part = sender.table().id()}));
+    rollout.staged_at = receipt.revision;
   }
   return receipt;
 }

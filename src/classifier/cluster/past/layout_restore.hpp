@@ -9,7 +9,7 @@
 namespace gracetree::classifier {
 
 // A rollout is restored with one change for each of its selectors. So its stable side is loaded at this
-// revision, and the table then ends at its own.
+// revision, and the table then ends at its own, unless rules expire meanwhile.
 inline std::uint64_t first_restored_revision(const TableInfo& table) {
   return table.revision - table.staged_on.size();
 }
