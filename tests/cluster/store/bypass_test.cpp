@@ -137,14 +137,9 @@ TEST_F(EtcdBypass, IsOnlyForARootThatKnowsOfAQuickMajority) {
 
 TEST_F(EtcdBypass, NeverReachesALaterProcessOfThatPeer) {
   open();
-  const pid_t first = supervisors_[2]->health().pid;
   bypass_.write({encode_transaction(change("none", "none")), keep_reply_});
   await_reply();
-  ::kill(first, SIGKILL);
-  ASSERT_TRUE(eventually([&] {
-    const StoreHealth health = supervisors_[2]->health();
-    return health.pid != first && health.serving;
-  }));
+  ASSERT_TRUE(serves_after_signal(2, SIGKILL));
   bypass_.write({encode_transaction(change("", "first")), [](const StoreReply&) {}});
   EXPECT_NE(write("", "first").error, std::nullopt);
   EXPECT_FALSE(bypass_.is_open());

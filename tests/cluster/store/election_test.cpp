@@ -25,8 +25,6 @@ class Elections : public Etcd {
     put(0, "kept");
   }
 
-  OwnStatus status(MemberIndex member) { return Client(config_, member, member).status(30s); }
-
   MemberIndex leader() {
     MemberIndex member = 0;
     EXPECT_TRUE(eventually([&] {
@@ -83,7 +81,7 @@ TEST_F(Elections, EachTieIsBrokenByExactlyOneElection) {
 
 TEST_F(Elections, APausedLeaderIsReplaced) {
   const MemberIndex paused = leader();
-  ::kill(supervisors_[paused]->health().pid, SIGSTOP);
+  pause(paused);
   put((paused + 1) % 3, "next");
   EXPECT_EQ(get((paused + 2) % 3), "next");
 }
@@ -92,8 +90,7 @@ TEST_F(Elections, AMemberThatCannotWinDoesNotStand) {
   const std::uint64_t term = settled_term();
   const MemberIndex alone = (leader() + 1) % 3;
   // The leader is the last to pause, and the first to go on.
-  const std::array others{supervisors_[(alone + 1) % 3]->health().pid,
-                          supervisors_[(alone + 2) % 3]->health().pid};
+  const std::array others{pid_of((alone + 1) % 3), pid_of((alone + 2) % 3)};
   for (const pid_t each : others) ::kill(each, SIGSTOP);
   ASSERT_TRUE(comes_to_say(alone, "no quorum"));
   std::this_thread::sleep_for(2s);
@@ -134,7 +131,7 @@ TEST_F(Elections, AnOrderedReadIsNotAnsweredWithoutAQuorum) {
   const MemberIndex alone = leader();
   const MemberId follower = identity((alone + 1) % 3);
   PeerPort port(config_, alone, alone, Deadline::clock::now() + 60s);
-  for (const int step : {1, 2}) ::kill(supervisors_[(alone + step) % 3]->health().pid, SIGSTOP);
+  for (const int step : {1, 2}) pause((alone + step) % 3);
   const auto is_answered = [&](bool ordered) {
     auto answered = std::async(std::launch::async, [&] {
       return succeeds([&] { Client(config_, alone, alone).transact({.ordered = ordered}); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <atomic>
@@ -47,7 +48,11 @@ class Etcd : public testing::Test {
           if (state && nobody_joins_) state->quorum = false;
           return state;
         },
-        nullptr, nullptr, nullptr, [this] { return is_quiet_.load(); });
+        nullptr, nullptr, nullptr, [this] { return is_quiet_.load(); },
+        [this, member] {
+          ++rounds_[member];
+          return Voters::of(config_);
+        });
     const std::lock_guard lock(mutex_);
     supervisors_[member] = std::move(supervisor);
   }
@@ -74,7 +79,7 @@ class Etcd : public testing::Test {
 
   void stop_all() {
     for (const auto& supervisor : supervisors_) {
-      if (supervisor && supervisor->health().pid != 0) ::kill(supervisor->health().pid, SIGSTOP);
+      if (const pid_t pid = supervisor ? supervisor->health().pid : 0; pid != 0) ::kill(pid, SIGSTOP);
     }
     for (MemberIndex member = 0; member < 3; ++member) stop(member);
   }
@@ -86,6 +91,47 @@ class Etcd : public testing::Test {
 
   bool comes_to_serve(MemberIndex member) {
     return eventually([&] { return supervisors_[member]->health().serving; });
+  }
+
+  /// Never 0, which kill() takes for this process's whole group.
+  pid_t pid_of(MemberIndex member) {
+    pid_t pid = 0;
+    if (!eventually([&] { return (pid = supervisors_[member]->health().pid) != 0; }))
+      throw Error("the member runs no etcd");
+    return pid;
+  }
+
+  /// Returns once every thread of its etcd has stopped.
+  pid_t pause(MemberIndex member) {
+    const pid_t pid = pid_of(member);
+    ::kill(pid, SIGSTOP);
+    siginfo_t stopped{};
+    EXPECT_EQ(::waitid(P_PID, pid, &stopped, WSTOPPED | WEXITED | WNOWAIT), 0);
+    return pid;
+  }
+
+  /// For a moment after its etcd has ended, a member may still say that it serves.
+  bool serves_after_signal(MemberIndex member, int signal) {
+    const pid_t earlier = pid_of(member);
+    ::kill(earlier, signal);
+    return eventually([&] {
+      const StoreHealth health = supervisors_[member]->health();
+      return health.serving && health.pid != 0 && health.pid != earlier;
+    });
+  }
+
+  /// Most calls wait for etcd's flush, which on a shared disk can outlast their usual timeouts.
+  Client patient_client(MemberIndex member) {
+    return {config_, member, member, {}, [] { return 60s; }};
+  }
+
+  /// For a request that may be repeated. An election can come at any time, and ends the calls that it meets.
+  protocol::StoreReply answer_to(MemberIndex member, const protocol::StoreRequest& request) {
+    Client client(config_, member, member);
+    protocol::StoreReply reply;
+    EXPECT_TRUE(eventually(
+        [&] { return client.has_quorum() && succeeds([&] { reply = client.transact(request); }); }));
+    return reply;
   }
 
   /// Sets the head, whatever it was.
@@ -101,11 +147,7 @@ class Etcd : public testing::Test {
     }));
   }
 
-  std::string get(MemberIndex member) {
-    Client client(config_, member, member);
-    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
-    return client.transact({}).head;
-  }
+  std::string get(MemberIndex member) { return answer_to(member, {}).head; }
 
   /// One member starts alone several times. The others go on without its disk, which then comes back.
   void write_past_a_dead_end() {
@@ -129,10 +171,17 @@ class Etcd : public testing::Test {
     start_all();
   }
 
-  /// Each has asked the others for a token since they all began to vote.
-  void await_tokens() { std::this_thread::sleep_for(1s); }
+  /// Each that runs asks the others twice more, which also gives a voter its tokens.
+  void await_rounds() {
+    for (int step = 0; step < 3; ++step) {
+      const std::array<int, 3> before{rounds_[0], rounds_[1], rounds_[2]};
+      for (MemberIndex member = 0; member < 3; ++member)
+        ASSERT_TRUE(eventually([&] { return !supervisors_[member] || rounds_[member] > before[member]; }));
+    }
+  }
 
-  MemberId identity(MemberIndex member) { return Client(config_, member, member).status().id; }
+  OwnStatus status(MemberIndex member) { return patient_client(member).status(); }
+  MemberId identity(MemberIndex member) { return status(member).id; }
 
   bool comes_to_say(MemberIndex member, const std::string& text) {
     return eventually([&] { return supervisors_[member]->health().detail.find(text) != std::string::npos; });
@@ -149,6 +198,7 @@ class Etcd : public testing::Test {
   std::atomic<bool> is_quiet_ = false;
   Time asked_at_ = std::chrono::steady_clock::now();  // Of the first member, as is the count.
   std::atomic<int> long_rests_ = 0;
+  std::array<std::atomic<int>, 3> rounds_{};  // A supervisor asks for the voters as each one begins.
   std::atomic<bool> nobody_joins_ = false;
   std::atomic<MemberIndex> hears_a_joiner_ =
       3;  // This member takes a stopped supervisor for one that is joining.

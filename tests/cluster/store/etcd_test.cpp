@@ -26,10 +26,7 @@ TEST_F(Etcd, ACrashedMemberJoinsAfreshAndHasEveryWrite) {
 TEST_F(Etcd, AMemberWhoseEtcdDiesIsBroughtBack) {
   start_all();
   put(0, "kept");
-  const int pid = supervisors_[2]->health().pid;
-  ::kill(pid, SIGKILL);
-  ASSERT_TRUE(eventually([&] { return supervisors_[2]->health().pid != pid; }));
-  ASSERT_TRUE(comes_to_serve(2));
+  ASSERT_TRUE(serves_after_signal(2, SIGKILL));
   EXPECT_EQ(get(2), "kept");
 }
 
@@ -39,10 +36,7 @@ TEST_F(Etcd, AQuietMemberLooksOnceASecondAndStillBringsItsEtcdBack) {
   long_rests_ = 0;
   is_quiet_ = true;
   ASSERT_TRUE(eventually([&] { return long_rests_ >= 2; }));
-  const int pid = supervisors_[0]->health().pid;
-  ::kill(pid, SIGKILL);
-  ASSERT_TRUE(eventually([&] { return supervisors_[0]->health().pid != pid; }));
-  ASSERT_TRUE(comes_to_serve(0));
+  ASSERT_TRUE(serves_after_signal(0, SIGKILL));
   EXPECT_EQ(get(0), "kept");
 }
 
@@ -59,10 +53,7 @@ TEST_F(Etcd, AReadOfTheHeadFetchesNoLaterKey) {
 TEST_F(Etcd, AMemberWhoseEtcdHangsIsReplaced) {
   start_all();
   put(0, "kept");
-  const int pid = supervisors_[1]->health().pid;
-  ::kill(pid, SIGSTOP);
-  ASSERT_TRUE(eventually([&] { return supervisors_[1]->health().pid != pid; }));
-  ASSERT_TRUE(comes_to_serve(1));
+  ASSERT_TRUE(serves_after_signal(1, SIGSTOP));
   EXPECT_EQ(get(1), "kept");
 }
 
@@ -109,9 +100,10 @@ TEST_F(Etcd, OnlyTheLoneVoterRemovesADeadLearner) {
   nobody_joins_ = true;
   for (MemberIndex member = 0; member < 3; ++member) start(member);
   ASSERT_TRUE(eventually([&] { return supervisors_[0]->state().quorum; }));
+  await_rounds();  // An empty disk joins a lone voter only once it has heard twice from all the others.
   hears_a_joiner_ = 0;
   stop(1);
-  Client(config_, 0, 0).add_learner(peer_url(config_.members[1]));
+  patient_client(0).add_learner(peer_url(config_.members[1]));
   nobody_joins_ = false;
   ASSERT_TRUE(eventually([&] { return supervisors_[2]->state().phase == Phase::kJoining; }));
   EXPECT_FALSE(eventually([&] { return supervisors_[2]->health().pid != 0; }, 1s));
@@ -190,9 +182,9 @@ TEST_F(Etcd, TheMostAdvancedDiskIsPassedOverIfItRemovesItsOwnMember) {
     start_all();
     put(0, "kept");
     MemberIndex leader = 0;
-    while (leader < 2 && Client(config_, leader, leader).status().leader != identity(leader)) ++leader;
+    while (leader < 2 && status(leader).leader != identity(leader)) ++leader;
     Client client(config_, leader, leader);
-    const MemberId own = client.status().id;
+    const MemberId own = identity(leader);
     for (const MemberIndex other : {(leader + 1) % 3, (leader + 2) % 3}) {
       if (const auto pid = supervisors_[other]->health().pid; pid != 0) ::kill(pid, SIGSTOP);
     }
@@ -291,38 +283,35 @@ TEST_F(Etcd, AColdRestartDoesNotCopyUnusedSpace) {
       succeeds([&] {
         own.transact({.if_head = "kept", .puts = {{"c", std::make_shared<const std::string>()}}});
       });
-      const auto status = own.status();
-      return status.database_bytes > 20 << 20 && status.bytes_in_use < 1 << 20;
+      const OwnStatus found = status(member);
+      return found.database_bytes > 20 << 20 && found.bytes_in_use < 1 << 20;
     }));
   }
   stop_all();
   start_all();
   for (MemberIndex member = 0; member < 3; ++member) {
     EXPECT_EQ(get(member), "kept");
-    EXPECT_LT(Client(config_, member, member).status().database_bytes, 12U << 20);
+    EXPECT_LT(status(member).database_bytes, 12U << 20);
   }
 }
 
 TEST_F(Etcd, AWriteNeedsTheRightHeadAndEitherWayTheReadsFollow) {
   start_all();
-  Client client(config_, 1, 1);
   const auto frame = [](const std::string& value) { return std::make_shared<const std::string>(value); };
   const std::string large(protocol::kMaxFrameBytes / 4, 'x');
   const protocol::KeyRange all{"a", "c"};
   put(1, "one");
-  auto reply =
-      client.transact({.if_head = "one", .puts = {{"a", frame(large)}, {"b", frame("")}}, .read = all});
+  auto reply = answer_to(1, {.if_head = "one", .puts = {{"a", frame(large)}, {"b", frame("")}}, .read = all});
   ASSERT_EQ(reply.values.size(), 2);
   EXPECT_TRUE(*reply.values[0] == large);
   for (const auto* wrong : {"", "two"}) {
-    reply = client.transact(
-        {.if_head = wrong, .puts = {{protocol::kHeadKey, frame("bad")}}, .erase = all, .read = all});
+    reply = answer_to(
+        1, {.if_head = wrong, .puts = {{protocol::kHeadKey, frame("bad")}}, .erase = all, .read = all});
     EXPECT_EQ(reply.head, "one");
     EXPECT_EQ(reply.values.size(), 2);
   }
   EXPECT_EQ(
-      client.transact({.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(),
-      1);
+      answer_to(1, {.if_head = "one", .erase = protocol::KeyRange{"a", "b"}, .read = all}).values.size(), 1);
 }
 
 TEST_F(Etcd, UnderTlsItServesMembersAndRefusesAClientOfAnotherAuthority) {

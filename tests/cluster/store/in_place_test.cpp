@@ -18,7 +18,7 @@ class EtcdInPlace : public Etcd {
     put(0, "old");
     stop(2);
     put(0, "on two disks");
-    await_tokens();
+    await_rounds();
   }
 
   fs::path log_file(MemberIndex member) {
@@ -41,10 +41,7 @@ TEST_F(EtcdInPlace, TwoServeAfterOneOfTheirEtcdsCrashes) {
   lose_the_third();
   for (const MemberIndex member : {0, 1, 0, 0}) {
     const auto before = identity(member);
-    const int pid = supervisors_[member]->health().pid;
-    ::kill(pid, SIGKILL);
-    ASSERT_TRUE(eventually([&] { return supervisors_[member]->health().pid != pid; }));
-    ASSERT_TRUE(comes_to_serve(member));
+    ASSERT_TRUE(serves_after_signal(member, SIGKILL));
     EXPECT_EQ(get(member), "on two disks");
     EXPECT_EQ(identity(member), before);
   }
@@ -57,15 +54,13 @@ TEST_F(EtcdInPlace, TwoServeAfterEachRestartsCleanly) {
     start(member);
     ASSERT_TRUE(comes_to_serve(member));
     EXPECT_EQ(get(member), "on two disks");
-    await_tokens();
+    await_rounds();
   }
 }
 
 TEST_F(EtcdInPlace, AWitnessThatIsSlowToAnswerStillGivesASeal) {
   lose_the_third();
-  const int witness = supervisors_[1]->health().pid;
-  ASSERT_GT(witness, 0);
-  ::kill(witness, SIGSTOP);
+  const pid_t witness = pause(1);
   const std::jthread waker([witness] {
     std::this_thread::sleep_for(1s);
     ::kill(witness, SIGCONT);
@@ -96,9 +91,10 @@ TEST_F(EtcdInPlace, AFolderThatIsSwappedUnderItsAgentIsNotTrusted) {
   const auto backup = folder_.path() / "backup";
   fs::copy(disk(1), backup, fs::copy_options::recursive);
   put(1, "after the backup");
+  const pid_t pid = pid_of(1);
   fs::rename(disk(1), folder_.path() / "gone");
   fs::rename(backup, disk(1));
-  ::kill(supervisors_[1]->health().pid, SIGKILL);
+  ::kill(pid, SIGKILL);  // Unless its supervisor has seen the swap, and ended it already.
   expect_no_vote_until_the_third_returns("after the backup");
 }
 
@@ -112,7 +108,7 @@ TEST_F(EtcdInPlace, FilesThatItDidNotMakeAreLeftAlone) {
   put(0, "kept");
   stop_all();
   start_all();
-  await_tokens();
+  await_rounds();
   EXPECT_EQ(get(0), "kept");
   for (MemberIndex member = 0; member < 3; ++member) {
     for (const char* name : {"lost+found", "backup/member", "0123456789abcdef"})
@@ -169,8 +165,8 @@ TEST_F(EtcdInPlace, DamageInTheMiddleOfALogIsNotTakenForItsEnd) {
   EXPECT_THAT(error_of([&] { Wal{folder}; }), HasSubstr("is damaged at byte"));
   start_all();
   EXPECT_EQ(get(member), "later 9");
-  await_tokens();
-  EXPECT_TRUE(fs::exists(disk(member) / ("damaged-" + folder.filename().string())));
+  EXPECT_TRUE(
+      eventually([&] { return fs::exists(disk(member) / ("damaged-" + folder.filename().string())); }));
 }
 
 TEST_F(EtcdInPlace, AnUnknownReleaseIsRefusedBeforeAnyFileIsTouched) {

@@ -34,8 +34,6 @@ class EtcdWriteLink : public Etcd {
     return std::exchange(replies_, {});
   }
 
-  void signal(int number) { ::kill(supervisors_[0]->health().pid, number); }
-
   asio::io_context io_;
   std::chrono::milliseconds allowance_ = 60s;
   WriteLink link_{io_, write_socket(config_, 0), [this] { return allowance_; }};
@@ -63,10 +61,10 @@ TEST_F(EtcdWriteLink, CarriesAChainOfWritesOfAnySize) {
 }
 
 TEST_F(EtcdWriteLink, FailsEveryWriteWhenEtcdEndsAndThenConnectsAgain) {
-  signal(SIGSTOP);
+  const pid_t pid = pause(0);
   write("", "1");
   write("1", "2");
-  signal(SIGKILL);
+  ::kill(pid, SIGKILL);
   const auto replies = await_replies();
   ASSERT_EQ(replies.size(), 2U);
   for (const StoreReply& reply : replies) EXPECT_NE(reply.error, std::nullopt);
@@ -79,7 +77,7 @@ TEST_F(EtcdWriteLink, FailsEveryWriteWhenEtcdEndsAndThenConnectsAgain) {
 
 TEST_F(EtcdWriteLink, GivesUpOnAnEtcdThatIsPaused) {
   allowance_ = 0ms;
-  signal(SIGSTOP);
+  pause(0);
   write("", "1");
   EXPECT_THAT(await_replies().at(0).error, testing::Optional(testing::HasSubstr("timed out")));
   EXPECT_FALSE(link_.is_refused());
