@@ -60,7 +60,7 @@ to one restart, and then to a rival that had been drawn up just before. So a dis
 The simulator then found four ways to get stuck. Two of five that were left out could pick up the new generation's terms from the member that restarted, and so no longer knew their own past. etcd allows that only until it has applied their removal, which the model now knows too. A joiner that missed its sponsor's answer kept a stale ancestry, so it now waits for that answer. A disk that had proposed a rival restart was set aside
 whole, and so could take no side. And such a disk counted for neither side of a fork.
 
-One loss remains, with a word and an old disk, and it needs no such restart: [a seal outlives the word](bugs/seal-outlives-a-vouch.md).
+One more loss, with a word and an old disk, needed no such restart. [Seals now expire](seal-leases.md).
 
 ## A site that is killed
 

@@ -23,6 +23,7 @@ struct Arguments {
   ClusterOptions cluster;
   std::string name;
   unsigned timeout_s = 30;
+  unsigned vouch_timeout_s = 60;  // It outlasts a seal's short lease.
   remote::Servers servers;
 };
 
@@ -41,9 +42,15 @@ void vouch(const Arguments& arguments) {
   if (list.find(name) == nullptr) throw cluster::Error(name + " is not a coordinator");
   if (list.listed.size() == 1) throw cluster::Error("a single coordinator needs nobody's word");
   const cluster::MemberId coordinator = list.find(name)->id;
-  const std::chrono::seconds timeout(arguments.timeout_s);
+  const std::chrono::seconds timeout(arguments.vouch_timeout_s);
   cluster::Session session(config, member, {.timeout = timeout});
   bool taken = false;
+  std::chrono::seconds delay{};
+  const auto explain_delay = [&] {
+    return fmt::format(
+        "{} has your word, which takes effect within {} s, once the seal of its last clean stop has expired",
+        name, delay.count());
+  };
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;
        std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
     const auto answer = session.call(
@@ -53,7 +60,11 @@ void vouch(const Arguments& arguments) {
     refuse_if_useless(vouching, name);
     taken = taken || vouching == Vouching::kTaken;
     if (answer.at("serving")) return fmt::print("{} {}\n", name, taken ? "votes again" : "votes already");
+    const bool has_explained = delay > 0s;
+    delay = std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(answer.value("delay_ms", 0L)));
+    if (delay > 0s && !has_explained) fmt::print(stderr, "{}\n", explain_delay());
   }
+  if (delay > 0s) throw Broken(explain_delay() + "; leave its agent running");
   throw Broken(taken
                    ? name +
                          " has your word, but no quorum yet; start a majority of the coordinators, and vouch "
@@ -85,7 +96,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
                                          "do this if its disk was not rolled back");
   const auto arguments = std::make_shared<Arguments>();
   command->add_option("name", arguments->name, "The coordinator, whose agent must be running")->required();
-  command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
+  command->add_option("--timeout", arguments->vouch_timeout_s, "Seconds to wait")->capture_default_str();
   arguments->cluster.add_to(*command);
   command->callback([arguments] { vouch(*arguments); });
 

@@ -33,15 +33,28 @@ std::string encode(const etcd::PeerState& state) {
               state.generation, state.token, state.vouches, state.release, state.fit_for_3_6, state.outdated,
               state.proposes) +
          etcd::encode_ancestry(state.ancestry) + etcd::encode_ancestry(state.agreed) +
-         pack(state.list, state.whole, state.has_word) + etcd::encode_ancestry(state.displaced);
+         pack(state.list, state.whole, state.has_word) + etcd::encode_ancestry(state.displaced) +
+         pack(state.clock.count());
+}
+
+std::string encode(const etcd::Question& question) {
+  return pack(question.from, question.reading, question.presented, question.waits, question.is_marked,
+              question.expires.count());
+}
+
+etcd::Question decode_question(std::string_view in) {
+  etcd::Question question{take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in),
+                          take<std::uint8_t>(in) != 0};
+  if (in.empty()) return question;  // Release 0.7.0 says no more.
+  question.is_marked = take<std::uint8_t>(in) != 0;
+  question.expires = etcd::WitnessTime(take<etcd::WitnessTime::rep>(in));
+  return question;
 }
 
 std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator peer,
                                    const etcd::Question& question, std::chrono::milliseconds timeout) {
   try {
-    const auto reply = asker.ask(
-        peer, pack(question.from, question.reading, question.presented, question.waits, question.is_marked),
-        timeout);
+    const auto reply = asker.ask(peer, encode(question), timeout);
     if (!reply) return std::nullopt;
     std::string_view in = *reply;
     const auto flag = [&] { return take<std::uint8_t>(in) != 0; };
@@ -64,6 +77,7 @@ std::optional<etcd::PeerState> ask(etcd::PeerAsker& asker, etcd::Coordinator pee
     state.whole = flag();
     state.has_word = flag();
     state.displaced = etcd::take_ancestry(in);
+    state.clock = etcd::WitnessTime(take<etcd::WitnessTime::rep>(in));
     return state;
   } catch (const std::exception&) {
     return std::nullopt;
@@ -112,14 +126,13 @@ class EtcdStore : public Store {
         bypass_(
             context.io, config_, self_, supervisor_.gauge(), [this] { return supervisor_.voters(); }, writes_,
             context.log) {
-    context.requests.serve(
-        Service::kEtcdState, [this](std::string_view in, const Requests::Respond& respond) {
-          respond(encode(
-              supervisor_.answer({take<etcd::Coordinator>(in), take<std::uint64_t>(in), take<etcd::Token>(in),
-                                  take<std::uint8_t>(in) != 0, !in.empty() && take<std::uint8_t>(in) != 0})));
-        });
+    context.requests.serve(Service::kEtcdState,
+                           [this](std::string_view in, const Requests::Respond& respond) {
+                             respond(encode(supervisor_.answer(decode_question(in))));
+                           });
     context.requests.serve(Service::kVouch, [this](std::string_view, const Requests::Respond& respond) {
       const nlohmann::json answer{{"vouching", supervisor_.take_operators_word()},
+                                  {"delay_ms", supervisor_.word_delay().count()},
                                   {"serving", supervisor_.health().serving}};
       respond(answer.dump());
     });

@@ -34,6 +34,7 @@ struct Folder {
   Doomed doomed;               ///< Likewise.
   std::set<MemberId> removed;  ///< Likewise. It refuses their messages.
   std::optional<Seal> seal;
+  std::optional<Seal> taken_seal;
   Ancestry ancestry;
   bool has_left = false;
   bool is_given_up = false;

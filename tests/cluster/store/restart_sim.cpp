@@ -1,7 +1,7 @@
 // Runs RestartMachines over the model of etcd, through kills, pauses, partitions, and lost, old and full
 // disks. Usage: restart-sim FIRST_SEED COUNT [KIND] [trace]. KIND is three, five or resized. The kinds
 // vouched and left-out run only the scenarios with the operator's word, among three, or with -of-five among
-// five.
+// five. The kind sealed runs only those in which the witness of a seal hears nothing.
 //
 // At most one disk of three, or two of five, are lost or old until all serve again. It checks that an
 // acknowledged write is on two disks of three or three of five, and in every later leader's log, and that all
@@ -12,7 +12,8 @@
 // any moment, and must let a majority serve, whenever the others were killed, and a lone voter that this
 // leaves out must never serve. Once all disks have been put back, a backup of the history that was given up
 // counts as an old disk. After a power loss, enough must serve soon though one never catches up, and all must
-// serve though each is slow to. Voters are added and removed amid the same faults.
+// serve though each is slow to. Voters are added and removed amid the same faults. A backup of a sealed
+// disk must lose nothing, whatever its coordinator has done since without the witness.
 #include "cluster/store/restart_world.hpp"
 
 namespace gracetree::cluster::etcd::model {
@@ -30,6 +31,11 @@ class Scenarios : public World {
       return vouch_for_whole_disks();
     }
     if (kind.starts_with("left-out")) return leave_out_a_lone_voter();
+    if (kind == "sealed") {
+      vouch_without_the_witness();
+      rejoin_without_the_witness();
+      return reboot_slowly_while_one_is_gone();
+    }
     for (int round = 0; round < 4; ++round) inject_faults();
     write_past_a_dead_end();
     if (size() == 3) {
@@ -202,6 +208,91 @@ class Scenarios : public World {
     raft_.cut = {};
     run_for(2s);
     settle("after a backup was restored");
+  }
+
+  struct Sealed {
+    Coordinator at;
+    Coordinator witness;
+    Coordinator third;
+    Disk backup;
+  };
+
+  /// Its machine then goes down.
+  Sealed seal_and_back_up(Coordinator at) {
+    stop_cleanly(at);
+    kill(at);
+    const Disk& disk = machines_[at].disk;
+    const auto sealed = std::ranges::find_if(disk.folders, [](const Folder& each) { return !!each.seal; });
+    require(sealed != disk.folders.end(), "a clean stop left no seal");
+    return {at, sealed->seal->witness, 3 - at - sealed->seal->witness, disk};
+  }
+
+  void cut_off_the_witness(const Sealed& sealed) {
+    raft_.toggle_link(sealed.witness, sealed.at);
+    raft_.toggle_link(sealed.witness, sealed.third);
+    gone_ = {sealed.witness};
+  }
+
+  /// The witness returns and meets only that backup.
+  void put_back(const Sealed& sealed) {
+    gone_.clear();
+    take_away(sealed.third);
+    kill(sealed.at);
+    replace_disk(sealed.at, sealed.backup);
+    raft_.cut = {};
+    heal(sealed.at);
+    heal(sealed.witness);
+    operator_vouches_ = draw(2) == 0;
+    run_for(15s);
+    operator_vouches_ = false;
+    bring_back("after a sealed backup was put back");
+  }
+
+  /// The third may have been away for long, and the sealed coordinator may crash once it has read its seal.
+  void vouch_without_the_witness() {
+    const Coordinator at = any();
+    const bool is_needed = draw(16) == 0;
+    if (is_needed) take_away(any_but(at));
+    run_for(is_needed ? 40s : 2s);
+    const Sealed sealed = seal_and_back_up(at);
+    cut_off_the_witness(sealed);
+    machines_[sealed.witness].agent->paused = draw(2) == 0;
+    start(sealed.third);
+    for (auto crashes = draw(2); crashes > 0; --crashes) {
+      start(at);
+      run_for(kTick * draw(200));
+      kill(at);
+    }
+    start(at);
+    operator_vouches_ = true;
+    await([&] { return is_whole(); }, is_needed ? 17min : 60s, "stuck though the operator vouches");
+    await_write("stuck after the operator vouched");
+    operator_vouches_ = false;
+    put_back(sealed);
+  }
+
+  /// The witness's etcd helps the sealed coordinator to join with an empty disk, while its agent is paused.
+  void rejoin_without_the_witness() {
+    run_for(2s);
+    const Sealed sealed = seal_and_back_up(any());
+    machines_[sealed.witness].agent->paused = true;
+    gone_ = {sealed.witness};
+    replace_disk(sealed.at, {});
+    start(sealed.at);
+    await([&] { return is_whole(); }, 60s, "stuck while the witness is paused");
+    cut_off_the_witness(sealed);
+    await_write("stuck while the witness is cut off");
+    put_back(sealed);
+  }
+
+  void reboot_slowly_while_one_is_gone() {
+    run_for(2s);
+    take_away(any());
+    run_for(40s);
+    const Sealed sealed = seal_and_back_up(any_present());
+    run_for(draw(16) == 0 ? 14min : 1min);
+    start(sealed.at);
+    await([&] { return is_whole(); }, 20s, "stuck after a slow reboot");
   }
 
   void restart_one_of_two() {

@@ -23,7 +23,7 @@ class EtcdDecisions : public testing::Test {
   void let_peers_wait() {
     seen_.peers[1] = seen_.peers[2] = {.phase = Phase::kWaiting,
                                        .generation = machine_.state().generation,
-                                       .agreed = machine_.answer({.from = 1, .waits = true}).agreed};
+                                       .agreed = machine_.answer({.from = 1, .waits = true}, {}).agreed};
   }
 
   RestartMachine machine_{0, {{{0, "0"}, {1, "1"}, {2, "2"}}}, 1};
@@ -64,10 +64,10 @@ TEST_F(EtcdDecisions, ARestartOnAWordListsARivalThatAPeerAgreedToMeanwhile) {
   ASSERT_EQ(step(), Kind::kRecord);
   const Ancestor rival{Generation{1}, 7};
   peer->generation = machine_.state().generation;
-  peer->agreed = machine_.answer({.from = 1, .waits = true}).agreed;
+  peer->agreed = machine_.answer({.from = 1, .waits = true}, {}).agreed;
   peer->displaced = {rival};
   ASSERT_EQ(step(), Kind::kRecord);
-  peer->agreed = machine_.answer({.from = 1, .waits = true}).agreed;
+  peer->agreed = machine_.answer({.from = 1, .waits = true}, {}).agreed;
   EXPECT_TRUE(lists(peer->agreed, rival));
   EXPECT_EQ(step(), Kind::kStartAlone);
 }
@@ -80,7 +80,7 @@ TEST_F(EtcdDecisions, ItTellsOfARestartThatALaterOneHasDisplaced) {
         .phase = Phase::kWaiting, .generation = proposal.generation, .proposes = true, .agreed = {proposal}};
     ASSERT_EQ(step(), Kind::kRecord);
   }
-  EXPECT_EQ(machine_.answer({.from = 2, .waits = true}).displaced, Ancestry{first});
+  EXPECT_EQ(machine_.answer({.from = 2, .waits = true}, {}).displaced, Ancestry{first});
 }
 
 TEST_F(EtcdDecisions, TheOperatorsWordDoesNotPassToAnotherFolder) {

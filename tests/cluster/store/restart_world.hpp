@@ -393,13 +393,18 @@ class World {
     if (told.version > machines_[to].disk.list.version && !machines_[to].full) machines_[to].disk.list = told;
   }
 
+  /// Each has its own origin, and is up to 5% slow.
+  [[nodiscard]] WitnessTime clock_of(Coordinator at) const {
+    return 1h * (at + 1) + std::chrono::floor<WitnessTime>(now_ - Time{}) * (100 - at % 6) / 100;
+  }
+
   void ask(Coordinator from, Agent& agent, Coordinator peer) {
     if (!agent.seen.asked) return;
     auto& other = machines_[peer].agent;
     if (other && !other->paused && raft_.linked(from, peer) && !(copies_crowd_ && is_copying(peer))) {
       share_list(from, peer);
       share_list(peer, from);
-      const auto answer = other->machine.answer(agent.machine.question_for(peer));
+      const auto answer = other->machine.answer(agent.machine.question_for(peer), clock_of(peer));
       if (answers_all_ || draw(starved_ ? 5 : 100) != 0) agent.seen.peers[peer] = answer;
     }
     if (other && !agent.seen.peers[peer])
@@ -499,7 +504,10 @@ class World {
           found.is_given_up = folder.is_given_up;
           found.ancestry = ancestry_at(folder.ancestry, found.end);
         }
-        if (agent.held != nullptr) found.seal = std::exchange(agent.held->seal, std::nullopt);
+        if (agent.held != nullptr) {
+          found.seal = std::exchange(agent.held->seal, std::nullopt);
+          found.taken_seal = agent.held->taken_seal = found.seal ? found.seal : agent.held->taken_seal;
+        }
         found.was_held = held != nullptr && held == agent.held;
         const auto mark = std::exchange(machines_[at].mark, std::nullopt);
         if (mark) found.witnessed = mark->witnessed;
@@ -559,6 +567,7 @@ class World {
       default:
         break;
     }
+    if (process.folder != nullptr) process.folder->taken_seal.reset();
     return Status::kDone;
   }
 

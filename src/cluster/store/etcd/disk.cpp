@@ -19,6 +19,8 @@ constexpr std::uintmax_t kSpaceToStart = 160 << 20;
 /// A folder that has run has one of them.
 constexpr std::uintmax_t kSpaceToResume = 96 << 20;
 constexpr const char* kAncestryFile = "ancestry";
+constexpr const char* kSealFile = "seal";
+constexpr const char* kTakenSealFile = "taken-seal";
 constexpr const char* kLeftFile = "left";
 constexpr const char* kGivenUpFile = "given-up";
 constexpr const char* kGivenUp =
@@ -99,7 +101,7 @@ DiskSummary Disk::inspect() {
   hold(best);
   wal_ = std::move(best_wal);
   end_ = summary.end;
-  summary.seal = take_seal(summary.end);
+  take_seal(summary);
   summary.has_left = !best.empty() && fs::exists(best / kLeftFile);
   summary.is_given_up = !best.empty() && fs::exists(best / kGivenUpFile);
   return summary;
@@ -210,19 +212,30 @@ bool Disk::is_whole() {
 }
 
 void Disk::seal(const Seal& seal) const {
-  replace_file(held_.path() / "seal", fmt::format("{} {} {} {}\n", end_.term, end_.index, seal.witness,
-                                                  static_cast<std::uint64_t>(seal.token)));
+  replace_file(held_.path() / kSealFile,
+               fmt::format("{} {} {} {} {} {}\n", end_.term, end_.index, seal.witness,
+                           static_cast<std::uint64_t>(seal.token), seal.expires.count(), seal.lease.count()));
 }
 
-std::optional<Seal> Disk::take_seal(LogEnd end) const {
-  if (held_.path().empty()) return std::nullopt;
-  auto text = text_of(held_.path() / "seal");
-  if (fs::remove(held_.path() / "seal")) sync_directory(held_.path());
+void Disk::take_seal(DiskSummary& summary) const {
+  if (held_.path().empty()) return;
+  const bool is_unused = fs::exists(held_.path() / kSealFile);
+  if (is_unused) rename_durably(held_.path() / kSealFile, held_.path() / kTakenSealFile);
+  auto text = text_of(held_.path() / kTakenSealFile);
   LogEnd sealed;  // Old files that were copied over the folder would leave its seal in place.
   Coordinator witness = 0;
   std::uint64_t token = 0;
-  if (!(text >> sealed.term >> sealed.index >> witness >> token) || sealed != end) return std::nullopt;
-  return Seal{witness, Token{token}};
+  if (!(text >> sealed.term >> sealed.index >> witness >> token) || sealed != summary.end) return;
+  std::int64_t expires = 0;
+  std::uint32_t lease = 0;
+  text >> expires >> lease;  // Release 0.7.0 wrote neither.
+  summary.taken_seal = {witness, Token{token}, WitnessTime(expires), std::chrono::milliseconds(lease)};
+  if (is_unused) summary.seal = summary.taken_seal;
+}
+
+void Disk::forget_taken_seal() const {
+  std::error_code only_delays_a_word;
+  fs::remove(held_.path() / kTakenSealFile, only_delays_a_word);
 }
 
 std::vector<fs::path> Disk::folders() const { return member_folders(home_); }

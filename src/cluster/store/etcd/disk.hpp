@@ -22,7 +22,7 @@ class Disk {
   /// files.
   void require_space(Start start) const;
   /// While etcd is stopped: holds the most advanced folder that has voted, if any, and deletes learners'.
-  /// Takes away the seal, which it returns.
+  /// Takes the seal, so that no later reading can use it.
   DiskSummary inspect();
   /// While etcd is stopped: leaves the held folder to the operator, as a damaged one.
   void condemn(std::string_view why);
@@ -50,6 +50,8 @@ class Disk {
   /// The last entry that etcd is known to have applied from it.
   [[nodiscard]] std::uint64_t applied() const { return applied_; }
   void note_applied(std::uint64_t index) { applied_ = std::max(applied_, index); }
+  /// Just before etcd starts from the held folder, which no seal then keeps from the operator's word.
+  void forget_taken_seal() const;
   /// Just before etcd starts. If this throws, the folder is no longer whole.
   void watch_next_run();
   /// While etcd runs: holds and watches the files that it has made since the last call. Returns whether there
@@ -69,7 +71,7 @@ class Disk {
  private:
   [[nodiscard]] std::vector<fs::path> folders() const;
   [[nodiscard]] fs::path beside(std::string_view suffix) const;
-  [[nodiscard]] std::optional<Seal> take_seal(LogEnd end) const;
+  void take_seal(DiskSummary& summary) const;
   void set_aside(const fs::path& folder, std::string_view why) const;
   /// Deletes a folder whose log has been judged, unless damage may have misled that judgement.
   void remove(const fs::path& folder) const;

@@ -49,8 +49,9 @@ milliseconds RestartMachine::ask_timeout(const Probe& probe, Time now) const {
 }
 
 Question RestartMachine::question_for(Coordinator peer) const {
-  return {self_, reading_, disk_.seal && disk_.seal->witness == peer ? disk_.seal->token : Token{},
-          state_.phase != Phase::kVoting && stage_ != Stage::kLearn, disk_.is_marked};
+  const Seal seal = disk_.seal && disk_.seal->witness == peer ? *disk_.seal : Seal{};
+  const bool waits = state_.phase != Phase::kVoting && stage_ != Stage::kLearn;
+  return {self_, reading_, seal.token, waits, disk_.is_marked, seal.expires};
 }
 
 PeerState RestartMachine::full_state() const {
@@ -62,7 +63,7 @@ PeerState RestartMachine::full_state() const {
   return state;
 }
 
-PeerState RestartMachine::answer(const Question& question) {
+PeerState RestartMachine::answer(const Question& question, WitnessTime clock) {
   PeerState answer = question.waits ? full_state() : state_;
   if (const auto heir = inherited_.find(question.from); heir != inherited_.end()) {
     auto& kept = heir->second;
@@ -75,10 +76,12 @@ PeerState RestartMachine::answer(const Question& question) {
   if (state_.phase != Phase::kVoting || !list_.names.contains(question.from)) return answer;
   auto& kept = witnessed_[question.from];
   if (kept.reading != question.reading) {
-    const bool vouches = kept.token != Token{} && kept.token == question.presented;
+    const bool is_live = question.is_marked || question.expires == WitnessTime{} || clock < question.expires;
+    const bool vouches = is_live && kept.token != Token{} && kept.token == question.presented;
     kept = {question.reading, Token{random_()}, vouches};
   }
   answer.token = kept.token;
+  answer.clock = clock;
   answer.vouches |= kept.vouches;
   return answer;
 }
@@ -87,9 +90,15 @@ Vouching RestartMachine::take_operators_word() {
   if (state_.phase == Phase::kBusy) return Vouching::kNotYet;
   if (state_.phase == Phase::kJoining || state_.quorum) return Vouching::kNotNeeded;
   if (state_.phase == Phase::kWaiting && disk_.end == LogEnd{}) return Vouching::kNoCopy;
-  state_.whole = state_.has_word = true;
+  if (live_seal_) {
+    live_seal_->holds_word = true;
+  } else {
+    state_.whole = state_.has_word = true;
+  }
   return Vouching::kTaken;
 }
+
+milliseconds RestartMachine::word_delay() const { return holds_word() ? live_seal_->left : 0ms; }
 
 std::map<Coordinator, Token> RestartMachine::witnessed() const {
   std::map<Coordinator, Token> tokens;
@@ -103,9 +112,16 @@ std::map<Coordinator, Token> RestartMachine::witnessed() const {
 std::vector<Seal> RestartMachine::seals() const {
   std::vector<Seal> seals;
   if (!may_mark()) return seals;
-  for (const auto& [peer, token] : tokens_) {
-    if (token != Token{} && list_.names.contains(peer))
-      seals.insert(peer == last_heard_ ? seals.begin() : seals.end(), {peer, token});
+  const std::size_t present = std::ranges::count_if(others_, [this](Coordinator peer) {
+    const auto out = out_since_.find(peer);
+    return out == out_since_.end() || looked_at_ - out->second.value_or(looked_at_) < kShortLease;
+  });
+  const milliseconds lease = present >= list_.majority() ? kShortLease : kLongLease;
+  for (const auto& [peer, given] : tokens_) {
+    const auto [token, clock] = given;
+    if (token == Token{} || !list_.names.contains(peer)) continue;
+    seals.insert(peer == last_heard_ ? seals.begin() : seals.end(),
+                 clock == WitnessTime{} ? Seal{peer, token} : Seal{peer, token, clock + lease, lease});
   }
   return seals;
 }
@@ -182,7 +198,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   delay_ = 0ms;
   switch (action.kind) {
     case Kind::kInspect:
-      return take_disk(result);
+      return take_disk(result, now);
     case Kind::kRecord:
       state_.generation = action.generation;
       disk_.end_when_recorded = action.end;
@@ -220,7 +236,7 @@ void RestartMachine::finish(const Action& action, const ActionResult& result, Ti
   }
 }
 
-void RestartMachine::take_disk(const ActionResult& result) {
+void RestartMachine::take_disk(const ActionResult& result, Time now) {
   disk_ = result.disk;
   ancestry_ = disk_.ancestry;
   state_.release = result.release;
@@ -229,6 +245,9 @@ void RestartMachine::take_disk(const ActionResult& result) {
   state_.whole = state_.whole && disk_.was_held;
   state_.has_word = state_.has_word && state_.whole;
   resumes_on_word_ = !state_.has_word;
+  live_seal_.reset();
+  if (const auto& seal = disk_.taken_seal; seal && !state_.whole)
+    live_seal_ = {seal->witness, now + outlasting(seal->lease), outlasting(seal->lease)};
   for (const auto& [peer, token] : disk_.witnessed) inherited_[peer] = {.token = token};
   disk_.seal || disk_.is_marked ? enter(Stage::kPresentSeal, Phase::kBusy) : start_waiting();
 }
@@ -246,7 +265,7 @@ Action RestartMachine::vote(const Observation& seen) {
     note_spell(away_since_[peer], seen.asked && !votes, seen.now);
     note_spell(out_since_[peer], seen.asked && !(votes && seen.peers[peer]->quorum), seen.now);
     if (!seen.peers[peer]) continue;
-    tokens_[peer] = seen.peers[peer]->token;
+    tokens_[peer] = {seen.peers[peer]->token, seen.peers[peer]->clock};
     last_heard_ = peer;
   }
   if (!seen.running) {
@@ -433,6 +452,7 @@ void RestartMachine::enter(Stage stage, Phase phase) {
             .whole = state_.whole,
             .has_word = state_.has_word};
   if (phase == Phase::kBusy) voters_.clear();
+  if (phase > Phase::kWaiting) live_seal_.reset();
   serving_ = has_served_ = tidied_ = has_counted_ = false;
   witnessed_ = {};
   tokens_ = {};

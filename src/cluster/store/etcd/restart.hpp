@@ -10,8 +10,12 @@
 //  - This machine's memory has a mark of how the member left the folder (mark.hpp), and the folder no seal.
 //  - The folder bears a seal, and the seal's witness vouches for it. A witness vouches for a token for one
 //    reading of the disk only, and forgets it before it waits. So no copy of the disk can use the seal again.
-//    A witness that has its tokens from its own mark vouches only for a folder that is marked too.
-//  - The operator vouches for it, also for one reading of the disk only.
+//    A witness that has its tokens from its own mark vouches only for a folder that is marked too, and so
+//    does any witness once the seal has expired. A seal shows that this member has not run since, but not
+//    that the coordinator has not joined as another. So without a mark the disk votes, and is not whole until
+//    it serves.
+//  - The operator vouches for it, also for one reading of the disk only. A backup of a sealed disk is old
+//    from then on, so the word takes effect only once the witness has answered or the seal has expired.
 // Without a proof:
 //  - If the others have a quorum, it leaves their cluster, joins as a learner with an empty folder, and is
 //    promoted once it has caught up. The old folder is kept until the new one serves, and for good if it may
@@ -148,14 +152,18 @@ class RestartMachine {
   void finish(const Action& action, const ActionResult& result, Time now);
 
   /// May be called between any two other calls.
-  PeerState answer(const Question& question);
+  PeerState answer(const Question& question, WitnessTime clock);
   /// Likewise.
   Vouching take_operators_word();
+  /// How long a word that was taken may yet wait for a seal to expire, as of the last decision.
+  [[nodiscard]] std::chrono::milliseconds word_delay() const;
   /// Whether a call to etcd that hears nothing should be given up, since its quorum needs a stopped member.
   [[nodiscard]] bool is_stranded(const Peers& peers) const;
   [[nodiscard]] bool has_other_voters() const { return !voters_.empty(); }
   /// Whether the held folder may be marked once etcd has ended.
-  [[nodiscard]] bool may_mark() const { return state_.phase == Phase::kVoting && has_served_; }
+  [[nodiscard]] bool may_mark() const {
+    return state_.phase == Phase::kVoting && has_served_ && state_.whole;
+  }
   /// The tokens that go into that mark.
   [[nodiscard]] std::map<Coordinator, Token> witnessed() const;
   /// The seals that the held folder may be given once etcd has ended for good, best first. Only one may be
@@ -168,7 +176,7 @@ class RestartMachine {
   /// It has a quorum, and no coordinator that the list has removed is still a member of etcd.
   [[nodiscard]] bool is_settled() const { return serving_ && state_.quorum && has_listed_members_; }
   /// There is no quorum, a coordinator is absent, and only the operator's word could let this disk count.
-  [[nodiscard]] bool needs_word() const { return needs_word_; }
+  [[nodiscard]] bool needs_word() const { return needs_word_ && !holds_word(); }
   [[nodiscard]] const VoterList& list() const { return list_; }
   /// What it is doing or waiting for; empty when all is well.
   [[nodiscard]] const std::string& detail() const { return detail_; }
@@ -194,6 +202,14 @@ class RestartMachine {
     bool vouches = false;
   };
 
+  /// A seal of this disk whose witness may still honour it.
+  struct LiveSeal {
+    Coordinator witness = 0;
+    Time expired_by;
+    std::chrono::milliseconds left{};
+    bool holds_word = false;  ///< The operator has vouched meanwhile.
+  };
+
   /// What this member has seen of a learner, and as a lone voter has tried about it.
   struct Sponsorship {
     std::optional<MemberId> learner;
@@ -206,6 +222,8 @@ class RestartMachine {
 
   // restart_waiting.cpp
   Action wait(const Observation& seen);
+  void outlast_seal(const Observation& seen);
+  [[nodiscard]] bool holds_word() const { return live_seal_ && live_seal_->holds_word; }
   Action resume_with_proof(std::string_view proof);
   void note_generations(const Peers& peers);
   [[nodiscard]] Generation newest_generation(const Peers& peers) const;
@@ -238,7 +256,7 @@ class RestartMachine {
 
   // restart.cpp
   [[nodiscard]] PeerState full_state() const;
-  void take_disk(const ActionResult& result);
+  void take_disk(const ActionResult& result, Time now);
   Action vote(const Observation& seen);
   Action vote_without_quorum(const Observation& seen);
   bool stops_for_word(const Observation& seen);
@@ -282,6 +300,7 @@ class RestartMachine {
 
   // While it waits.
   DiskSummary disk_;
+  std::optional<LiveSeal> live_seal_;
   bool resumes_on_word_ = true;        // False once it has stopped in spite of a word.
   std::vector<std::uint64_t> spells_;  // Of the waiting peers, in the last round.
   std::optional<Coordinator> via_;     // The peer that claims a quorum.
@@ -304,7 +323,7 @@ class RestartMachine {
   std::optional<Time> lacks_seat_since_;
 
   // While it votes.
-  std::map<Coordinator, Token> tokens_;
+  std::map<Coordinator, std::pair<Token, WitnessTime>> tokens_;
   Coordinator last_heard_ = 0;
   Sponsorship sponsorship_;
   int turns_ended_ = 0;      // Of learners that made way for another coordinator, since it last served.

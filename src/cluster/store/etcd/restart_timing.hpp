@@ -37,6 +37,11 @@ inline constexpr milliseconds kQuorumPatience = 3s;
 inline constexpr milliseconds kHangPatience = 15s;
 /// For members that restart in place on the operator's word, before they give that up and restart together.
 inline constexpr milliseconds kWordPatience = 8s;
+/// How long a seal lasts, and so how long the operator's word may wait. The short lease is for a member that
+/// the others can do without, and which can therefore rejoin. The long one lets a machine reboot. See
+/// journal/seal-leases.md.
+inline constexpr milliseconds kShortLease = 30s;
+inline constexpr milliseconds kLongLease = 15min;
 /// Counted from the last bytes of the database. It doubles after each failure, since the log that follows may
 /// be slow to come too.
 inline constexpr milliseconds kLearnerPatience = 60s;
@@ -53,6 +58,9 @@ inline constexpr int kMaxFailedRuns = 2;
 inline bool has_lasted(std::optional<Time> since, Time now) {
   return since && now - *since >= kQuorumPatience;
 }
+
+/// By when a lease that has begun is over, though the witness's clock is slower than this one.
+inline milliseconds outlasting(milliseconds lease) { return lease + lease / 10; }
 
 /// The bound only prevents an overflow.
 inline milliseconds doubled(milliseconds first, int times) { return first * (1 << std::min(times, 20)); }

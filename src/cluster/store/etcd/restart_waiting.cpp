@@ -19,6 +19,7 @@ Action RestartMachine::wait(const Observation& seen) {
     delay_ = kAbsentPoll;
     return {};
   }
+  outlast_seal(seen);
   note_generations(seen.peers);
   const bool can_join = via_ || count(seen.peers, &PeerState::quorum) > 0;
   if (disk_.is_marked && !disk_.seal) return resume_with_proof("this machine has kept its folder");
@@ -35,12 +36,22 @@ Action RestartMachine::wait(const Observation& seen) {
   return agree_on_cold_restart(seen);
 }
 
+// A witness that has answered this reading of the disk honours the seal for no other.
+void RestartMachine::outlast_seal(const Observation& seen) {
+  if (!live_seal_) return;
+  live_seal_->left = std::chrono::ceil<milliseconds>(live_seal_->expired_by - seen.now);
+  if (live_seal_->left > 0ms && !seen.peers[live_seal_->witness]) return;
+  if (live_seal_->holds_word) state_.whole = state_.has_word = true;
+  live_seal_.reset();
+}
+
 Action RestartMachine::resume_with_proof(std::string_view proof) {
+  state_.whole |= disk_.is_marked;
   disk_.seal.reset();
   disk_.is_marked = false;
   voters_ = {others_.begin(), others_.end()};
   enter(Stage::kResume, Phase::kVoting);
-  has_served_ = state_.whole = true;
+  has_served_ = true;
   return resume(fmt::format("restarting etcd in place, since {}", proof));
 }
 
@@ -136,6 +147,7 @@ void RestartMachine::choose_via(const Observation& seen) {
     delay_ = kLearnerPoll;
   } else if (!absent.empty()) {
     detail_ = fmt::format("etcd has no quorum: waiting for {}", fmt::join(absent, " and "));
+    if (holds_word()) detail_ += ", or for this disk's seal to expire, and then it votes on your word";
     delay_ = kAbsentPoll;
   }
   voters_.clear();

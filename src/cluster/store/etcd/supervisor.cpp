@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/agent/context.hpp"
 #include "cluster/config/founding.hpp"
 #include "cluster/files/abandoned_log.hpp"
 #include "cluster/io/thread.hpp"
@@ -94,7 +95,7 @@ Supervisor::~Supervisor() {
 
 PeerState Supervisor::answer(const Question& question) {
   const std::lock_guard lock(mutex_);
-  PeerState answer = machine_.answer(question);
+  PeerState answer = machine_.answer(question, std::chrono::ceil<WitnessTime>(now().time_since_epoch()));
   answer.fit_for_3_6 = !unfit_for_3_6_.contains(self_);
   return answer;
 }
@@ -102,6 +103,11 @@ PeerState Supervisor::answer(const Question& question) {
 Vouching Supervisor::take_operators_word() {
   const std::lock_guard lock(mutex_);
   return machine_.take_operators_word();
+}
+
+std::chrono::milliseconds Supervisor::word_delay() const {
+  const std::lock_guard lock(mutex_);
+  return machine_.word_delay();
 }
 
 PeerState Supervisor::state() const {
@@ -220,6 +226,7 @@ void Supervisor::keep_files() try {
 
 void Supervisor::start(const Launch& launch) {
   mark_.clear();
+  disk_.forget_taken_seal();
   try {
     disk_.watch_next_run();
   } catch (const std::runtime_error& error) {

@@ -40,6 +40,7 @@ class Supervisor {
   /// Any thread may call these.
   PeerState answer(const Question& question);
   Vouching take_operators_word();
+  [[nodiscard]] std::chrono::milliseconds word_delay() const;
   [[nodiscard]] PeerState state() const;
   [[nodiscard]] StoreHealth health() const;
   [[nodiscard]] Voters voters() const;

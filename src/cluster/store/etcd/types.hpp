@@ -82,17 +82,27 @@ inline Generation last_generation(const Ancestry& ancestry) {
 /// A random number that one coordinator, the witness, keeps in memory for another. Zero is none.
 enum class Token : std::uint64_t {};
 
+/// A reading of a witness's own clock, which counts the time in which its machine sleeps. Zero is none.
+using WitnessTime = std::chrono::milliseconds;
+
 /// Written to a disk only after its etcd has ended, so a disk that has it lacks nothing.
 struct Seal {
   Coordinator witness = 0;
   Token token{};
+  /// The witness honours it until then, which is at most `lease` after it was made. Both are zero, and it
+  /// never expires, if either coordinator ran release 0.7.0.
+  WitnessTime expires{};
+  std::chrono::milliseconds lease{};
 };
 
 /// A stopped member's disk.
 struct DiskSummary {
   LogEnd end;  ///< Of the most advanced folder that has voted; zero if there is none.
   Generation generation{};
-  std::optional<Seal> seal;  ///< Of that folder.
+  std::optional<Seal> seal;  ///< Of that folder, if no earlier reading has used it.
+  /// The one that this or an earlier reading took from that folder, unless etcd has run from it since. A
+  /// backup may still bear it.
+  std::optional<Seal> taken_seal;
   /// `end` as it was when `generation` was recorded, if that is known. A folder that is past it has joined
   /// since.
   std::optional<LogEnd> end_when_recorded;
@@ -145,6 +155,7 @@ struct Question {
   Token presented{};          ///< From the asker's seal, if this is its witness.
   bool waits = false;         ///< Only then does the answer have its ancestries.
   bool is_marked = false;     ///< As in DiskSummary.
+  WitnessTime expires{};      ///< Of that seal.
 };
 
 /// The answer.
@@ -167,6 +178,7 @@ struct PeerState {
   bool whole = false;        ///< Its disk is known to hold every write that it has ever acknowledged.
   bool has_word = false;     ///< The operator has vouched for it, or for a member for whose sake it stopped.
   Ancestry displaced;        ///< As in DiskSummary.
+  WitnessTime clock{};       ///< When it gave `token`.
   bool operator==(const PeerState&) const = default;
 };
 
