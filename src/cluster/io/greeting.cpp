@@ -13,7 +13,7 @@ std::string take_text(std::string_view& in) { return std::string(take_bytes(in, 
 
 std::string Greeting::encode() const {
   return pack(kMagic, kWireVersion, cluster, from.id, to, from.port) + pack_text(from.name) +
-         pack_text(from.address);
+         pack_text(from.address) + pack(growth);
 }
 
 Greeting Greeting::decode(std::string_view bytes) {
@@ -26,6 +26,7 @@ Greeting Greeting::decode(std::string_view bytes) {
   greeting.from.port = take<std::uint16_t>(bytes);
   greeting.from.name = take_text(bytes);
   greeting.from.address = take_text(bytes);
+  if (!bytes.empty()) greeting.growth = take<Growth>(bytes);
   return greeting;
 }
 

@@ -38,10 +38,18 @@ enum class StreamKind : std::uint8_t {
 inline constexpr MemberId kOperatorId = UINT32_MAX;
 inline constexpr std::string_view kOperatorName = "gracetree operator";
 
+/// How far a member knows its cluster to have come from its first coordinators.
+enum class Growth : std::uint8_t {
+  kNone,
+  kBegun,  ///< A coordinator has been added or removed.
+  kDone,   ///< And several vote.
+};
+
 struct Greeting {
   std::uint64_t cluster = 0;
   Member from;  ///< Its id, name, address and port.
   MemberId to = 0;
+  Growth growth = Growth::kNone;  ///< Release 0.7.0 does not send it, and cannot grow.
 
   [[nodiscard]] std::string encode() const;
   /// Throws Malformed. What a later release appends is ignored.

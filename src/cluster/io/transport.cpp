@@ -406,7 +406,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
       !peer.member;
   if (static_cast<Channel>(frame.type) != Channel::kGreeting && !is_stream)
     throw Malformed("it is no gracetree member");
-  const auto [cluster, from, to] = Greeting::decode(frame.body);
+  const auto [cluster, from, to, growth] = Greeting::decode(frame.body);
   if (cluster != config_.id) throw Malformed("it belongs to another cluster");
   const auto listed = directory_.find_listed(from.id);
   if (to != self_.id || from.id != peer.member.value_or(from.id) || (listed && listed->name != from.name) ||
@@ -424,6 +424,7 @@ void Transport::check_greeting(Peer& peer, Frame frame) {
   if (is_operators(from.id)) return admit_operator(peer);
   check_membership(peer, from);
   if (is_stream) return hand_over(peer, from.id, kind);
+  refuse_outgrown_founder(from.id, growth);
   check_home(peer, from);
   directory_.note_hearsay(from);
   if (coordinators_.is_one(from.id)) shut_out_.clear();
@@ -455,7 +456,7 @@ void Transport::send_news(Peer& peer, MemberId to) {
 
 void Transport::greet(Peer& peer, MemberId to) {
   peer.connection->send(static_cast<std::uint8_t>(Channel::kGreeting),
-                        Greeting{config_.id, self_, to}.encode());
+                        Greeting{config_.id, self_, to, known_growth()}.encode());
 }
 
 void Transport::admit_operator(Peer& peer) {

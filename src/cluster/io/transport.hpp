@@ -140,6 +140,8 @@ class Transport {
   void store_coordinators();
   void send_coordinators(Connection& connection);
   void receive_coordinators(const Peer& peer, std::string_view body);
+  [[nodiscard]] Growth known_growth() const;
+  void refuse_outgrown_founder(MemberId from, Growth growth) const;
 
   void send_news(Peer& peer, MemberId to);
   void await_lookups();

@@ -45,4 +45,18 @@ void Transport::receive_coordinators(const Peer& peer, std::string_view body) tr
   throw Malformed(error.what());
 }
 
+Growth Transport::known_growth() const {
+  if (directory_.coordinator_list().version != 0)
+    return coordinators_.is_lone() ? Growth::kBegun : Growth::kDone;
+  return has_first_coordinators(config_) ? Growth::kNone : Growth::kBegun;
+}
+
+// A coordinator that began alone, and whose disk is from before the growth, takes itself for the whole
+// cluster and would confirm changes. The other coordinators keep their links with it, since they tell it the
+// list.
+void Transport::refuse_outgrown_founder(MemberId from, Growth growth) const {
+  if (self_.role == Role::kHost && from == 0 && coordinators_.founders() == 1 && growth < known_growth())
+    throw Malformed("it has yet to hear of the coordinators that were added; its disk may be an old one");
+}
+
 }  // namespace gracetree::cluster
