@@ -141,6 +141,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [Restarting etcd in place, and simulating it](etcd-in-place.md)
 - [Five coordinators, and the operator's word](five-coordinators.md)
 - [Proving a killed agent's disk](keeper.md)
+- [Seals that expire](seal-leases.md)
 - [Changing the coordinators of a running cluster](changing-voters.md)
 - [Restarting etcd without trusting its disk](etcd-restart.md)
 - [Hosts cache a checkpoint and the log after it](host-caches.md)

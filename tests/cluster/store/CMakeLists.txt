@@ -27,7 +27,9 @@ add_test(NAME EtcdRestart.SimulatedWithFive COMMAND restart-sim 1 ${fewer_seeds}
 add_test(NAME EtcdRestart.SimulatedWithChangesOfVoters COMMAND restart-sim 1 ${fewer_seeds} resized)
 add_test(NAME EtcdRestart.ALoneVoterThatWasLeftOutNeverServes COMMAND restart-sim 1 ${seeds} left-out)
 add_test(NAME EtcdRestart.NorDoTwoOfFive COMMAND restart-sim 1 ${seeds} left-out-of-five)
-set_tests_properties(EtcdRestart.ALoneVoterThatWasLeftOutNeverServes EtcdRestart.NorDoTwoOfFive PROPERTIES LABELS unit)
+add_test(NAME EtcdRestart.ABackupOfASealedDiskLosesNothing COMMAND restart-sim 1 ${fewer_seeds} sealed)
+set_tests_properties(EtcdRestart.ALoneVoterThatWasLeftOutNeverServes EtcdRestart.NorDoTwoOfFive
+                     EtcdRestart.ABackupOfASealedDiskLosesNothing PROPERTIES LABELS unit)
 set_tests_properties(EtcdRestart.Simulated EtcdRestart.SimulatedWithFive
                      EtcdRestart.SimulatedWithChangesOfVoters
                      PROPERTIES LABELS unit)
@@ -93,6 +95,13 @@ plant_restart_bug(joins_any_lone_voter "return agreed_through_ && std::max(*agre
                   "return state_.generation <=" ${lost})
 plant_restart_bug(hears_only_some "if (count(peers, has_read_its_disk) < others_.size()) return;" "" ${lost})
 plant_restart_bug(passes_for_a_fork "is_on_word ? passed_over(" "false ? passed_over(" ${lost})
+set(kind sealed)
+plant_restart_bug(honours_an_expired_seal "clock < question.expires" "true" ${lost})
+plant_restart_bug(word_outruns_the_seal "live_seal_->left > 0ms &&" "false &&" ${lost})
+plant_restart_bug(forgets_a_taken_seal "seal = disk_.taken_seal;" "seal = disk_.seal;" ${lost})
+plant_restart_bug(seal_makes_a_disk_whole "state_.whole |= disk_.is_marked;" "state_.whole = true;" ${lost})
+plant_restart_bug(lease_stays_short "? kShortLease : kLongLease" "? kShortLease : kShortLease"
+                  "stuck after a slow reboot")
 set(kind five)
 plant_restart_bug(leaves_too_few "former.learner || standing_ != list_.least_voters()" "true"
                   "a write was acknowledged from too few disks")

@@ -86,6 +86,25 @@ TEST_F(EtcdInPlace, ACopyOfASealedDiskCannotUseTheSealAgain) {
   expect_no_vote_until_the_third_returns("after the backup");
 }
 
+TEST_F(EtcdInPlace, AWordWaitsForTheWitnessOfASealThatAnEarlierAgentTook) {
+  lose_the_third();
+  stop_cleanly(1);
+  stop(0);
+  for (int life = 0; life < 2; ++life) {
+    if (life > 0) stop(1);
+    start(1);
+    ASSERT_TRUE(comes_to_say(1, "waiting for"));
+  }
+  ASSERT_EQ(supervisors_[1]->take_operators_word(), Vouching::kTaken);
+  ASSERT_TRUE(comes_to_say(1, "seal to expire"));
+  EXPECT_FALSE(supervisors_[1]->state().whole);
+  EXPECT_EQ(supervisors_[1]->health().pid, 0);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return supervisors_[0]->take_operators_word() == Vouching::kTaken; }));
+  ASSERT_TRUE(comes_to_serve(1));
+  EXPECT_EQ(get(1), "on two disks");
+}
+
 TEST_F(EtcdInPlace, AFolderThatIsSwappedUnderItsAgentIsNotTrusted) {
   lose_the_third();
   const auto backup = folder_.path() / "backup";
