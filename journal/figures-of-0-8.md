@@ -22,7 +22,7 @@ The floor ran after each run of the new code. The cores waited for the hyperviso
 | GB of `/dev/shm` after the first load | 14.975, 14.977, 14.975 | 14.968 each time | |
 | After the reload | 30.012, 30.017, 30.014 | 29.943 each time | |
 
-In every reload the new code held some changes for about a tenth of a second, and 0.7.0 did not. The cause has not been looked for.
+In every reload the new code held some changes for about a tenth of a second, and 0.7.0 did not. That was [traced and fixed](slowdowns-since-0-7.md#a-reload) afterwards.
 
 ## The day with faults
 
@@ -124,7 +124,7 @@ The command was `classifier-bench --bursts 32 --seconds 0.05 --rounds 7 rule-set
 | `fw1_10k` | 23.7, 35.6, 33.0 | 22.1, 23.5, 27.5 | 5.9, 8.5, 7.7 |
 | In 0.7.0 | 39.6, 31.7, 38.7 | 36.7, 36.8, 34.1 | 7.7, 7.8, 8.3 |
 
-`acl1_1k` is level, going by its ratio to `rte_acl`. `fw1_10k` under changes was slower in all three runs. But 0.7.0's worst rounds were also 22 to 24, so longer runs are needed to settle it.
+`acl1_1k` is level, going by its ratio to `rte_acl`. `fw1_10k` under changes was slower in all three runs. But 0.7.0's worst rounds were also 22 to 24, and [longer rounds](slowdowns-since-0-7.md#lookups-without-sets) did not repeat it.
 
 ## Placement and sets
 

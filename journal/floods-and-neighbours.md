@@ -50,7 +50,7 @@ The hypervisor kept the cores waiting for at most 1.5 s a run.
 | One beside a light writer | 0.87, 0.90, 0.72 | 1.26, 1.36, 1.17 |
 | That writer's p99, ms | 15, 13, 15 | 29, 25, 27 |
 
-**Two clients with one coordinator are still 16% slower.** The pages are 5 to 7% of that, and wider edits and records about 3%. The rest was not found.
+**Two clients with one coordinator are still 16% slower.** The pages are 5 to 7% of that, and wider edits and records about 3%. [A later profile](slowdowns-since-0-7.md#two-floods) has the rest.
 
 | Another table's p99 until in force, ms | gracetree | Release 0.7.0 |
 |---|---|---|
@@ -79,7 +79,7 @@ In a model of one store and one replica, pacing the window over its horizon gave
 
 A load took 0.3 s, and the slowest changes came 40 to 160 ms into it, long before its switch. By then the members are fetching and building the file, and here all seven shared one machine.
 With every folder in memory, p99 was 11, 14 and 16 ms against a calm 4.3, so the disk is not the cause. Around the switch, changes took at most 11 ms in the traced rounds, so shortening the root's hold would gain little.
-What the builders and the changes contend for was not found. A load has not been timed beside other tables with each member on a machine of its own.
+[A later trace](slowdowns-since-0-7.md#other-tables-beside-a-load) found that the builders and the changes contend for cores.
 
 ## One large change
 
