@@ -96,6 +96,8 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [The path of a change](path-of-a-change.md)
 - [Keeping one writer's backlog out of the others' way](fair-queues.md)
 - [Winning back the floods' rates, and what still delays other tables](floods-and-neighbours.md)
+- [Four slowdowns, traced](slowdowns-since-0-7.md)
+- [The main job: each target, its floor and the attempts](floors-of-the-main-job.md)
 - [Waiting for a core](waiting-for-a-core.md)
 - [One process or two](one-process-or-two.md)
 - [What bounds the highest durable rate](highest-durable-rate.md)

@@ -74,4 +74,3 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Fleet | Beside a burst in another table, 12 to 17% of healthy waits on 496 distant hosts left out a healthy host. In one refill of three, 189 empty hosts logged that they could not catch up, mostly for want of a sound checkpoint, and then did |
 | Stores | If the first hosts of a site's three trees of sources all give up their coordinators, they join each other's trees, and wait for each other for 6 s or more |
 | Protocol | With 100 local hosts and a paused root, one run of three refused 1,756 changes, and two left a healthy host out of 10 and 15% of that event's waits. Release 0.7.0 did neither |
-| Lookups | In `fw1_10k` with no sets, lookups under changes were slower than 0.7.0's in three runs of three, with 24 million a second against 37. Single rounds jumped between 22 and 38 in both |
