@@ -68,7 +68,8 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
 | Coordinators | A kill just after a restart, before the keeper is ready, loses the proof of that disk |
 | Pins | A pin inside a structure does not count against the cap. |
-| Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept |
+| Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept, and 40 more runs of those steps on crowded cores did not show it |
+| Coordinators | A coordinator that is removed cleanly logs that its folder of etcd is kept as `damaged-*`, though nothing is damaged |
 | Table | A process of 0.7.0 that sweeps a table from before the upgrade may leak the blocks that were moved to shared spans. A coordinator once took 74 bytes for each of 1.1 million plain rules, where the manual says 46 |
 | Table | Edits that are scattered over 10,000 tables take 7 to 15 µs each, against 1 µs in one table. No test guards the fix for a load that waited for its own dropped forms behind a stalled reader |
 | Fleet | Beside a burst in another table, 12 to 17% of healthy waits on 496 distant hosts left out a healthy host. In one refill of three, 189 empty hosts logged that they could not catch up, mostly for want of a sound checkpoint, and then did |
