@@ -1,6 +1,7 @@
 // The stock replica, with a note of each record that changes a table or the list of tables.
 #pragma once
 
+#include <algorithm>
 #include <gracetree/classifier/cluster.hpp>
 
 #include "entry.hpp"
@@ -28,7 +29,8 @@ class Witness final : public cluster::Replica {
 
   // Each record is a batch of its own, so that the tables can be listed after it.
   cluster::Verdict decide(const cluster::Record& record) override {
-    const Summary before = summary_ ? *summary_ : summary_of(followed_tables(domain_));
+    if (!summary_) tables_ = followed_tables(domain_);
+    const Summary before = summary_ ? *summary_ : summary_of(tables_);
     summary_.reset();
     edits_ = 0;
     cluster::Verdict verdict;
@@ -37,10 +39,10 @@ class Witness final : public cluster::Replica {
       const std::shared_ptr<void> ending(nullptr, [this](void*) { stock_->end_batch(); });
       verdict = stock_->decide(record);
     }
-    const std::vector<TableInfo> tables = followed_tables(domain_);
-    summary_ = summary_of(tables);
+    update_tables();
+    summary_ = summary_of(tables_);
     if (verdict.took_effect() && (edits_ != 0 || record.staged || record.interrupted || summary_ != before))
-      note_record(record, tables);
+      note_record(record, tables_);
     return verdict;
   }
   void advance_to(std::istream& in, Position position) override {
@@ -83,6 +85,19 @@ class Witness final : public cluster::Replica {
     return first == update.npos ? "" : update.substr(first, update.find('!', first) + 1 - first);
   }
 
+  // Listing hundreds of tables after every edit would leave the witness behind, and with it every wait.
+  // If an edit made another table, the next listing shows that.
+  void update_tables() {
+    const auto update = [this](TableInfo& info) {
+      if (!info.is_held) return true;
+      const std::optional<Table> table = Table::open(domain_, info.name);
+      if (table) info.revision = table->revision();
+      return table.has_value();
+    };
+    if (edits_ == 0 || !std::all_of(tables_.begin(), tables_.end(), update))
+      tables_ = followed_tables(domain_);
+  }
+
   // The count of tables, the labels, and the revision of each table that is in a rollout.
   using Summary = std::tuple<std::size_t, HostLabels, std::vector<std::uint64_t>>;
   Summary summary_of(const std::vector<TableInfo>& tables) const {
@@ -122,6 +137,7 @@ class Witness final : public cluster::Replica {
   const Domain domain_;
   const std::unique_ptr<cluster::Replica> stock_;
   std::optional<Summary> summary_;  // after the last record
+  std::vector<TableInfo> tables_;   // likewise, while there is a summary
   unsigned edits_ = 0;              // of the present record
 };
 
