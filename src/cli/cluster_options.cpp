@@ -1,5 +1,7 @@
 #include "cli/cluster_options.hpp"
 
+#include "cli/command.hpp"
+#include "cluster/client/roster_client.hpp"
 #include "cluster/config/keys.hpp"
 #include "cluster/config/settings.hpp"
 
@@ -57,6 +59,16 @@ void add_never_cloned(CLI::App& command, bool& never_cloned) {
 void add_max_processors(CLI::App& command, std::uint32_t& count) {
   command.add_option("--max-processors", count, "Readers and writers on each host; the default is 4096")
       ->check(CLI::Range(std::uint64_t{1}, cluster::kMaxProcessorsKey.most));
+}
+
+void change_members(const std::function<void()>& command) try {
+  command();
+} catch (const cluster::Unconfirmed& error) {
+  throw Broken(error.what());
+} catch (const std::runtime_error& error) {
+  if (std::string_view(error.what()).ends_with(describe(cluster::Outcome::kNeedsUpgrade)))
+    throw Broken(error.what());
+  throw;
 }
 
 void ClusterOptions::add_to(CLI::App& command) {

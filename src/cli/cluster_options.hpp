@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 
 #include "gracetree/cluster_client.hpp"
 
@@ -15,6 +16,10 @@ void add_never_cloned(CLI::App& command, bool& never_cloned);
 void add_max_processors(CLI::App& command, std::uint32_t& count);
 
 // --cluster and --host, for a command that talks to a running agent.
+// Runs a command that changes the list of hosts or coordinators. Its failures that are no mistake of the
+// user's are thrown as Broken.
+void change_members(const std::function<void()>& command);
+
 struct ClusterOptions {
   std::string file;
   std::string host;

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_or_server.hpp"
@@ -49,7 +50,7 @@ void print_json(const std::vector<CoordinatorInfo>& all) {
 
 void print_table(const std::vector<CoordinatorInfo>& all) {
   std::vector<std::vector<std::string>> rows{
-      {"name", "state", "votes", "address", "port", "site", "waits for"}};
+      {"NAME", "STATE", "VOTES", "ADDRESS", "PORT", "SITE", "WAITS FOR"}};
   for (const CoordinatorInfo& each : all) {
     rows.push_back({each.name, each.state, each.votes ? "yes" : "no", each.address, std::to_string(each.port),
                     each.site.empty() ? "-" : each.site, each.detail.empty() ? "-" : each.detail});
@@ -79,12 +80,18 @@ void add(const Arguments& arguments) {
     service::write_host_files(or_broken([&] { return client->add_coordinator(arguments.newcomer); }),
                               std::span(&arguments.newcomer, 1), out);
   }
+  const auto theirs = cluster::Config::load(out / "cluster.toml");
+  const cluster::Member& added = theirs.members[theirs.index_of(arguments.newcomer.name)];
   fmt::print(
-      "added {0}\nFrom {1}, give its machine cluster.toml, tls/ca.crt, tls/{0}.crt and tls/{0}.key, then run "
+      "added {0}, at {2} port {3}, with ports {4} and {5} for its etcd\nFrom {1}, give its machine "
+      "cluster.toml, tls/ca.crt, tls/{0}.crt and tls/{0}.key, then run "
       "there:\n"
       "  gracetree agent --cluster cluster.toml --name {0}\n"
-      "It votes once it has caught up, as `gracetree coordinators list` shows.\n",
-      arguments.newcomer.name, arguments.out);
+      "{6}\n",
+      added.name, arguments.out, added.address, added.port, added.etcd_client_port, added.etcd_peer_port,
+      theirs.coordinator_count() == 2
+          ? "One coordinator grows to three in one step, so add another, and start both."
+          : "It votes once it has caught up, as `gracetree coordinators list` shows.");
 }
 
 /// It dials the coordinators where ca.key is, and otherwise goes through a member that stays.
@@ -112,7 +119,7 @@ void forget_here(const Arguments& arguments, const cluster::Config& config) {
     remove_once_closed(std::vector{domain},
                        [](const std::string& name) { return Domain::remove_if_abandoned(name); });
     cluster::remove_file(cluster::etcd::mark_file(kDefaultDirectory, domain));
-    fmt::print("its folder {} may be deleted\n", config.directory_of(member).string());
+    fmt::print("the folder {} may be deleted\n", config.directory_of(member).string());
   }
   if (!removed.empty()) cluster::edit_coordinators(arguments.cluster.file, arguments.names, {});
 }
@@ -120,6 +127,7 @@ void forget_here(const Arguments& arguments, const cluster::Config& config) {
 void remove(const Arguments& arguments) {
   const auto tell = [&] {
     fmt::print("removed {}\n", fmt::join(arguments.names, " and "));
+    std::fflush(stdout);
     fmt::print(stderr,
                "A removed coordinator's key is accepted until you run `gracetree certificates rotate`.\n");
   };
@@ -154,13 +162,7 @@ void add_list_commands(CLI::App& coordinators) {
   const auto define = [&](const char* verb, const char* summary, void (*run)(const Arguments&)) {
     auto* made = coordinators.add_subcommand(verb, summary);
     made->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
-    return made->callback([arguments, run] {
-      try {
-        run(*arguments);
-      } catch (const cluster::Unconfirmed& error) {
-        throw Broken(error.what());
-      }
-    });
+    return made->callback([arguments, run] { change_members([&] { run(*arguments); }); });
   };
   command =
       define("add", "Admit a coordinator to the running cluster, and write its files; needs ca.key", add);

@@ -15,6 +15,9 @@ std::string problem_of(const cluster::NodeStatus& member) {
     return member.segment_removed ? "its segment was removed, so new readers cannot find it" : "";
   if (member.state == "standby" && member.lacks_quorum) return "its etcd has no quorum";
   if (member.is_root() || member.state == "standby") return {};
+  // Its etcd is not meant to have a quorum yet.
+  if (member.state == "learner" && (member.detail.empty() || member.detail.starts_with("etcd has no quorum")))
+    return "its state is learner; `gracetree coordinators list` says what it waits for";
   return fmt::format("its state is {}{}{}", member.state, member.detail.empty() ? "" : ": ", member.detail);
 }
 

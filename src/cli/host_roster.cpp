@@ -66,6 +66,14 @@ void add_through_server(const Arguments& arguments, std::span<const Member> host
   service::write_host_files(or_broken([&] { return client->add_hosts(hosts); }), hosts, out);
 }
 
+// A server tells the ports that it has chosen only in the file.
+std::string describe_added(const Arguments& arguments, std::span<const Member> hosts) {
+  if (hosts.size() != 1) return fmt::format("{} hosts, whose ports are in their cluster.toml", hosts.size());
+  const auto theirs = cluster::Config::load(std::filesystem::path(arguments.out) / "cluster.toml");
+  const Member& added = theirs.members[theirs.index_of(hosts.front().name)];
+  return fmt::format("{}, at {} port {}", added.name, added.address, added.port);
+}
+
 void add(const Arguments& arguments) {
   if (arguments.list.empty() && arguments.host.name.empty())
     throw cluster::Error("give a name and --address, or a list with --from");
@@ -78,7 +86,7 @@ void add(const Arguments& arguments) {
       "added {0}\nFrom {1}, give {2} machine cluster.toml, tls/ca.crt, tls/{3}.crt and tls/{3}.key, then run "
       "there:\n"
       "  gracetree agent --cluster cluster.toml --name {3}\n",
-      one ? hosts.front().name : fmt::format("{} hosts", hosts.size()), arguments.out, one ? "its" : "each",
+      describe_added(arguments, hosts), arguments.out, one ? "its" : "each",
       one ? hosts.front().name : "NAME");
   if (!is_remote)
     edit_own_file(arguments, [&](const std::string& file) { cluster::edit_hosts(file, {}, hosts); });
@@ -156,13 +164,7 @@ void add_roster_commands(CLI::App& host) {
     auto* command = host.add_subcommand(verb, summary);
     command->add_option("name", arguments->host.name, "The host");
     command->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
-    return command->callback([arguments, run] {
-      try {
-        run(*arguments);
-      } catch (const cluster::Unconfirmed& error) {
-        throw Broken(error.what());
-      }
-    });
+    return command->callback([arguments, run] { change_members([&] { run(*arguments); }); });
   };
   auto* command =
       define("add", "Admit hosts to the running cluster, and write their files; needs ca.key", add);

@@ -41,11 +41,11 @@ void check_addresses(const cluster::Config& config) {
 void tell_cost_of_defaults(const Arguments& arguments) {
   if (!arguments.reclaim)
     fmt::print(
-        "By default one host that is away holds every free, and soon writers are refused. `--reclaim host` "
-        "lets them go on.\n");
+        "By default no old rule is freed while any host is away, and soon writers are refused. "
+        "`--reclaim host` lets them go on.\n");
   if (!arguments.never_cloned)
     fmt::print(
-        "By default a host that crashes and reboots holds every free until you fence it. "
+        "By default the cluster waits for a host that has crashed and rebooted until you fence it. "
         "`--machines-are-never-cloned` spares you that.\n");
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <iostream>
 #include <regex>
 #include <span>
@@ -29,6 +30,17 @@ void read_words_as_typed(CLI::App& command) {
           ->allow_extra_args(false);
   }
   for (CLI::App* inner : command.get_subcommands({})) read_words_as_typed(*inner);
+}
+
+// CLI11 takes only whole numbers of a unit. Any other text is left for it to judge.
+std::string without_fraction(const std::string& size) {
+  constexpr long double kMostBytes = 1e18L;
+  std::smatch parts;
+  if (!std::regex_match(size, parts, std::regex(R"(([0-9]+\.[0-9]+)\s*([kKmMgGtT]i?[bB]?))"))) return size;
+  std::string unit = '1' + parts.str(2);
+  if (!CLI::AsSizeValue(true)(unit).empty()) return size;
+  const long double bytes = std::stold(parts.str(1)) * std::stold(unit);
+  return bytes < kMostBytes ? std::to_string(std::llround(bytes)) : size;
 }
 
 bool takes_value(const CLI::App* command, const std::string& name) {
@@ -85,6 +97,7 @@ CLI::Validator decimal(bool has_unit) {
     if (text.empty()) return "the number is missing";
     if (text.size() > kLongest) return "the number is too long";
     text = std::regex_replace(text, std::regex(R"(^\s*\+?0*([0-9]))"), "$1");
+    if (has_unit) text = without_fraction(text);
     if (has_unit || std::regex_match(text, std::regex("[0-9]+|0[xX][0-9a-fA-F]+"))) return "";
     return fmt::format("{:?} is neither a decimal number nor a hexadecimal one after 0x", text);
   };

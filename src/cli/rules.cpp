@@ -51,7 +51,9 @@ void change(const Arguments& arguments, const Verb& verb) {
                                           .if_unchanged_since = arguments.if_unchanged_since},
                                          arguments.words);
   RulesSession session(arguments);
+  const std::string remark = session.service().remark_on(edit);
   ChangeReceipt receipt = session.service().change(edit, session.edit_options());
+  if (receipt && !remark.empty()) std::cerr << fmt::format("gracetree: warning: {}\n", remark);
   if (receipt.rejection == Rejection::kAbsent && !receipt.side) {
     const bool by_match = verb.operation == Operation::kErase && edit.match;
     throw InputError(fmt::format("there is no rule {}{}", edit.number, by_match ? " with that match" : ""));

@@ -15,13 +15,14 @@ struct Arguments : RulesOptions {
   std::optional<std::uint32_t> number;
   std::optional<std::string> since;
   std::uint64_t revision = 0;
+  bool in_words = false;
   bool json = false;
 };
 
-void append_json(std::string& text, const PastChange& change) {
-  const auto texts_of = [](const std::vector<RuleLine>& lines) {
+void append_json(std::string& text, const PastChange& change, RuleForm form) {
+  const auto texts_of = [form](const std::vector<RuleLine>& lines) {
     auto texts = nlohmann::ordered_json::array();
-    for (const RuleLine& line : lines) texts.push_back(format_rule_line(line));
+    for (const RuleLine& line : lines) texts.push_back(format_rule_line(line, form));
     return texts;
   };
   nlohmann::ordered_json json{{"revision", change.revision},       {"time", format_time(change.time)},
@@ -31,12 +32,12 @@ void append_json(std::string& text, const PastChange& change) {
   text.append(json.dump()) += '\n';
 }
 
-void append_text(std::string& text, const PastChange& change) {
+void append_text(std::string& text, const PastChange& change, RuleForm form) {
   fmt::format_to(std::back_inserter(text), "# revision {}: {} by {} at {}\n", change.revision,
                  change.rollout.empty() ? word_for(change.kind) : change.rollout, change.author,
                  format_time(change.time));
-  for (const RuleLine& line : change.before) text.append("- ").append(format_rule_line(line)) += '\n';
-  for (const RuleLine& line : change.after) text.append("+ ").append(format_rule_line(line)) += '\n';
+  for (const RuleLine& line : change.before) text.append("- ").append(format_rule_line(line, form)) += '\n';
+  for (const RuleLine& line : change.after) text.append("+ ").append(format_rule_line(line, form)) += '\n';
 }
 
 void history(const Arguments& arguments) {
@@ -47,7 +48,8 @@ void history(const Arguments& arguments) {
   std::string text;
   or_broken([&] {
     session.service().history(query, [&](const PastChange& change) {
-      (arguments.json ? append_json : append_text)(text, change);
+      (arguments.json ? append_json : append_text)(
+          text, change, arguments.in_words ? RuleForm::kWords : RuleForm::kColumns);
       if (text.size() >= kBytesAtOnce) write_output(std::exchange(text, {}));
       return true;
     });
@@ -109,6 +111,7 @@ void add_rules_history_commands(CLI::App& rules) {
   listing.add_option("NUMBER", arguments->number, "Only the changes of the rules with this number")
       ->check(CLI::Range(1U, kMaxRuleNumber));
   listing.add_option("--since", arguments->since, kPastTimeHelp);
+  listing.add_flag("--words", arguments->in_words, "Print every rule in words");
   listing.add_flag("--json", arguments->json, "Print a line of JSON for each change");
   arguments
       ->add_change(rules, "revert", "Undo one earlier change, unless a later one has touched the same rules")

@@ -75,7 +75,6 @@ void label(const Arguments& arguments) {
       or_broken([&] { return session.service().label_host(arguments.host, arguments.labels); });
   session.finish(receipt, "label " + classifier::quoted(arguments.host), "labelled " + arguments.host,
                  RulesSession::Revision::kLeftOut);
-  if (!receipt.reason.empty()) fmt::print("{}\n", receipt.reason);
 }
 
 }  // namespace

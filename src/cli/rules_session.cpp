@@ -174,6 +174,7 @@ void RulesSession::finish(const ChangeReceipt& receipt, std::string_view what, s
                              : "accepted",
              static_cast<std::uint64_t>(receipt.position),
              revision == Revision::kPrinted ? fmt::format(", revision {}", receipt.revision) : "");
+  if (!receipt.reason.empty()) fmt::print("{}\n", receipt.reason);
 }
 
 std::string RulesSession::holders_line() try {

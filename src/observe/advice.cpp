@@ -44,9 +44,23 @@ void add_for_lost_log(Advice& advice, const cluster::Status& status) {
   }
 }
 
+// What the root has last said of the fencing programs, since the host fell silent.
+std::string why_not_fenced(const cluster::HostStatus& host, const cluster::Status& status) {
+  const std::string subject = fmt::format("incarnation {:016x}: ", number(host.incarnation));
+  for (auto report = status.reports.rbegin(); report != status.reports.rend(); ++report) {
+    if (report->host != host.name) continue;
+    if (report->kind == "silent-host") break;
+    if (report->kind == "not-fenced" && report->detail.starts_with(subject))
+      return report->detail.substr(subject.size());
+  }
+  return {};
+}
+
 void add_for_silent_hosts(Advice& advice, const cluster::Status& status) {
   for (const auto& host : status.hosts) {
     if (!host.silent) continue;
+    if (const std::string why = why_not_fenced(host, status); !why.empty())
+      advice.push_back(fmt::format("{} has not been fenced: {}", host.name, why));
     const auto is_successor = [&](const auto& other) { return other.name == host.name && !other.silent; };
     advice.push_back(
         std::ranges::any_of(status.hosts, is_successor)

@@ -237,7 +237,7 @@ void add_cluster(Families& out, const cluster::Status& status) {
   out.gauge("cluster_log_lost", "Replicas that hold changes which the log has lost.", {},
             status.log_lost.size());
   for (const char* kind : {"breach", "log-lost", "duplicate-host", "replica-failed", "replica-stuck",
-                           "handler-failed", "stall", "nesting", "slow-host", "slow-disk"}) {
+                           "handler-failed", "stall", "nesting", "slow-host", "slow-disk", "not-fenced"}) {
     const auto count = status.report_counts.find(kind);
     out.counter("cluster_reports_total", "Reports of this kind that the root has made.", {{"kind", kind}},
                 count != status.report_counts.end() ? count->second : 0);

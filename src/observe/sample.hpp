@@ -58,6 +58,7 @@ struct Sample {
   std::vector<cluster::NodeStatus> coordinators;  // only if there is no root
   std::optional<cluster::ProcessorCounts> cluster_processors;
   std::optional<classifier::TableStatus> table;        // of the member that was asked
+  std::vector<std::string> tables_in_rollout;          // the same
   std::vector<TableSample> tables;                     // the same, only for metrics
   std::optional<std::uint64_t> cluster_retired_limit;  // the same
   std::vector<Failure> failures;

@@ -51,10 +51,14 @@ bool Sampler::add_cluster(Sample& sample, const cluster::Config& config, cluster
   if (std::ranges::find(segments, own, &SegmentInfo::name) == segments.end()) return false;
   const Domain domain = open_domain(*this, own);
   sample.table = classifier::table_status(domain, config);
+  const std::vector<classifier::TableInfo> tables = classifier::list_tables(domain);
+  for (const classifier::TableInfo& table : tables) {
+    if (!table.staged_on.empty()) sample.tables_in_rollout.push_back(table.name);
+  }
   if (reach != Reach::root) return true;
   sample.cluster_retired_limit = cap_in_force(domain, domain.counters());
   auto counts = classifier::local_counts_by_table(domain);
-  for (const classifier::TableInfo& table : classifier::list_tables(domain)) {
+  for (const classifier::TableInfo& table : tables) {
     if (table.is_held) sample.tables.push_back({table, std::move(counts[table.id])});
   }
   return true;

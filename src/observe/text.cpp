@@ -190,6 +190,7 @@ void add_member(Page& page, const Sample& sample, const cluster::NodeStatus& mem
     page.field("rules", fmt::format("{} at revision {}, in {} of {}", table->rules, table->revision,
                                     size_text(table->used_bytes), size_text(table->room_bytes)));
   }
+  if (!sample.tables_in_rollout.empty()) page.list("in a rollout", sample.tables_in_rollout);
   page.field("its writers", fmt::format("{} refused; retire to free {}", member.refused,
                                         latency_text(member.retire_to_free)));
   const auto days = std::chrono::floor<std::chrono::days>(-since(member.certificate_expires)).count();

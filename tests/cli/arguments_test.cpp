@@ -27,6 +27,19 @@ TEST_F(Arguments, AnImpossibleHeapLeavesNoClusterFile) {
   }
 }
 
+TEST_F(Arguments, ASizeMayHaveAFraction) {
+  const auto init = [&](const std::string& size) {
+    return run_alone({"init", folder_.path() / size, "--coordinators", "127.0.0.2", "--hosts", "127.0.0.5",
+                      "--heap", size});
+  };
+  for (const auto& [size, bytes] : {std::pair{"2.2GB", 2'200'000'000U}, {"0.5GiB", 1U << 29}}) {
+    ASSERT_THAT(init(size), StartsWith("wrote"));
+    EXPECT_EQ(Config::load(folder_.path() / size / "cluster.toml").heap_bytes, bytes);
+  }
+  for (const char* size : {"2.2", "2.2.2GB", "0.001GB", "99999999999999999999.5TB"})
+    EXPECT_THAT(init(size), StartsWith("exit 2: --heap")) << size;
+}
+
 TEST_F(Arguments, ALoadThatOutgrowsTheHeapIsRefusedWhole) {
   const auto load = [&](int rules) {
     const auto file = folder_.path() / "rules";

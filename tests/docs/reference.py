@@ -63,7 +63,7 @@ def entries(help_text: str) -> Iterator[tuple[str, str, str]]:
 def option(head: str, text: str) -> Option:
     name, *rest = re.split(r" (?:Needs|Excludes):", head)[0].split(" ")
     kind = " ".join(rest)
-    default = re.search(r"=([^\s=]+)(?: \.\.\.)?(?: REQUIRED)?$", kind)
+    default = re.search(r"(?<!NAME)=([^\s=]+)(?: \.\.\.)?(?: REQUIRED)?$", kind)
     limits = re.search(r" in \[(\S+) - (\S+)\]", kind)
     choices = re.search(r"\{(.*?)\}", kind)
     value = "SIZE" if "SIZE" in kind else "N" if re.match("UINT|INT|FLOAT", kind) else "VALUE"

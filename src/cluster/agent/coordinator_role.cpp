@@ -36,7 +36,7 @@ CoordinatorRole::CoordinatorRole(Context& context, std::function<NodeStatus()> l
       local_status_(std::move(local_status)),
       coordinator_(
           protocol::Coordinator::create(context.protocol_config(), context.id(), random_id(), *this, now())),
-      fencer_(context, *coordinator_),
+      fencer_(context, *coordinator_, [this](const protocol::Alert& unfenced) { alert(unfenced); }),
       store_(open_store(context)),
       sightings_file_(context.config.directory_of(context.self), boot_),
       store_threads_("gt-store", kStoreThreads) {

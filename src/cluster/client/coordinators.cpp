@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "cluster/client/member_answers.hpp"
 #include "cluster/client/roster_client.hpp"
 #include "cluster/config/host_list.hpp"
 #include "cluster/config/newcomers.hpp"
@@ -35,6 +36,25 @@ Obstacle obstacle_to_learners(const CoordinatorList& list, const std::vector<Nod
   return first;
 }
 
+/// Release 0.7.0 does not tell its state when it is asked, but it answers a survey.
+void find_earlier_release(Session& session, const CoordinatorList& list, std::vector<NodeStatus>& all) try {
+  std::vector<MemberId> unheard;
+  for (std::size_t place = 0; place < all.size(); ++place) {
+    if (all[place].state.empty()) unheard.push_back(list.listed[place].id);
+  }
+  if (unheard.empty()) return;
+  const MemberAnswers answers = answers_in(survey(session, Survey::kMembers, unheard));
+  for (std::size_t place = 0; place < all.size(); ++place) {
+    const MemberAnswer* answer = answer_of(answers, list.listed[place].id, {});
+    if (answer == nullptr || answer->newest_level >= FeatureLevel::k0_8) continue;
+    all[place].state = "unknown";
+    all[place].detail =
+        fmt::format("it runs release {}, which does not tell its state", answer->release_text());
+  }
+} catch (const Error&) {
+  // The survey has waited too long for one that is silent indeed.
+}
+
 }  // namespace
 
 std::vector<NodeStatus> ask_coordinators(Session& session, const CoordinatorList& list) {
@@ -50,6 +70,7 @@ std::vector<NodeStatus> ask_coordinators(Session& session, const CoordinatorList
   std::ranges::transform(list.listed, asked.begin(), [&](const auto& each) { return std::async(ask, each); });
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
+  if (session.view().feature_level < FeatureLevel::k0_8) find_earlier_release(session, list, all);
   return all;
 }
 
@@ -79,6 +100,7 @@ Member add_coordinator(const std::filesystem::path& cluster_file, Member newcome
   complete_coordinator(config, newcomer);
   RosterClient root(config, timeout);
   prepare_folder(config, out);
+  const std::vector<Member> first_hosts = root.first_hosts();
   root.add_coordinator(newcomer, before_asking);
   if (asked_port != 0 && asked_port != newcomer.port)
     throw Error(describe_rival(newcomer.name, newcomer.address, newcomer.port));
@@ -90,6 +112,7 @@ Member add_coordinator(const std::filesystem::path& cluster_file, Member newcome
   // An earlier run of the command may have got as far as to edit the file.
   std::erase_if(config.members, [&](const Member& each) { return each.name == newcomer.name; });
   write_newcomers(config, root.coordinators(), cluster_file, std::span(&newcomer, 1), out);
+  add_first_hosts(out / "cluster.toml", config, first_hosts);
   try {
     edit_coordinators(cluster_file, {}, std::span(&newcomer, 1));
   } catch (const std::runtime_error& error) {

@@ -151,6 +151,20 @@ void RosterClient::add_coordinator(Member& newcomer, const std::function<void()>
   newcomer.etcd_peer_port = static_cast<std::uint16_t>(newcomer.port + 2);
 }
 
+// A root of 0.7.0 sees only the empty question about removals, and answers it with an empty list.
+std::vector<Member> RosterClient::first_hosts() {
+  std::vector<Member> hosts;
+  for (const json& each : ask_root({{"first_hosts", true}, {"last_removed", json::array()}})) {
+    hosts.push_back({.name = each.at("name"),
+                     .address = each.at("address"),
+                     .port = each.at("port"),
+                     .domain = each.at("domain"),
+                     .id = each.at("id"),
+                     .site = each.at("site")});
+  }
+  return hosts;
+}
+
 const CoordinatorList& RosterClient::coordinators() try {
   learn_coordinators(coordinators_.listed[root_ % coordinators_.listed.size()]);
   return coordinators_;
@@ -202,7 +216,8 @@ json RosterClient::ask_root(const json& request, const std::function<void()>& be
       return answer.at("result");
     }
   }
-  throw Unconfirmed(fmt::format("no root has confirmed that in time{}; run the command again", failure));
+  throw Unconfirmed(fmt::format("no root has confirmed that in time{}; {}run the command again", failure,
+                                waits ? "" : "see `gracetree status`, and "));
 }
 
 }  // namespace gracetree::cluster

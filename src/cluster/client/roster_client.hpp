@@ -45,6 +45,8 @@ class RosterClient {
   Removed remove(const std::string& name);
   void set_address(std::string_view name, std::string_view address);
   [[nodiscard]] bool has_host(const std::string& name);
+  /// first_hosts_in() the root's cluster file, without those that have been removed.
+  [[nodiscard]] std::vector<Member> first_hosts();
   /// Lists it as a learner, and gives it its id. One that is listed already gets its earlier ports and site.
   void add_coordinator(Member& newcomer, const std::function<void()>& before_asking = {});
   void remove_coordinators(std::span<const std::string> names);

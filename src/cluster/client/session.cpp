@@ -185,8 +185,12 @@ nlohmann::json Session::call(const nlohmann::json& request) {
     throw Error(obstacle_.empty() ? explain_silence(folder_) : obstacle_);
   }
   auto answer = nlohmann::json::parse(future.get());
-  if (answer.contains("error")) throw Error(answer["error"].get<std::string>());
-  return std::move(answer["result"]);
+  if (!answer.contains("error")) return std::move(answer["result"]);
+  const auto reason = answer["error"].get<std::string>();
+  const bool is_older = reason.starts_with("this agent does not know the request");
+  throw Error(is_older
+                  ? reason + ", since it runs an earlier release; upgrade it, or go through another member"
+                  : reason);
 }
 
 Session::View Session::view() const {
@@ -301,6 +305,7 @@ void Session::update_view() {
             .left_out = view_.left_out,
             .unconfirmed = view_.unconfirmed};
   if (agent_) view.membership = agent_->membership;
+  if (agent_) view.feature_level = agent_->feature_level;
   // A coordinator is no member either, but follows the log.
   view.ended =
       view.log_lost || is_stopped() || (view.membership == Membership::State::left && !on_coordinator_);

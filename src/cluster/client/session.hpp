@@ -44,6 +44,7 @@ class Session {
     /// The domain's word. Empty while no agent is connected.
     std::optional<Membership::State> membership;
     bool takes_records = false;
+    FeatureLevel feature_level{};
     /// No more of the log will come: the host has left, the log that the session knew is lost, or the
     /// session is stopped.
     bool ended = false;

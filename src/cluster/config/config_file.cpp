@@ -22,6 +22,14 @@ namespace {
 constexpr unsigned kVersion = 1;
 constexpr std::uintmax_t kMaxFileBytes = 4 << 20;
 
+bool is_setting(std::string_view name) {
+  bool found = false;
+  const Config defaults;
+  for_each_setting(defaults,
+                   [&](const Key& key, const auto& /*value*/) { found = found || key.name == name; });
+  return found;
+}
+
 /// Reads one table's keys into variables, leaving those of absent keys alone.
 class Keys {
  public:
@@ -77,7 +85,10 @@ class Keys {
 
   void refuse_unread() const {
     for (const auto& [key, node] : table_) {
-      if (!read_.contains(key.str())) fail(key.str(), node, "is not a known key");
+      if (read_.contains(key.str())) continue;
+      fail(key.str(), node,
+           is_setting(key.str()) ? "belongs at the top of the file, above the first [[coordinator]]"
+                                 : "is not a known key");
     }
   }
 

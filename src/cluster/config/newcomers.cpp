@@ -17,6 +17,7 @@
 #include "cluster/config/spreadsheet.hpp"
 #include "cluster/io/address.hpp"
 #include "cluster/io/files.hpp"
+#include "cluster/protocol/types.hpp"
 
 namespace gracetree::cluster {
 namespace {
@@ -197,6 +198,38 @@ void write_newcomers(const Config& config, const CoordinatorList& coordinators, 
   const bool adds_hosts = hosts.empty() || hosts.front().role == Role::kHost;
   if (!fs::exists(file)) return theirs.save(file);
   adds_hosts ? edit_hosts(file, {}, hosts) : edit_coordinators(file, {}, hosts);
+}
+
+std::vector<Member> first_hosts_in(const Config& config) {
+  const auto ids = config.ids();
+  std::vector<Member> hosts;
+  for (std::size_t place = config.coordinator_count(); place < ids.size(); ++place) {
+    if (ids[place] < protocol::kFirstAddedId) hosts.emplace_back(config.members[place]).id = ids[place];
+  }
+  return hosts;
+}
+
+void add_first_hosts(const fs::path& file, const Config& config, std::span<const Member> of_root) {
+  const Config theirs = Config::load(file);
+  const auto known_ids = theirs.ids();
+  std::set<MemberId> ids(known_ids.begin(), known_ids.end());
+  std::set<std::string> names;
+  std::set<std::pair<std::string, unsigned>> ports;
+  const auto note = [&](const Member& member) {
+    names.insert(member.name);
+    for (const auto port : {member.port, member.etcd_client_port, member.etcd_peer_port})
+      ports.emplace(member.address, port);
+  };
+  std::ranges::for_each(theirs.members, note);
+  std::vector<Member> candidates = first_hosts_in(config);
+  candidates.insert(candidates.end(), of_root.begin(), of_root.end());
+  std::vector<Member> added;
+  for (const Member& host : candidates) {
+    if (names.contains(host.name) || ports.contains({host.address, host.port}) || !ids.insert(host.id).second)
+      continue;
+    note(added.emplace_back(host));
+  }
+  if (!added.empty()) edit_hosts(file, {}, added);
 }
 
 }  // namespace gracetree::cluster

@@ -24,4 +24,13 @@ void write_newcomers(const Config& config, const CoordinatorList& coordinators,
                      const std::filesystem::path& source, std::span<const Member> hosts,
                      const std::filesystem::path& out);
 
+/// The hosts that no `host add` has admitted, with their ids. Only cluster files say where they belong.
+std::vector<Member> first_hosts_in(const Config& config);
+
+/// Adds those to a new coordinator's `file`, since as the root it runs fence_program only for a host that is
+/// where the operator has listed it. They come from the operator's `config`, and then from the root's file,
+/// in case `config` is that of an added host.
+void add_first_hosts(const std::filesystem::path& file, const Config& config,
+                     std::span<const Member> of_root);
+
 }  // namespace gracetree::cluster

@@ -95,6 +95,8 @@ TEST_F(ClusterFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
 
 TEST_F(ClusterFile, RefusalsNameTheirCause) {
   EXPECT_THAT(refusal(kTop + "fanuot = 4\n" + kMembers), HasSubstr("line 3: fanuot is not a known key"));
+  EXPECT_THAT(refusal(kTop + kMembers + "fence_program = []\n"),
+              HasSubstr("fence_program belongs at the top"));
   EXPECT_THAT(refusal(kTop + "fanout = \"4\"\n" + kMembers), HasSubstr("fanout must be a whole number"));
   EXPECT_THAT(refusal(kTop + "heap_bytes = 600000000000\n" + kMembers), HasSubstr("to 512 GiB"));
   EXPECT_THAT(refusal(kTop + "fanout = 1\n" + kMembers), HasSubstr("fanout must be from 2"));

@@ -159,14 +159,25 @@ ChangeReceipt LayoutClient::label_host(const Table& table, std::string_view host
 
 ChangeReceipt LayoutClient::take_step(const Table& table, Kind kind, std::string_view selector,
                                       std::optional<std::uint64_t> if_revision) {
-  const std::optional<Rollout> rollout = find_rollout(table);
+  std::optional<Rollout> rollout = find_rollout(table);
   if (!rollout) return refusal_for(table, Rejection::kNoRollout);
   LayoutChange change{.kind = kind, .staged_at = rollout->staged_at};
-  if (kind == Kind::kWiden) {
-    if (auto refused = check_staging(table, selector)) return *std::move(refused);
-    change.selector = Selector::parse(selector);
-  }
-  return submit(table.id(), change, if_revision);
+  if (kind != Kind::kWiden) return submit(table.id(), change, if_revision);
+  if (auto refused = check_staging(table, selector)) return *std::move(refused);
+  change.selector = Selector::parse(selector);
+  rollout->widen(Selector::parse(selector));
+  std::string count = count_staged(table, *rollout);
+  ChangeReceipt receipt = submit(table.id(), change, if_revision);
+  if (receipt) receipt.reason = std::move(count);
+  return receipt;
+}
+
+std::string LayoutClient::count_staged(const Table& table, const Rollout& rollout) const {
+  const std::vector<HostProfile> hosts = known_holders(table);
+  return fmt::format(
+      "the rollout picks {} of {} hosts",
+      std::ranges::count_if(hosts, [&](const HostProfile& host) { return rollout.selects(host); }),
+      hosts.size());
 }
 
 RolloutStatus LayoutClient::status(const Table& table) {
@@ -211,6 +222,29 @@ RuleClient::Listing list_side(const Table& table, Side side, std::chrono::millis
   });
   if (!listing) throw InputError("the table is in no rollout, so it has no staged side");
   return *std::move(listing);
+}
+
+std::string remark_on_edit(const Table& table, const RuleEdit& edit, std::chrono::milliseconds timeout) {
+  const bool inserts = edit.operation == Operation::kInsert;
+  const std::optional<Table> hidden = open_hidden_side(table);
+  if (!inserts && (!hidden || (edit.operation == Operation::kErase && edit.match))) return {};
+  Processor processor(table.domain(), "rule-edit", Admission::exempt);
+  const TimedSection section(processor, timeout);
+  std::vector<const Rule*> served;
+  std::vector<const Rule*> other;
+  table.find_numbered(edit.number, served);
+  if (hidden) hidden->find_numbered(edit.number, other);
+  if (inserts) {
+    if (served.empty() && other.empty()) return {};
+    return fmt::format(
+        "another rule has the number {}, so later edits must give the match of the one that they mean",
+        edit.number);
+  }
+  if (served.size() != 1 || other.size() != 1 || served[0]->key == other[0]->key) return {};
+  return fmt::format(
+      "rule {} had a different match on each side of the rollout, and this edit was made on both; see "
+      "`gracetree rules list --side staged`",
+      edit.number);
 }
 
 void add_labels(std::span<cluster::ListedHost> hosts, const Domain& domain) {

@@ -24,6 +24,8 @@ class LayoutClient {
                           std::optional<std::uint64_t> if_revision);
   // The refusal of a load into this table, for its rollout or for the selector that it is to be staged on.
   std::optional<ChangeReceipt> check_load(const Table& table, const std::optional<std::string>& stage);
+  // How many of the table's hosts these would stage, for the receipt.
+  std::string count_staged(const Table& table, const Rollout& rollout) const;
   RolloutStatus status(const Table& table);
   std::optional<ChangeReceipt> check_selector(const Table& table, std::string_view text) const;
 
@@ -62,6 +64,11 @@ std::string warn_of_stranded_tables(const cluster::Config& config, std::string_v
 
 // As RuleClient::list(Side).
 RuleClient::Listing list_side(const Table& table, Side side, std::chrono::milliseconds timeout);
+
+// What the author of an edit by number may not expect, going by the table as this host has it before the
+// edit: that the number is in use, or that it names different rules on the two sides of a rollout. Or else
+// nothing.
+std::string remark_on_edit(const Table& table, const RuleEdit& edit, std::chrono::milliseconds timeout);
 
 // Gives each host the labels that this member has for it.
 void add_labels(std::span<cluster::ListedHost> hosts, const Domain& domain);

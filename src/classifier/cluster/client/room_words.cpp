@@ -36,9 +36,8 @@ std::string explain_no_room(const HostFigures& host, Wanting wanting) {
         "says who holds frees",
         held / 1'000'000, holder.empty() ? "" : ", and ", holder);
   }
-  if (holder.empty()) return "the table has no room; delete rules, or raise heap_bytes in the cluster file";
-  return fmt::format(
-      "the table has no room, since {}; shrink that table, or raise heap_bytes in the cluster file", holder);
+  if (holder.empty()) return "the table has no room; delete rules, or " + std::string(kRaiseTheHeap);
+  return fmt::format("the table has no room, since {}; shrink that table, or {}", holder, kRaiseTheHeap);
 }
 
 std::string explain_quota(const HostFigures& host) {

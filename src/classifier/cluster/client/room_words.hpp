@@ -17,6 +17,9 @@ std::string format_size(std::uint64_t bytes);
 // takes the most room, and is empty if that is the client's own.
 std::string name_holder_of_room(const HostFigures& host, Wanting wanting = Wanting::kOwnTable);
 
+inline constexpr std::string_view kRaiseTheHeap =
+    "raise heap_bytes on every member, as docs/guide/hosts.md says";
+
 // These give the reason of a receipt.
 std::string explain_no_room(const HostFigures& host, Wanting wanting = Wanting::kOwnTable);
 std::string explain_quota(const HostFigures& host);

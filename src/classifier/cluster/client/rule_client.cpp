@@ -210,9 +210,9 @@ class RuleClient::Impl {
       return refusal(
           Rejection::kNoRoom, live.revision,
           fmt::format("the {} new rules and the {} old ones need {} MB together, and the table has "
-                      "room for {} MB{}{}; raise heap_bytes in the cluster file",
+                      "room for {} MB{}{}; {}",
                       contents->totals.rules, live.rules, needed / 1'000'000 + 1, room / 1'000'000,
-                      holder.empty() ? "" : ", since ", holder));
+                      holder.empty() ? "" : ", since ", holder, kRaiseTheHeap));
     }
     needs = {next, counts.counters, options.stage.has_value()};
     return now;
@@ -494,6 +494,10 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
   Allotment needs;
   ChangeReceipt checked = impl_->check_load(*this, lines, contents, options, needs);
   if (!checked) return checked;
+  std::string count;
+  if (options.stage)
+    count =
+        impl_->layout.count_staged(impl_->current_table(), {.selectors = {Selector::parse(*options.stage)}});
   const auto write = [&](std::ostream& out) {
     const auto rule_at = [&](std::uint64_t index) {
       return ImageRule{lines[index], block_bytes(options.rule_bytes, lines[index].details.get())};
@@ -506,7 +510,10 @@ ChangeReceipt RuleClient::load(std::span<const RuleLine> lines, const LoadOption
         impl_->loader.load(write, {header, impl_->timeout, options.progress, table().id(), options.confirm}));
   });
   receipt.expired = checked.expired;
-  if (receipt && options.stage) receipt.discarded = receipt.revision - checked.revision - 1;
+  if (receipt && options.stage) {
+    receipt.discarded = receipt.revision - checked.revision - 1;
+    receipt.reason = std::move(count);
+  }
   impl_->explain_room(receipt);
   if (receipt) impl_->await_old_tables();
   return receipt;

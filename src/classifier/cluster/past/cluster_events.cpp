@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
 #include "classifier/cluster/past/set_history.hpp"
 #include "classifier/table/directory.hpp"
@@ -27,7 +28,7 @@ class ControlText {
     const std::string name = name_of(remove.incarnation);
     if (remove.why == protocol::Departure::kLeft) return name + " left";
     if (remove.why == protocol::Departure::kProvenGone) return name + " was proved gone by its successor";
-    return name + (remove.powered_off ? " was fenced by fence_program" : " was fenced by an operator");
+    return name + (remove.powered_off ? " was fenced by a fencing program" : " was fenced by an operator");
   }
   std::string operator()(const protocol::Breach& breach) const {
     return name_of(breach.incarnation) + " was heard after its fence";
@@ -54,9 +55,13 @@ class ControlText {
     if (set.sets_before < sets_) return {};
     sets_ = set.sets_before + 1;
     std::vector<std::string> values;
-    for (const auto& [key, value] : set.settings)
-      values.push_back(key + " = " + cluster::spell_setting(key, value));
-    return fmt::format("set {}", fmt::join(values, ", "));
+    // The record repeats the settings that stay as they are.
+    for (const auto& [key, value] : set.settings) {
+      const auto [known, is_new] = settings_.try_emplace(key, value);
+      if (std::exchange(known->second, value) != value || is_new)
+        values.push_back(key + " = " + cluster::spell_setting(key, value));
+    }
+    return values.empty() ? "" : fmt::format("set {}", fmt::join(values, ", "));
   }
   std::string operator()(const protocol::Raise& /*raise*/) const { return "the feature level was raised"; }
   std::string operator()(const auto& /*upkeep*/) const { return {}; }
@@ -73,6 +78,7 @@ class ControlText {
   std::map<protocol::Incarnation, std::string> names_;
   std::set<protocol::Incarnation> removed_;
   std::uint64_t sets_ = 0;
+  protocol::Settings settings_;
 };
 
 std::string text_of(const Conditions& change) {

@@ -377,8 +377,10 @@ Undo RuleHistory::undo_of(std::uint64_t revision) const {
       };
       if (!undo.revision_to_load && !change.is_switch() && spares_them()) return true;
       const PastChange later = describe(change, replay->revision(), inquiry.names());
-      undo.conflict = fmt::format("revision {}, by {} at {}, has touched the same rules since",
-                                  later.revision, later.author, format_time(later.time));
+      undo.conflict = fmt::format(
+          "revision {}, by {} at {}, has touched the same rules since; "
+          "edit those rules, or load what `gracetree rules list --at-revision` prints",
+          later.revision, later.author, format_time(later.time));
       return false;
     };
     replay->run(inquiry.end(), {.before = before, .changed = changed});

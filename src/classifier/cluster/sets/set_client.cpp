@@ -55,7 +55,8 @@ ChangeReceipt explained(ChangeReceipt receipt, std::string_view name, std::span<
   if (receipt.rejection == Rejection::kNoRoom)
     receipt.reason =
         "the tables and the sets leave no room for it; see `gracetree tables list --json` for what takes it, "
-        "or raise heap_bytes in the cluster file";
+        "or " +
+        std::string(kRaiseTheHeap);
   if (receipt.rejection == Rejection::kAbsent) {
     const bool is_known = receipt.edit < std::min<std::size_t>(removed.size(), kLastNamedEdit);
     receipt.reason = fmt::format(

@@ -11,6 +11,16 @@ constexpr auto kProgramTimeout = std::chrono::seconds(120);
 /// By then a host whose power is off has been named as silent.
 constexpr auto kSilenceShowsWithin = std::chrono::seconds(5);
 constexpr std::ptrdiff_t kMaxPrograms = 32;
+/// A reason that holds for a whole fleet is reported for as many hosts as `status` lists.
+constexpr std::size_t kHostsExplained = 10;
+constexpr std::string_view kPowerKey = "fence_program";
+constexpr std::string_view kReplacedKey = "fence_replaced_program";
+
+void require_program(std::string_view key, const std::vector<std::string>& program) try {
+  if (!program.empty()) find_program(program.front());
+} catch (const Error& error) {
+  throw Error(fmt::format("{} in the cluster file: {}", key, error.what()));
+}
 
 std::set<std::string> listed_hosts(const Directory& directory) {
   std::set<std::string> names;
@@ -30,13 +40,13 @@ bool has_successor(const protocol::MemberStatus& member, const protocol::Cluster
 
 }  // namespace
 
-Fencer::Fencer(Context& context, protocol::Coordinator& coordinator)
+Fencer::Fencer(Context& context, protocol::Coordinator& coordinator, Alerter alert)
     : context_(context),
       coordinator_(coordinator),
+      alert_(std::move(alert)),
       policy_(context.config.fence_after, listed_hosts(context.directory())) {
-  for (const auto* program : {&context.config.fence_program, &context.config.fence_replaced_program}) {
-    if (!program->empty()) find_program(program->front());
-  }
+  require_program(kPowerKey, context.config.fence_program);
+  require_program(kReplacedKey, context.config.fence_replaced_program);
 }
 
 void Fencer::tick(const protocol::ClusterStatus& status) {
@@ -44,25 +54,25 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   const bool asks_about_replaced = !context_.config.fence_replaced_program.empty();
   if (!powers_off && !asks_about_replaced) return;
   std::set<protocol::Incarnation> members;
-  for (const auto& member : status.members) members.insert(member.identity.incarnation);
+  for (const auto& member : status.members) {
+    members.insert(member.identity.incarnation);
+    if (!member.silent_for) explained_.erase(member.identity.incarnation);
+  }
+  std::erase_if(explained_,
+                [&](const auto& each) { return !status.is_root || !members.contains(each.first); });
   if (!status.powered_off.empty()) policy_.set_hosts(listed_hosts(context_.directory()));
   policy_.set_fence_after(context_.logged.fence_after.load());
   const bool was_holding_back = policy_.most_are_silent();
-  const std::set<std::string> explained = policy_.shared_names();
   const auto due = policy_.observe(status, now());
-  for (const std::string& name : policy_.shared_names()) {
-    if (!powers_off || explained.contains(name)) continue;
-    const auto is_asked_about = [&](const auto& member) {
-      return member.identity.name == name && policy_.replaced().contains(member.identity.incarnation);
-    };
-    if (asks_about_replaced && std::ranges::any_of(status.members, is_asked_about)) continue;
-    context_.log.warn(
-        "the fencing program is not run for {:?}: its incarnations may be on several machines. Run "
-        "`gracetree host fence` for each whose power is off",
-        name);
-  }
+  if (powers_off) explain_shared_names(status);
+  explain_holding_back(status);
   for (auto& [incarnation, attempt] : attempts_)
     follow(attempt, std::ranges::count(due, incarnation, &protocol::Identity::incarnation) > 0);
+  for (const auto& member : status.members) {
+    const auto attempt = attempts_.find(member.identity.incarnation);
+    if (attempt != attempts_.end() && !attempt->second.failure.empty())
+      explain(member.identity, std::exchange(attempt->second.failure, {}));
+  }
   std::erase_if(attempts_, [&](const auto& each) {
     const auto& attempt = each.second;
     if (attempt.program) return false;
@@ -84,6 +94,37 @@ void Fencer::tick(const protocol::ClusterStatus& status) {
   }
 }
 
+void Fencer::explain(const protocol::Identity& host, const std::string& reason) {
+  if (std::exchange(explained_[host.incarnation], reason) == reason) return;
+  alert_({"not-fenced", host.name, host.incarnation, host.name,
+          fmt::format("incarnation {:016x}: {}", host.incarnation.value, reason)});
+}
+
+void Fencer::explain_shared_names(const protocol::ClusterStatus& status) {
+  const bool asks_about_replaced = !context_.config.fence_replaced_program.empty();
+  for (const auto& member : status.members) {
+    const protocol::Identity& host = member.identity;
+    if (!member.silent_for || !policy_.shared_names().contains(host.name)) continue;
+    if (asks_about_replaced && (policy_.replaced().contains(host.incarnation) ||
+                                *member.silent_for < context_.logged.fence_after.load()))
+      continue;
+    explain(host, "the fencing program is not run for it, since its incarnations may be on several machines");
+  }
+}
+
+void Fencer::explain_holding_back(const protocol::ClusterStatus& status) {
+  if (!policy_.most_are_silent() && status.lost_copies.empty()) return;
+  const std::string reason =
+      fmt::format("the fencing program is not run for it while {}",
+                  status.lost_copies.empty() ? "most hosts are silent" : "the log is lost");
+  std::size_t count = 0;
+  for (const auto& member : status.members) {
+    if (!member.silent_for || *member.silent_for < context_.logged.fence_after.load()) continue;
+    if (++count > kHostsExplained) return;
+    if (!attempts_.contains(member.identity.incarnation)) explain(member.identity, reason);
+  }
+}
+
 void Fencer::start(const protocol::MemberStatus& silent, const protocol::ClusterStatus& status) {
   const auto comes_first = [&](const auto& other) { return precedes(other, silent) && !is_confirmed(other); };
   if (std::ranges::any_of(status.members, comes_first)) return;
@@ -91,21 +132,22 @@ void Fencer::start(const protocol::MemberStatus& silent, const protocol::Cluster
   Attempt* attempt = begin_attempt(host);
   if (attempt == nullptr) return;
   if (host.wire_version != kWireVersion) {
-    return context_.log.warn(
-        "the fencing program is not run for {:?}: it joined under an earlier release, and may be waiting for "
-        "its "
-        "upgrade. If its power is off, run `gracetree host fence`",
-        host.name);
+    return explain(
+        host,
+        "the fencing program is not run for it, since it joined under an earlier release and may be "
+        "waiting for its upgrade");
   }
   // Either address may be another machine's by now.
   const Member member = context_.directory().find_listed(host.address).value_or(Member{});
   if (member.name != host.name || member.address != host.location) {
-    return context_.log.warn(
-        "the fencing program is not run for {:?}: the cluster file does not give it the address {:?}, with "
-        "which it joined",
-        host.name, host.location);
+    return explain(
+        host,
+        fmt::format("the fencing program is not run for it, since the cluster file of {} does not give it "
+                    "the address {}, with which it joined; see `gracetree host set-address`",
+                    context_.member().name, host.location));
   }
   std::vector arguments{member.name, member.address, fmt::format("{:016x}", host.incarnation.value)};
+  attempt->key = kPowerKey;
   attempt->returned = has_successor(silent, status);
   if (attempt->returned) arguments.emplace_back("returned");
   run(*attempt, context_.config.fence_program, arguments);
@@ -115,6 +157,7 @@ void Fencer::ask_about_replaced(const protocol::Identity& host) {
   Attempt* attempt = begin_attempt(host);
   if (attempt == nullptr) return;
   attempt->host = "the replaced machine of " + host.name;
+  attempt->key = kReplacedKey;
   const std::string hardware = Evidence::parse(host.evidence).hardware;
   run(*attempt, context_.config.fence_replaced_program,
       {host.name, host.location, fmt::format("{:016x}", host.incarnation.value),
@@ -139,7 +182,7 @@ void Fencer::run(Attempt& attempt, std::vector<std::string> program,
     attempt.program.emplace(program, context_.config.directory_of(context_.self) / "fence.log",
                             Child::Lifetime::kGroup);
   } catch (const Error& error) {
-    context_.log.error("{}", error.what());
+    attempt.failure = fmt::format("{} failed on {}: {}", attempt.key, context_.member().name, error.what());
   }
 }
 
@@ -152,6 +195,12 @@ void Fencer::follow(Attempt& attempt, bool is_due) {
     attempt.ended = Clock::now();
     context_.log.warn("the fencing program {} that {} is off",
                       attempt.confirmed ? "confirmed" : "did not confirm", attempt.host);
+    if (!attempt.confirmed) {
+      attempt.failure =
+          fmt::format("{} {}, and is run again later; see fence.log in the folder of {}", attempt.key,
+                      status ? fmt::format("failed with status {}", *status) : "did not end in time",
+                      context_.member().name);
+    }
   }
   if (attempt.returned && !is_due) attempt.confirmed = false;
 }

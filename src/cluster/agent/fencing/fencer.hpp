@@ -6,6 +6,8 @@
 //
 // A second program confirms that a replaced machine is gone. It is a key of its own, because a program that
 // goes by the host's name would power off the replacement, and report success.
+//
+// Where a program fails or is not run, a report says why, since a person is then needed.
 #pragma once
 
 #include <map>
@@ -18,7 +20,10 @@ namespace gracetree::cluster {
 
 class Fencer {
  public:
-  Fencer(Context& context, protocol::Coordinator& coordinator);
+  using Alerter = std::function<void(const protocol::Alert&)>;
+
+  /// Throws Error if a program cannot be found.
+  Fencer(Context& context, protocol::Coordinator& coordinator, Alerter alert);
 
   /// To be called a few times a second.
   void tick(const protocol::ClusterStatus& status);
@@ -28,13 +33,19 @@ class Fencer {
 
   struct Attempt {
     std::string host;
+    std::string_view key;  // Of the program, in the cluster file.
     Clock::time_point started;
     std::optional<Child> program;
     bool returned = false;  // The host seems to have rebooted.
     bool confirmed = false;
     Clock::time_point ended;
+    std::string failure;
   };
 
+  /// Reports why the incarnation is not fenced, unless that is what its last report says.
+  void explain(const protocol::Identity& host, const std::string& reason);
+  void explain_shared_names(const protocol::ClusterStatus& status);
+  void explain_holding_back(const protocol::ClusterStatus& status);
   void start(const protocol::MemberStatus& silent, const protocol::ClusterStatus& status);
   void ask_about_replaced(const protocol::Identity& host);
   /// Null while too many programs run.
@@ -47,7 +58,9 @@ class Fencer {
 
   Context& context_;
   protocol::Coordinator& coordinator_;
+  Alerter alert_;
   FencePolicy policy_;
+  std::map<protocol::Incarnation, std::string> explained_;  // Only while they are silent.
   std::map<protocol::Incarnation, Attempt> attempts_;
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/client/roster_client.hpp"
 #include "cluster/client/wire.hpp"
 #include "cluster/config/keys.hpp"
+#include "cluster/config/newcomers.hpp"
 #include "cluster/protocol/coordinator/coordinator.hpp"
 #include "cluster/protocol/log/ledger.hpp"
 
@@ -156,7 +157,22 @@ json set_address(const Context& context, Coordinator& coordinator, const std::st
   return nullptr;
 }
 
+json first_hosts(const Config& config, const protocol::Roster& roster) {
+  auto hosts = json::array();
+  for (const Member& host : first_hosts_in(config)) {
+    if (roster.is_removed(host.id, host.name)) continue;
+    hosts.push_back({{"name", host.name},
+                     {"address", host.address},
+                     {"port", host.port},
+                     {"domain", host.domain},
+                     {"id", host.id},
+                     {"site", host.site}});
+  }
+  return hosts;
+}
+
 json result_of(const Context& context, Coordinator& coordinator, const json& request) {
+  if (request.contains("first_hosts")) return first_hosts(context.config, coordinator.ledger()->roster());
   if (request.contains("move"))
     return set_address(context, coordinator, request.at("move"), request.at("to"));
   if (request.contains("add"))
