@@ -201,3 +201,4 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A shorter CI, with every check kept](shorter-ci.md)
 - [The tests that changed between 0.7.0 and 0.8.0](checked-tests-of-0-8.md)
 - [The map under the external checker](map-under-the-checker.md)
+- [An edit that meets different rules on the two sides](edits-in-a-rollout.md)

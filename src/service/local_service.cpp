@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "classifier/cluster/client/host_tables.hpp"
+#include "classifier/cluster/client/layout_client.hpp"
 #include "classifier/cluster/member_domains.hpp"
 #include "classifier/in_order.hpp"
 #include "classifier/table/timed_section.hpp"
@@ -81,6 +82,11 @@ class LocalService final : public HostService {
     return waited;
   }
   std::vector<cluster::Holder> holders() override { return client_.cluster().status().holders; }
+  std::string remark_on(const RuleEdit& edit) override try {
+    return remark_on_edit(client_.table(), edit, timeout_);
+  } catch (const std::runtime_error&) {
+    return {};  // The edit needs no processor, so it must still be sent.
+  }
 
   std::uint64_t revision() override {
     const ChangeReceipt receipt = client_.catch_up();

@@ -73,6 +73,8 @@ class Service {
   virtual Waited wait(cluster::Position position, Hosts hosts) = 0;
   // Who holds frees. A server does not tell.
   virtual std::vector<cluster::Holder> holders() { return {}; }
+  // As classifier::remark_on_edit(). A server does not tell.
+  virtual std::string remark_on(const classifier::RuleEdit& /*edit*/) { return {}; }
 
   // These four count every change that was accepted before the call.
   virtual std::uint64_t revision() = 0;
