@@ -60,6 +60,14 @@ TEST_F(ProtocolQueueDeadline, TakesTheAnswersThatOneStallHeldForOne) {
   EXPECT_GT(wait(), 850ms);
 }
 
+TEST_F(ProtocolQueueDeadline, TakesAStallForOneThoughTheSlowestAnswerCameJustBeforeIt) {
+  answer_steadily(100, 4ms, 10ms);
+  answer_steadily(1, 4ms, 12ms);
+  answer_steadily(1, 500ms, 508ms);
+  answer_steadily(3, 1ms, 490ms);
+  EXPECT_GT(wait(), 850ms);
+}
+
 TEST_F(ProtocolQueueDeadline, LeavesTimeForAnswersThatKeepStalling) {
   answer_in_turn(10, 20ms);
   answer_in_turn(2, 400ms);

@@ -9,9 +9,6 @@
 // - Nothing here decides what is accepted twice, lost or freed. See journal/fair-queues.md.
 #pragma once
 
-#include <algorithm>
-#include <utility>
-
 #include "cluster/protocol/poll_clock.hpp"
 
 namespace gracetree::protocol {
@@ -24,31 +21,10 @@ class QueueDeadline {
   static constexpr Duration kVerdictDue = std::chrono::milliseconds(950);
 
   /// The host has answered a request that it took at `taken_at`.
-  void note_answered(Time taken_at, Time now) {
-    second_ = if_recent(second_, now);
-    if (now - slowest_.at >= kMemory) slowest_ = std::exchange(second_, {});
-    const Answer answer{now - taken_at, now - std::max(taken_at, std::exchange(answered_at_, now)), now};
-    if (answer.took <= quickest_.took || now - quickest_.at >= kMemory) quickest_ = answer;
-    if (taken_at < slowest_.at) {
-      // The two were on their way together, so one stall may have held both.
-      slowest_.took = std::max(slowest_.took, answer.took);
-      slowest_.stall = std::max(slowest_.stall, answer.stall);
-    } else if (answer.took >= slowest_.took) {
-      second_ = std::exchange(slowest_, answer);
-    } else if (answer.took >= second_.took) {
-      second_ = answer;
-    }
-  }
+  void note_answered(Time taken_at, Time now);
 
   /// `awaited_since` is when the host took the oldest request that has no answer, or `now`.
-  [[nodiscard]] Duration longest_wait(Time awaited_since, Time now) const {
-    const Answer slowest = if_recent(slowest_, now);
-    const Duration slow = std::max(slowest.took - slowest.stall, if_recent(second_, now).took);
-    const Duration spread = slow - std::min(slow, quickest_.took);
-    const Duration stall = std::max(slowest.stall, now - std::max(awaited_since, answered_at_));
-    const Duration excused = std::max(stall - 2 * spread, Duration(0));
-    return std::max(kLeastWait, std::min(kUsualWait + excused, kVerdictDue - slow) - spread);
-  }
+  [[nodiscard]] Duration longest_wait(Time awaited_since, Time now) const;
 
  private:
   static constexpr Duration kMemory = std::chrono::seconds(2);
