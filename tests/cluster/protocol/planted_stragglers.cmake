@@ -40,6 +40,16 @@ remove_guard(hides_a_move_from_its_children host/links.cpp "if (heartbeat.rerout
   ProtocolBackups.RecordsThatWereInASilentRelayAreSentAgainAtOnce)
 remove_guard(stays_under_a_lagging_relay host/backups.cpp "parent_ == Parent::kLacksIt ||" ""
   ProtocolBackups.TheHostsBelowALaggingRelayMoveThoughItIsNeverSilent)
+remove_guard(counts_one_stall_twice flow/queue_deadline.cpp "answer.stall > slowest_.took" "false"
+  ProtocolTakeover.RefusesNothingThoughASlowAnswerCameJustBeforeTheRootFellSilent)
+remove_guard(moves_in_a_burst host/backups.cpp " + 2 * applying_" ""
+  ProtocolStarvation.HostsThatAreBusyThemselvesGiveTheirParentLonger)
+remove_guard(asks_a_restarted_relay_all_at_once host/backups.cpp " + 4 * finder_.stagger()" ""
+  ProtocolStarvation.ARestartedRelayIsNotAskedForNewsByAllItsMembersAtOnce)
+remove_guard(hurries_the_backlog_of_a_takeover coordinator/straggler_watch.cpp "busy_.merge(claim->cover);" ";"
+  ProtocolTakeover.GivesTheHostsLongerWhileTheyWorkOffTheBacklog)
+remove_guard(takes_a_silent_host_for_busy coordinator/straggler_watch.cpp "claim->passed > inherited_" "true"
+  ProtocolTakeover.GivesNoLongerToAHostThatFellSilentWithTheRoot)
 set(top_pauses ProtocolSpareGateways.KeepEveryWaitNearASecondWhenTheTopQuarterOfEverySitePauses)
 set(idle_pause ProtocolSpareGateways.TakeOverInAnIdleClusterAndStayUnderTheRootWhileTheyAreNeeded)
 remove_guard(calls_no_spare_gateway host/backups.cpp "finder_.call(spare);" ";" ${top_pauses})

@@ -194,5 +194,67 @@ TEST(ProtocolScenario, ARootKeepsItsPlaceThroughPausesShorterThanTheTimeout) {
   EXPECT_THAT(alerts_of(world), IsEmpty());
 }
 
+Setup steadily_written() {
+  Setup setup = small();
+  setup.writers = 1;
+  setup.records_per_second = 30'000;
+  setup.writer_period = 1ms;
+  setup.handler_share = setup.synchronize_chance = 0;
+  return setup;
+}
+
+// The writer's slowest answer so far comes while its next records are on their way to the root.
+TEST(ProtocolTakeover, RefusesNothingThoughASlowAnswerCameJustBeforeTheRootFellSilent) {
+  World world(steadily_written());
+  world.start();
+  world.run_for(1s);
+  Machine& host = world.host(0);
+  host.apply_delay = 30ms;
+  world.run_for(10ms);
+  host.apply_delay = 0ms;
+  world.run_for(4ms);
+  world.root()->pause();
+  world.run_for(1s);
+  EXPECT_GT(host.writer().tally.slowest_answer, 400ms);
+  EXPECT_EQ(refusals(world, Refusal::kBusy), 0U);
+}
+
+/// Pauses the last host for 150 ms, and tells whether a healthy wait left it out meanwhile.
+bool leaves_out_a_brief_absence(World& world) {
+  Machine& host = world.host(world.setup.hosts - 1);
+  host.pause();
+  const bool left_out = world.run_until([&] { return !world.host(0).left_out().empty(); }, 150ms);
+  host.resume();
+  return left_out;
+}
+
+void pause_root_until_replaced(World& world) {
+  const Epoch epoch = world.root()->cluster_status().epoch;
+  world.root()->pause();
+  const auto is_replaced = [&] { return world.root() && world.root()->cluster_status().epoch > epoch; };
+  ASSERT_TRUE(world.run_until(is_replaced, 2s));
+}
+
+TEST(ProtocolTakeover, GivesTheHostsLongerWhileTheyWorkOffTheBacklog) {
+  World world(steadily_written());
+  world.start();
+  world.run_for(1s);
+  pause_root_until_replaced(world);
+  world.run_for(100ms);
+  EXPECT_FALSE(leaves_out_a_brief_absence(world));
+  world.run_for(500ms);
+  EXPECT_TRUE(leaves_out_a_brief_absence(world));
+}
+
+TEST(ProtocolTakeover, GivesNoLongerToAHostThatFellSilentWithTheRoot) {
+  World world(steadily_written());
+  world.start();
+  world.run_for(1s);
+  // Its parent still reports it to the new root.
+  world.events.after(450ms, [&] { world.host(world.setup.hosts - 1).pause(); });
+  pause_root_until_replaced(world);
+  EXPECT_TRUE(world.run_until([&] { return !world.host(0).left_out().empty(); }, 150ms));
+}
+
 }  // namespace
 }  // namespace gracetree::sim

@@ -18,6 +18,8 @@ constexpr Duration kMarginOfBusy = WaveTimer::kWidestMargin;
 /// So a straggler gets one and a half times as long as half of the members took over that very wave, and this
 /// much more.
 constexpr Duration kLeastLead = 20ms;
+/// A new root's members may be working off what the writers have saved up for this long.
+constexpr Duration kBacklogTime = 500ms;
 constexpr std::size_t kHostsForEachStraggler = 50;
 
 }  // namespace
@@ -53,6 +55,17 @@ void StragglerWatch::list_excused() {
   for (const auto& [incarnation, stopping] : stopping_) excused_.insert(ledger.find(incarnation)->slot);
   // It may have waited for one of these. In a large fleet, nearly every wave does.
   all_.discard_wave();
+}
+
+void StragglerWatch::list_busy(Time now) {
+  if (!began_at_) began_at_ = now;
+  if (now - *began_at_ >= kBacklogTime) {
+    busy_ = {};
+    return;
+  }
+  for (const Claim* claim : claims_) {
+    if (claim->passed > inherited_) busy_.merge(claim->cover);
+  }
 }
 
 MemberSet StragglerWatch::unawaited() const {
@@ -146,6 +159,7 @@ bool StragglerWatch::hangs_from(MemberBit slot, const MemberSet& relays) const {
 
 MemberSet StragglerWatch::answering() const {
   MemberSet slots = excused_;
+  slots.merge(busy_);
   root_.children.claim().cover.for_each_not_in(root_.children.mute(), [&slots](MemberBit slot) {
     slots.insert(slot);
     return true;
@@ -165,7 +179,7 @@ void StragglerWatch::find_absent(PollClock& clock) {
   const bool stand_still = clock.due(floor_moved_at_ + kMargin);
   if (suspects <= few() && stand_still) {
     late.for_each_not_in(MemberSet(absent_), [&](MemberBit slot) {
-      if (!hangs_from(slot, late)) absent_.insert(slot);
+      if (!busy_.contains(slot) && !hangs_from(slot, late)) absent_.insert(slot);
       return true;
     });
   }
@@ -185,6 +199,7 @@ void StragglerWatch::measure(Position current, Position healthy, PollClock& cloc
   list_claims();
   forget_returned(now);
   list_excused();
+  list_busy(now);
   time_waves(current, clock);
   if (current >= most_.overdue(StragglerReport::kMargin, now) && stopping_.empty()) {
     most_.wake_when_overdue(current, StragglerReport::kMargin, clock);

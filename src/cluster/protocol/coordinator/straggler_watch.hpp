@@ -6,6 +6,9 @@
 // - Any other is left out only once it counts as absent. That is soon if it stands still and its own fault is
 //   the only explanation. It takes longer if it may only be on its way round a failed relay, if many are
 //   overdue at once, or if it is still moving.
+// - After a takeover, all members work off the writers' backlog at once. One that has passed a batch of the
+// new
+//   root then counts as busy for a while, whatever it seems to be.
 // - An absent member still gets its time for each wave, so that a hiccup leaves it out of few. Once it is
 //   overdue by the widest margin, later waves no longer wait for it.
 // - Most members are never left out.
@@ -53,13 +56,14 @@ class StragglerWatch {
   [[nodiscard]] MemberSet unawaited() const;
   /// The excused, and the absent that have used up even the widest margin for some wave.
   [[nodiscard]] MemberSet long_gone(Time now) const;
-  /// The members whose agents answer, and the excused.
+  /// The members whose agents answer, the busy and the excused.
   [[nodiscard]] MemberSet answering() const;
   /// So many may fail at one moment by chance.
   [[nodiscard]] std::size_t few() const;
   void list_claims();
   bool raise_floor();
   void forget_returned(Time now);
+  void list_busy(Time now);
   void time_waves(Position current, PollClock& clock);
   /// Whoever has not passed this position is overdue by the margin.
   [[nodiscard]] Position overdue(Duration margin, Time now) const;
@@ -72,6 +76,9 @@ class StragglerWatch {
   MemberSet excused_;
   std::optional<Position> listed_at_;  ///< The change of the ledger that it reflects.
   MemberSet absent_;
+  const Position inherited_ = root_.ledger.point().position;
+  std::optional<Time> began_at_;
+  MemberSet busy_;  ///< While this root is new, the members that have passed a batch of its own.
 
   WaveTimer all_;   ///< Until every member that is not named has passed a wave,
   WaveTimer most_;  ///< and until all but a few have.

@@ -13,6 +13,8 @@ constexpr Duration kWaitForBatch = 15ms;
 constexpr Duration kLongestGap = 40ms;
 /// A gap after fewer batches than this is not worth a question.
 constexpr std::uint64_t kBatchesOfBusyLog = 16;
+/// A long time for applying a batch is forgotten in so many times its length.
+constexpr int kFadeRatio = 4;
 constexpr unsigned kMostDoublings = 6;
 constexpr Duration kRenewalPeriod = 3s;
 
@@ -53,9 +55,11 @@ void Backups::receive(Address from, const HeadNews& news, const LogPoint& head, 
   }
 }
 
-// A backup that has restarted has forgotten this member.
+// A backup that has restarted has forgotten this member. Its members take turns to ask again, since all their
+// handshakes together would hold up its waves.
 void Backups::unreachable(Address peer, Time now) {
-  if (std::ranges::count(sources_, peer) != 0) renew_at_ = std::min(renew_at_, now + 3 * config_.heartbeat);
+  if (std::ranges::count(sources_, peer) == 0) return;
+  renew_at_ = std::min(renew_at_, now + 3 * config_.heartbeat + 4 * finder_.stagger());
 }
 
 void Backups::subscribe(PollClock& clock) {
@@ -77,8 +81,14 @@ void Backups::subscribe(PollClock& clock) {
   }
 }
 
+void Backups::note_applying(Duration took, Time now) {
+  const bool is_news = std::exchange(last_applying_, took) != took;
+  applying_ = std::max(is_news ? std::min(took, config_.heartbeat) : 0us,
+                       applying_ - (now - std::exchange(applying_at_, now)) / kFadeRatio);
+}
+
 Duration Backups::patience(std::uint64_t lacking_bytes) const {
-  return std::min(usual_.allowance(kMargin) * (1 << recent_tries_), 3 * config_.heartbeat) +
+  return std::min(usual_.allowance(kMargin) * (1 << recent_tries_) + 2 * applying_, 3 * config_.heartbeat) +
          time_to_send(network_, finder_.parent().value_or(newest_.by), lacking_bytes);
 }
 

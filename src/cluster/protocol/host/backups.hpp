@@ -8,6 +8,9 @@
 // A member whose own link is slow would be late under any parent. So it moves only if its parent is silent,
 // or says that it lacks the batch too. And having moved, it stays there until it has been on time again.
 //
+// A burst of work delays every relay, and moves would only add to it. The parent has the same batches to
+// apply as the member, so it gets longer while the member's own replica takes long.
+//
 // The backups may have failed with the parent, and an idle log gives them nothing to announce. So a member
 // also doubts its parent when a relay further up beckons it, or when records that it has sent up bring no
 // batch. It then puts a question to the parent, and moves only if that goes unanswered.
@@ -40,6 +43,8 @@ class Backups {
   void resign();
   void receive(Address from, const HeadNews& news, const LogPoint& head, Time now);
   void unreachable(Address peer, Time now);
+  /// How long this member's own replica took over its last batch, or has taken over this one so far.
+  void note_applying(Duration took, Time now);
   /// `may_move` is false while this member is late through its own fault. `runs_sent_at` is ParentSender's.
   void poll(PollClock& clock, const LogPoint& head, Time runs_sent_at, bool may_move);
 
@@ -90,6 +95,9 @@ class Backups {
   std::uint64_t doubt_began_after_ = 0;  ///< So many batches.
   Time answered_at_ = kLongAgo;          ///< When a parent last answered a question.
   UsualTime usual_;
+  Duration last_applying_{};
+  Duration applying_{};      ///< The longest that this member's replica has lately taken over a batch,
+  Time applying_at_;         ///< as of this time.
   std::set<Address> tried_;  ///< The relays that it asked in its last try, unless it has been on time since.
   unsigned recent_tries_ = 0;  ///< Each doubles the patience for a while.
   Time tried_at_ = kLongAgo;

@@ -373,6 +373,7 @@ ParentSender::Pace HostMachine::poll_reports(PollClock& clock) {
   if (is_checkpointer() || member() != nullptr)
     report.progress = meter_.measure(head, feed_.applied(), feed_.passed(), clock.now());
   const Progress own = report.progress;
+  backups_.note_applying(Duration(own.applying_us), clock.now());
   // A guest's shortage must not abort a load.
   if (is_checkpointer() || member() != nullptr) report.readiness = readiness_;
   if (is_checkpointer()) report.readiness.ready = 0;

@@ -78,6 +78,7 @@ class ParentFinder {
   void send(const Message& message) { send(parent_, message); }
   void send(const std::optional<Address>& to, const Message& message);
 
+  [[nodiscard]] Duration stagger() const { return stagger_; }
   [[nodiscard]] Link link() const { return link_; }
   [[nodiscard]] const std::optional<Address>& parent() const { return parent_; }
   /// The parent, or the proxy in between.
