@@ -123,6 +123,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 - [A day with nobody](unattended-day.md)
 - [Going on without the hosts that are away](hosts-that-are-away.md)
 - [Backups, and a healthy wait without stragglers](backups-and-stragglers.md)
+- [The backlog after a takeover](backlog-after-a-takeover.md)
 - [Pacing by the leading host](pace-of-the-lead.md)
 - [A crowd of newcomers](newcomers.md)
 - [Pacing files by the link's queue](paced-files.md)
