@@ -144,8 +144,10 @@ def loads(stage):
 
 def upgrade(stage):
     """An earlier release writes checkpoints and a log, alone and as a cluster, and loses power or only its agents.
-    This one takes over what is left."""
+    This one takes over what is left, after the steps of docs/reference/earlier-releases.md."""
     desk, build = Desk(stage), stage.build
+    stage.build = stage.earlier
+    release = tuple(map(int, re.search(r"(\d+)\.(\d+)", stage.command("--version").stdout).groups()))
     for options, keeps_memory in itertools.product(((), ("--hosts", 2)), (False, True)):
         with System(stage) as system:
             stage.build = stage.earlier
@@ -154,10 +156,17 @@ def upgrade(stage):
                 desk.load(system, index)
             time.sleep(1)
             desk.load(system, 0)
+            accepted = system.status("host0")["local"]["accepted"] if release <= (0, 5) and not options else None
             (system.kill_agents if keeps_memory else system.power_off)(list(system.file.members))
             stage.build = build
+            if accepted is not None:
+                (system.file.disk_of("coordinator0") / "log.sqlite-accepted").write_text(f"{accepted}\n")
             for index in (0, 1):
                 system.up()
+                if index == 0 and release <= (0, 6) and not keeps_memory:
+                    # The machine has not really rebooted, so these domains were removed by hand.
+                    for host in system.hosts:
+                        system.require("host", "fence", host)
                 desk.ask(system, [index])
                 desk.load(system, 1)
                 system.require("down")
