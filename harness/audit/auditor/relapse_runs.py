@@ -23,6 +23,21 @@ def restart_coordinators(rig, between=lambda: None):
         machine.start_agent()
 
 
+class Joiners:
+    """The two coordinators that are to join `first`. Neither may join before it has heard from the other."""
+
+    def __init__(self, rig, first):
+        self._folders = {machine: set(machine.disk.glob("etcd/*")) for machine in rig.coordinators if machine is not first}
+
+    def has_started_etcd(self, machine):
+        return bool(set(machine.disk.glob("etcd/*")) - self._folders[machine])
+
+    def in_order(self):
+        """Waits until one of them starts its etcd, and returns that one and the other."""
+        wait_for(lambda: any(map(self.has_started_etcd, self._folders)), "a joiner to start etcd")
+        return sorted(self._folders, key=self.has_started_etcd, reverse=True)
+
+
 def false_starts(stage):
     """The coordinators restart together, and one is killed again while the others join its etcd."""
     with cluster(stage, hosts=3) as rig:
@@ -68,22 +83,17 @@ def dead_end(stage, rounds=6):
 def rivals(stage, rounds=4):
     """Two coordinators join a restarted etcd while they cannot reach each other, so the later takes the earlier for a dead
     learner, which by then votes. Both die, and then the third loses its disk."""
-    def await_etcd(machine):
-        wait_for(lambda: len(family(machine.agent.child.pid)) > 1, f"{machine.name} to start etcd")
-
     with cluster(stage, hosts=3) as rig:
         for _ in range(rounds):
             restart_coordinators(rig)
             first = seed_of_etcd(rig, "restarting etcd from this disk")
-            earlier, later = stage.dice.sample([machine for machine in rig.coordinators if machine is not first], 2)
+            joiners = Joiners(rig, first)
+            earlier, later = joiners.in_order()
+            earlier.agent.pause()
             with rig.estranged(earlier, later):
-                with paused([later.agent]):
-                    await_etcd(earlier)
-                    earlier.agent.pause()
-                wait_for(lambda: "joining etcd" in later.agent.output(), f"{later.name} to join")
                 time.sleep(0.12)
                 earlier.agent.resume()
-                await_etcd(later)
+                wait_for(lambda: joiners.has_started_etcd(later), f"{later.name} to start etcd")
                 later.agent.kill()
                 earlier.agent.kill()
             time.sleep(1.5)
@@ -100,12 +110,9 @@ def promotions(stage, rounds=20):
         for _ in range(rounds):
             restart_coordinators(rig)
             first = seed_of_etcd(rig, "restarting etcd from this disk")
-            joiner, third = stage.dice.sample([machine for machine in rig.coordinators if machine is not first], 2)
-            third.agent.pause()
-            folders = set(joiner.disk.glob("etcd/*"))
-            wait_for(lambda: "joining etcd" in joiner.agent.output(), f"{joiner.name} to join")
+            joiner, third = Joiners(rig, first).in_order()
             send([first.agent.child.pid], signal.SIGSTOP)  # its etcd runs on
-            wait_for(lambda: set(joiner.disk.glob("etcd/*")) - folders, f"{joiner.name} to start etcd")
+            third.agent.pause()
             time.sleep(0.3)
             send(family(joiner.agent.child.pid)[1:], signal.SIGSTOP)
             send([first.agent.child.pid], signal.SIGCONT)
