@@ -198,6 +198,7 @@ def half_restored(stage):
     with cluster(stage, hosts=3, begin=begin, patience=60, checkpoint_bytes=128 << 20) as rig:
         await_checkpoints(rig)
         victim = rig.hosts[1]
+        wait_for(lambda: any(victim.disk.glob("*.checkpoint")), f"{victim.name} to cache a checkpoint", PATIENCE)
         for machine in [*rig.coordinators, victim]:
             machine.power_off()
         for machine in [*rig.coordinators[:2], victim]:
