@@ -24,6 +24,17 @@ It was [an old bug](bugs/replaced-file-is-freed-at-once.md) by a new way. The fi
 The two columns are from different machines, and the first was traced. The run with 71 ms was held up badly, and took 50 s where the others took 28 and 33. It was not traced.
 One traced run of 0.7.0 also took 49 s, and had 58 ms. Its longest waits came while huge pages were being cleared.
 
+The fixed code, at 66b69f13, then took turns with 0.7.0, with no trace. Its longest change is level with 0.7.0's again.
+
+| In ms | gracetree | Release 0.7.0 |
+|---|---|---|
+| Seconds that the hypervisor kept the cores waiting | 11, 6.2, 0.9 | 25, 7.4, 2.8 |
+| p99 in the 3 s before the reload | 8.2, 5.4, 5.3 | 11, 6.1, 8.9 |
+| p99 in the reload | 10.9, 8.9, 5.8 | 17, 8.9, 6.0 |
+| Its p99.9 | 20, 14, 14 | 67, 14, 10 |
+| Its longest change | 33, 18, 24 | 90, 22, 21 |
+| Its seconds | 31, 30, 29 | 48, 30, 30 |
+
 ## Lookups without sets
 
 In rounds of 0.05 s, `fw1_10k` had made 24 million lookups a second under changes, against 37. **That did not repeat in longer rounds.**
@@ -78,3 +89,13 @@ While one table loads a million rules, the others' p99 is 13 to 17 ms, against a
 
 No serving thread waited long for the disk. So the seven members of this benchmark crowd their one machine. Each starts builders for all the cores that [bulk work](bulk-work-yields.md) may use,
 and etcd and the appliers then wait for a core.
+
+To test that, `experiments/flow_variants/own-cores BUILD 4 calm insert load` gave each member four cores of its own, as separate machines would. They still shared a disk. These are three runs at 66b69f13.
+
+| Another table's p99 | ms | Over the calm p99 |
+|---|---|---|
+| Calm | 5.6, 5.5, 6.2 | |
+| Beside a load, which took 0.43 s | 11.7, 9.5, 8.8 | 2.1, 1.7, 1.4 |
+| Beside 50,000 insertions, and then erasures | 12.2, 13.1, 15.2 | 2.2, 2.4, 2.5 |
+
+So with cores of their own, a load meets the aim of twice in two runs of three. Insertions still miss it. No code was changed for this, since only members that share a machine would gain.
