@@ -45,6 +45,14 @@ std::uint64_t useful_bytes_in(const fs::path& folder) try {
   return 0;
 }
 
+/// The last batch that an earlier agent has flushed. With no history, there is nothing to wait for.
+std::uint64_t stored_end_in(const fs::path& folder) try {
+  const auto index = read_index(folder);
+  return index && !index->spans.empty() ? index->spans.back().end.batches : UINT64_MAX;
+} catch (const std::runtime_error&) {
+  return UINT64_MAX;
+}
+
 /// About what a replay reads from the last base to that point.
 std::uint64_t bytes_since_last_base(const Span& span, const LogPoint& point) {
   const LogPoint& base = span.bases.back().checkpoint.point;
@@ -64,9 +72,11 @@ Keeper::Keeper(Context& context, MemberFiles& files, Store& store)
       folder_(context.config.directory_of(context.self) / "history"),
       earlier_folder_(context.config.directory_of(context.self) / "history-earlier"),
       earlier_listener_(std::exchange(context.note_delivery, std::bind_front(&Keeper::enqueue, this))),
+      flushed_through_(stored_end_in(folder_)),
       thread_(start_thread("gt-history", [this] { run(); })) {
   context_.history_must_flush = [this](const LogPoint& point) {
-    return flushed_through_ < std::min(queued_through_, point.batches);
+    // The first batch has the keeper take from the log what the last agent had not flushed.
+    return flushed_through_ < point.batches && (queued_through_ == 0 || flushed_through_ < queued_through_);
   };
 }
 
@@ -100,7 +110,8 @@ void Keeper::enqueue(const BatchPointer& batch) {
   Pin loaded = batch->switches_to ? files_.store.pin(batch->switches_to->file) : nullptr;
   const std::lock_guard lock(mutex_);
   if (queued_bytes_ > kMostQueuedBytes) return;
-  if (std::exchange(queued_through_, batch->point.batches) == 0) flushed_through_ = batch->previous.batches;
+  if (std::exchange(queued_through_, batch->point.batches) == 0)
+    flushed_through_ = std::min(flushed_through_.load(), batch->previous.batches);
   queued_bytes_ += batch->frame->size();
   queue_.push_back({batch, std::move(loaded)});
   if (queue_.size() == 1) arrived_.notify_one();

@@ -3,8 +3,8 @@
 // - The history is one unbroken span that ends at the live log. After a gap that the store cannot fill, or a
 //   log that forks from it, it starts again, and a Mender fills in what comes before.
 // - No commit waits for it. The event loop only queues each batch, and one background thread does the rest.
-// - While the log has room, it is trimmed only as far as the history is flushed, so a power cut leaves no
-// gap.
+// - While the log has room, it is trimmed only as far as the history is flushed, so a kill or a power
+//   cut leaves no gap.
 // - It takes at most `history_bytes`, and leaves the disk the room that the log and checkpoints may need.
 #pragma once
 
@@ -75,7 +75,7 @@ class Keeper {
 
   // In batches: the last that the event loop has queued, and the last that needs no more flushing.
   std::uint64_t queued_through_ = 0;
-  std::atomic<std::uint64_t> flushed_through_ = 0;
+  std::atomic<std::uint64_t> flushed_through_;
 
   // These belong to the thread.
   std::optional<Recording> recording_;
