@@ -55,8 +55,10 @@ void Checkpointer::poll(protocol::Host* host) {
   }
   pins_ = std::move(pins);
   if (follows_) stored_files.checkpoints = inventory_.complete();
-  // After a power cut, the history takes from the log what it had not flushed. So the trim waits for it.
+  // After a power cut, the history takes from the log what it had not flushed. So the trim waits for it,
+  // unless the log is trimmed past the history already.
   if (const protocol::Ledger* log = host->ledger(); context_.history_must_flush && log != nullptr &&
+                                                    !context_.history_must_flush(log->trimmed()) &&
                                                     log->load().log < context_.logged.log_limit_bytes / 2) {
     std::erase_if(stored_files.checkpoints,
                   [&](const CheckpointFile& each) { return context_.history_must_flush(each.point); });
