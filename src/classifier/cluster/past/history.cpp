@@ -35,6 +35,12 @@ std::vector<NewRule> unmatched(const std::vector<NewRule>& some, const std::vect
   return rules;
 }
 
+// A line does not show its block's size, so a rule that only gets another block has not changed.
+std::vector<NewRule> without_sizes(std::vector<NewRule> rules) {
+  for (NewRule& each : rules) each.bytes = 0;
+  return rules;
+}
+
 std::vector<RuleLine> as_lines(const std::vector<NewRule>& rules) {
   std::vector<RuleLine> lines;
   std::ranges::transform(rules, std::back_inserter(lines), as_line);
@@ -222,13 +228,13 @@ void RuleHistory::changes(const HistoryQuery& query,
                    std::ranges::count(change.edits, *query.number, &RuleEdit::number) != 0);
       if (!is_wanted) return;
       numbers = query.number ? std::vector{*query.number} : numbers_of(change.edits);
-      old = replay.rules_numbered(numbers);
+      old = without_sizes(replay.rules_numbered(numbers));
     };
     const auto changed = [&](const Candidate& change) {
       if (replay.revision() <= *seen_through) return true;
       seen_through = replay.revision();
       if (!is_wanted) return true;
-      const std::vector<NewRule> present = replay.rules_numbered(numbers);
+      const std::vector<NewRule> present = without_sizes(replay.rules_numbered(numbers));
       PastChange past = describe(change, replay.revision(), inquiry.names());
       past.before = as_lines(unmatched(old, present));
       past.after = as_lines(unmatched(present, old));
