@@ -191,6 +191,7 @@ suspicions that nobody has followed up. The designs that lost are in [experiment
 
 - [An audit that shares nothing with the code](audit.md)
 - [Auditing the rule tables through the commands](auditing-the-commands.md)
+- [Checking the promises of 0.8.0 from outside](promises-of-0-8.md)
 - [How the checker orders events](checker-order.md)
 - [Checking a grace period across hosts](checking-across-hosts.md)
 - [Where the documents contradicted each other](contradictions.md)

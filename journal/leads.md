@@ -62,8 +62,9 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Placement | A table cannot cease to be placed |
 | History | A watch's two replays are not counted in a server's memory budget |
 | Placement | `bench/placement/run` with 100 tables of a million rules had not ended when it was stopped at 380 s. After a restore, `rollout status` names a later revision as the one that began the rollout |
-| Not run | A rollout or a placed table near a full heap, or with `reclaim = "host"` and a holder away. A killed restore of either. A move that is refused for a host's memory |
-| Not run | A watch from the history during a rollout, for a placed table, or with sanitizers. A server killed while it sends a backup. The keeper's message for a checkpoint over half of `history_bytes` |
+| History | A coordinator that finds every other one still filling its own gap takes that for the end of the history, and gives up its earlier part. It asks again only after a restart. A second gap drops the smaller of the two parts before it |
+| Backups | A backup that is taken during an unfinished restore may not say so |
+| Not run | A watch from the history with sanitizers |
 | Not run | btrfs. A full disk or a power cut while a lone log is copied without its index. Giving a card to DPDK. An upgrade from 0.2.0. etcd 3.6, which neither Debian nor conda-forge has |
 | Not run | The set-ups behind the unexplained results in [false-violations.md](false-violations.md) and [overload.md](overload.md), at length. The extra block of `Pairs.AWriterThatLosesItsLockDoesNoHarm` did not show in 3,500 kills and 7,000 pauses |
 | Coordinators | A kill just after a restart, before the keeper is ready, loses the proof of that disk |
