@@ -276,6 +276,9 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
 #ifdef GRACETREE_SANITIZED
   // Sanitized agents may fall behind the editor, and are then right to refuse what does not wait.
   connect({.timeout = 60s, .max_in_flight = 1 << 20, .wait_for_room = true});
+  constexpr std::uint32_t kMostUnanswered = 2000;  // A backlog with no bound could outlast the timeout.
+#else
+  constexpr std::uint32_t kMostUnanswered = UINT32_MAX;
 #endif
   ASSERT_TRUE(clients_[0].load(policy_lines(1)));
   settled_rules();
@@ -283,12 +286,16 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
   for (const RuleClient& client : clients_) readers.emplace_back(read_until, client.table());
 
   std::atomic<std::uint32_t> last_count = 0;
+  std::atomic<std::uint32_t> unanswered = 0;
   std::jthread editor([&](const std::stop_token& stop) {
     for (std::uint32_t count = 1; !stop.stop_requested(); ++count) {
       const std::array<RuleEdit, 2> both = {{{.number = 1, .action = count}, {.number = 2, .action = count}}};
-      clients_[1].submit(both, [&last_count, count](const ChangeReceipt& receipt) {
+      while (unanswered >= kMostUnanswered) std::this_thread::sleep_for(1ms);
+      ++unanswered;
+      clients_[1].submit(both, [&, count](const ChangeReceipt& receipt) {
         EXPECT_TRUE(receipt) << receipt.reason;
         last_count = count;
+        --unanswered;
       });
       std::this_thread::sleep_for(200us);
     }
@@ -314,6 +321,8 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
   const ChangeReceipt last = clients_[1].load(policy_lines(5));
   EXPECT_TRUE(last) << last.reason;
   editor = {};
+  // The other host catches up only with edits that were accepted by then. Each ends within its timeout.
+  while (unanswered > 0) std::this_thread::sleep_for(1ms);
 
   const std::vector<Rule> rules = settled_rules();
   ASSERT_EQ(rules.size(), kPolicyRules + 5);
