@@ -76,3 +76,4 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Fleet | Beside a burst in another table, 12 to 17% of healthy waits on 496 distant hosts left out a healthy host. In one refill of three, 189 empty hosts logged that they could not catch up, mostly for want of a sound checkpoint, and then did |
 | Stores | If the first hosts of a site's three trees of sources all give up their coordinators, they join each other's trees, and wait for each other for 6 s or more |
 | Protocol | With 100 local hosts and a paused root, one run of three refused 1,756 changes, and two left a healthy host out of 10 and 15% of that event's waits. Release 0.7.0 did neither |
+| Checks | With three to five jobs for each core, four sanitized tests each failed once. `ShippedAgents.SurviveFaults` named a silent host after more than 2 s. `Overload.ExpeditedCallsUseNoneOfTheirClientsShare` had 170 of 2,000 calls refused. In `Archives.TheLogOutlivesEveryDiskInTurn` the root changed every few seconds, and a member did not join in time. `LostHistory.AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog` saw no checkpoint within 60 s |
