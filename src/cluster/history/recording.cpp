@@ -304,7 +304,8 @@ void Recording::prepend(const fs::path& folder, const Index& earlier) {
 void Recording::append(const protocol::Delivery& batch) {
   Span& span = index_.spans.back();
   protocol::ensure(batch.batch()->previous == span.end, "a recorded batch extends its span");
-  if (!open_stretch_ || span.log.back().bytes >= stretch_bytes_) {
+  // Only whole stretches are trimmed, and never the last, so the files that it loads count towards its size.
+  if (!open_stretch_ || span.log.back().bytes + span.log.back().loaded_bytes() >= stretch_bytes_) {
     if (open_stretch_) open_stretch_->sync_data();
     const Stretch next{.number = ++index_.stretches_made, .from = span.end, .to = span.end};
     open_stretch_.emplace(folder_ / name_of(index_.id, next), O_WRONLY | O_CREAT | O_TRUNC);

@@ -96,6 +96,20 @@ TEST_F(Recordings, KeepTheNewestPartWhenTrimmed) {
   EXPECT_EQ(first_point_of(span).batches + read(index, first_point_of(span)), 100);
 }
 
+TEST_F(Recordings, StayWithinTheirBytesIfOnlyLoadsArrive) {
+  constexpr std::uint64_t kLoadBytes = 1'000'000;
+  Recording recording(folder_.path(), Config{.id = 7}, kLoadBytes / 2);
+  append(recording, 0);
+  for (int load = 0; load < 8; ++load) {
+    const protocol::Stage stage{.load = {1}, .origin = {1}, .file = {.bytes = kLoadBytes}};
+    recording.append(protocol::Delivery(
+        protocol::encode_batch({.previous = recording.span().end, .epoch = {1}, .switches_to = stage})));
+    recording.trim_to(3 * kLoadBytes);
+  }
+  EXPECT_THAT(bytes_of(recording.span()),
+              testing::AllOf(testing::Gt(2 * kLoadBytes), testing::Le(3 * kLoadBytes)));
+}
+
 TEST_F(Recordings, HaveOneWriter) {
   const Recording first = open();
   EXPECT_THROW(open(), Error);
