@@ -1,6 +1,6 @@
 # A lone coordinator that is killed can lose its whole history
 
-**Found by** the independent check of 0.8.0's promises, in the play `growing`.
+**Found by** the independent check of 0.8.0's promises, while it looked for the cause of [another loss](growth-stops-the-history.md).
 
 **Symptom.** After a kill under load, `rules history`, `list --at-revision` and `revert` reach back only to the last checkpoint. No rule is lost. With several coordinators, the gap is filled from another.
 

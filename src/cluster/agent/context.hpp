@@ -75,6 +75,8 @@ struct Context {
   std::function<const protocol::Ledger*()> current_ledger;
   /// If set, it is told of each batch that the replica is given.
   std::function<void(const std::shared_ptr<const protocol::Batch>&)> note_delivery;
+  /// The same for the history, which outlasts a change of stores.
+  std::function<void(const std::shared_ptr<const protocol::Batch>&)> keep_delivery;
   /// If set, it tells whether the history has batches up to that point that it has yet to flush.
   std::function<bool(const protocol::LogPoint&)> history_must_flush;
   Logged logged{config};

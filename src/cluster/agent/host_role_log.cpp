@@ -76,6 +76,7 @@ void HostRole::apply(protocol::Delivery batch) {
   }
   gateway_.submissions().note_batch(*batch.batch());
   emit(context_.note_delivery, batch.batch());
+  emit(context_.keep_delivery, batch.batch());
   applier_.apply(std::move(batch));
 }
 

@@ -71,9 +71,9 @@ Keeper::Keeper(Context& context, MemberFiles& files, Store& store)
       store_(store),
       folder_(context.config.directory_of(context.self) / "history"),
       earlier_folder_(context.config.directory_of(context.self) / "history-earlier"),
-      earlier_listener_(std::exchange(context.note_delivery, std::bind_front(&Keeper::enqueue, this))),
       flushed_through_(stored_end_in(folder_)),
       thread_(start_thread("gt-history", [this] { run(); })) {
+  context_.keep_delivery = std::bind_front(&Keeper::enqueue, this);
   context_.history_must_flush = [this](const LogPoint& point) {
     // The first batch has the keeper take from the log what the last agent had not flushed.
     return flushed_through_ < point.batches && (queued_through_ == 0 || flushed_through_ < queued_through_);
@@ -81,7 +81,7 @@ Keeper::Keeper(Context& context, MemberFiles& files, Store& store)
 }
 
 Keeper::~Keeper() {
-  context_.note_delivery = earlier_listener_;
+  context_.keep_delivery = nullptr;
   context_.history_must_flush = nullptr;
   {
     const std::lock_guard lock(mutex_);
@@ -106,7 +106,6 @@ void Keeper::describe(NodeStatus& status) const {
 }
 
 void Keeper::enqueue(const BatchPointer& batch) {
-  if (earlier_listener_) earlier_listener_(batch);
   Pin loaded = batch->switches_to ? files_.store.pin(batch->switches_to->file) : nullptr;
   const std::lock_guard lock(mutex_);
   if (queued_bytes_ > kMostQueuedBytes) return;

@@ -63,7 +63,6 @@ class Keeper {
   MemberFiles& files_;
   Store& store_;
   const fs::path folder_, earlier_folder_;
-  const std::function<void(const BatchPointer&)> earlier_listener_;
   StopFlag stop_;
 
   mutable std::mutex mutex_;  // Guards the next five.
