@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "classifier/cluster/client/host_tables.hpp"
 #include "classifier/cluster/past/backup_reader.hpp"
 #include "classifier/cluster/past/layout_restore.hpp"
 #include "classifier/cluster/past/table_restore.hpp"
@@ -62,7 +63,8 @@ class Restore {
     const LayoutRestore layout(config_, host_, options_);
     require_applied(layout.restore_labels(host_labels(state.tables->domain())), "restore the labels");
     for (const SetInfo& set : missing_sets) restore_set(set.name, state.tables->domain());
-    restore_tables(config_, host_, options_, main_, wanted, state.tables->replica());
+    restore_tables(config_, host_, options_, main_, wanted, state.tables->replica(),
+                   [&](const std::string& name) { refuse_other_rules(name, state.tables->domain()); });
     log(RestoreMark::Step::kEnd, mark);
   }
 
@@ -97,9 +99,16 @@ class Restore {
     if (std::ranges::mismatch(found.staged_on, wanted.staged_on).in1 != found.staged_on.end()) return false;
     const std::uint64_t restored = first_restored_revision(wanted) + found.staged_on.size();
     if (found.revision <= restored) return found.revision == restored;
+    if (found.placed_on.empty() && last_abort_of(found.name) > first_restored_revision(wanted)) return false;
     return has_deadlines(backup, wanted.id) ||
            (!found.staged_on.empty() &&
             has_deadlines(backup, StoredLayout::read(backup).rollouts.at(wanted.id).second));
+  }
+
+  std::uint64_t last_abort_of(const std::string& name) const {
+    return SharedState::of(open_hosts_table(config_.members[host_], name))
+        .limits.last_abort.get()
+        .value_or(0);
   }
 
   bool has_deadlines(const Domain& backup, TableId table) const {

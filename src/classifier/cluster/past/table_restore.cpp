@@ -50,7 +50,7 @@ class TableRestore {
         backup_(backup),
         encoder_(config, config.members[host], main.cluster(), scope_, main.table()) {}
 
-  void restore(std::span<const TableInfo> group) {
+  void restore(std::span<const TableInfo> group, const RuleCheck& check) {
     std::vector<const TableInfo*> unplaced;
     for (const TableInfo& table : group) {
       const auto own = found_.find(table.name);
@@ -70,6 +70,9 @@ class TableRestore {
     for (const TableInfo* table : unplaced) {
       require_applied(LayoutRestore(config_, host_, options_).restore_rollout(*table, backup_),
                       "restore the rollout of table " + table->name);
+      // Another writer's edit from before the staging is on the stable side only, and a promotion would drop
+      // it.
+      if (!table->staged_on.empty()) check(table->name);
     }
     for (const TableInfo& table : group) place(table);
     await_receipts();
@@ -164,9 +167,9 @@ TablesByName by_name(std::span<const TableInfo> tables) {
 
 void restore_tables(const cluster::Config& config, cluster::MemberIndex host,
                     const cluster::ClientOptions& options, RuleClient& main,
-                    std::span<const TableInfo> wanted, InspectableReplica& backup) {
+                    std::span<const TableInfo> wanted, InspectableReplica& backup, const RuleCheck& check) {
   TableRestore restore(config, host, options, main, backup);
-  for (const std::vector<TableInfo>& group : groups_of(wanted)) restore.restore(group);
+  for (const std::vector<TableInfo>& group : groups_of(wanted)) restore.restore(group, check);
 }
 
 // Small tables need no room for their rules, but once they have them, those take the room of later records.
