@@ -50,18 +50,23 @@ Nothing ran the features together, and some promises had no check under faults a
 
 ## Results
 
-The check found three bugs, which are fixed. No confirmed change of a running cluster was lost, and no reader got a wrong answer.
+The check found four bugs, which are fixed. No confirmed change of a running cluster was lost, and no reader got a wrong answer.
 
 | Bug | Play |
 |---|---|
 | [A rule that expired during a restore made it drop the table's rollout](bugs/expiry-in-a-restore-drops-the-rollout.md), and a killed restore could then not be finished | Restores |
-| [A lone coordinator that was killed could lose its whole history](bugs/restart-trims-the-log-past-the-history.md) | Growing |
+| [A lone coordinator's history stopped when the cluster grew to three](bugs/growth-stops-the-history.md), and was lost at its next restart | Growing |
+| [A lone coordinator that was killed could lose its whole history](bugs/restart-trims-the-log-past-the-history.md) | None. It was a wrong guess at the cause of the last, and proved to be a bug of its own |
 | [A rule's history listed a load that had left the rule as it was](bugs/history-lists-a-load-that-changed-nothing.md) | Three, five and upgrade |
 
 Reading the code showed one limit that the manual did not state. `fence_replaced_program` is not run for a machine that rebooted with an unfenced incarnation and was then replaced. That is on purpose, since such a reboot looks like a clone.
 
 The machine was crowded throughout, with a load of 100 to 400 on 32 cores. So a play got through few faults, and a pass is weak evidence against a narrow race.
-Once, with two plays on four cores, two added coordinators did not vote within 90 s. Their logs showed files that timed out on their way.
+
+At 6bfe3ca3, before the fix of the growth, the whole check ran with seed 326183 in about eight minutes on 24 cores. Twelve plays held.
+In growing, the added coordinators did not vote within 90 s, as once before on starved cores. Their logs showed files that timed out, and checkpoints that were replaced before they had been fetched.
+
+The first fix of the restore took another writer's edit or abort for an expiry. A reader of that change found it, and no play would have, since no play writes during a restore.
 
 ## What is still unchecked
 
