@@ -154,7 +154,7 @@ class Client {
   /// it calls fence_silent(). Returns the last one that it fenced.
   Incarnation fence(std::string_view host, std::optional<Incarnation> incarnation = std::nullopt);
   /// Fences every silent incarnation of the host, and never one that answers. Returns those that it fenced,
-  /// and throws if there is none within 3 s.
+  /// and throws if there is none within 3 s, or if there are several and the host does not answer.
   std::vector<Incarnation> fence_silent(std::string_view host);
   /// Fences each incarnation of that site which is silent, or becomes so within 3 s. Returns all of the
   /// site's.

@@ -140,7 +140,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   auto* command = add("fence", "Stop waiting for a silent host. Only do this once its power is off");
   command->add_option_function<std::string>(
       "--incarnation", [arguments](const std::string& text) { arguments->incarnation = text; },
-      "Which life of the host; by default every silent one");
+      "Which life of the host; needed if it has several and none answers");
   command->add_flag("--revoke", arguments->revoke,
                     "Also have every member refuse the host's present certificates");
   command->add_option("--site", arguments->site, "Fence every silent host of this site")

@@ -433,7 +433,7 @@ class ClusterJudge(Judge):
                 begin, end = report.begin - DEADLINE - self.skew, report.begin + self.skew
                 # A host's own report reaches the root late if either was out of reach.
                 delayed = Spans([*self.no_quorum, *self.unready[host].pairs]).touches(begin, end)
-                if kind == "silent-h":
+                if kind in ("silent-h", "not-fenc"):
                     fair = (self.unready[host].touches(begin, end) or self.down[self.member_of(report)].touches(begin, end)
                             or Spans(self.logged("orphan", "fence", host)).touches(begin, end))
                 elif kind == "replica-":

@@ -455,28 +455,14 @@ def mistakes(stage):
         stage.log("guard", holds=old in asked.incarnations(host.name), claim="the fencing program is not run for a name with two lives")
         confirmation.unlink()
         survivor.kill()
-        host.worker.order("stall", 1, OUTAGE)
-        host.note("fence")
-        asked.command("host", "fence", host.name, "--host", asked.name)
-        stage.log("guard", holds=asked.incarnations(host.name) == [host.incarnation()],
-                  claim="a fence by name takes the silent life, and spares the one that answers")
-        time.sleep(OUTAGE + CALM)
-
-        old = host.incarnation()
-        host.agent.kill()
-        host.worker.kill()
-        host.note("orphan")
-        host.lose_memory()
-        host.wipe()
-        rig.start([host])
         host.worker.order("stall", 1, 2 * OUTAGE)
         with rig.cut([host]):
             time.sleep(OUTAGE)
-            host.note("fence")
-            asked.command("host", "fence", host.name, "--incarnation", f"{old:x}", "--host", asked.name)
-            stage.log("guard", holds=asked.incarnations(host.name) == [host.incarnation()],
-                      claim="a fence of one silent life spares the other")
-        time.sleep(2 * CALM)
+            attempt("fence", host.name, "--host", asked.name, spares=host.incarnation(),
+                    claim="a fence by name does not guess between two silent lives")
+        time.sleep(CALM)
+        host.fence_predecessor()
+        time.sleep(CALM)
 
 
 def growth(stage):

@@ -83,6 +83,16 @@ std::vector<Incarnation> await_silent(Client& client, std::string_view host, Clo
     const bool is_settled = !silent.empty() && all.size() - silent.size() <= 1;
     if (!is_settled && Clock::now() < patience) continue;
     if (silent.empty()) throw Error(fmt::format("{} is answering, and has no silent incarnation", host));
+    // With no answer from the host, its newest life may only be cut off, while the caller means an older one.
+    if (silent.size() > 1 && silent.size() == all.size()) {
+      std::string numbers;
+      for (const Incarnation each : silent)
+        numbers += fmt::format(" {:016x}", static_cast<std::uint64_t>(each));
+      throw Error(
+          fmt::format("{} has several silent incarnations, and one may still be running; name the "
+                      "incarnation to fence:{}",
+                      host, numbers));
+    }
     return silent;
   }
 }
