@@ -19,3 +19,4 @@ etcd's messages pass through the same queue, and each one that is dropped waits 
 **Not fixed.** A fixed pace would slow every catch-up on a quick link. The feed would have to yield when round trips grow, which is a new control loop in the protocol.
 
 **Test** `tests/cases/store/catching-up-fills-a-slow-link`, which is expected to fail. It did in 5 of 6 runs. With `CONTROL=1` the slowest change took 0.9 s.
+`slow-links-never-restart-the-cluster` keeps its limit of 2 s, and is open for this symptom alone. Any other failure of it counts.

@@ -276,9 +276,6 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
 #ifdef GRACETREE_SANITIZED
   // Sanitized agents may fall behind the editor, and are then right to refuse what does not wait.
   connect({.timeout = 60s, .max_in_flight = 1 << 20, .wait_for_room = true});
-  constexpr std::uint32_t kMostUnanswered = 2000;  // A backlog with no bound could outlast the timeout.
-#else
-  constexpr std::uint32_t kMostUnanswered = UINT32_MAX;
 #endif
   ASSERT_TRUE(clients_[0].load(policy_lines(1)));
   settled_rules();
@@ -290,7 +287,6 @@ TEST_F(Rivals, EachLookupSeesOneWholeTableAndNoEditIsLost) {
   std::jthread editor([&](const std::stop_token& stop) {
     for (std::uint32_t count = 1; !stop.stop_requested(); ++count) {
       const std::array<RuleEdit, 2> both = {{{.number = 1, .action = count}, {.number = 2, .action = count}}};
-      while (unanswered >= kMostUnanswered) std::this_thread::sleep_for(1ms);
       ++unanswered;
       clients_[1].submit(both, [&, count](const ChangeReceipt& receipt) {
         EXPECT_TRUE(receipt) << receipt.reason;

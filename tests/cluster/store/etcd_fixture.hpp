@@ -125,13 +125,10 @@ class Etcd : public testing::Test {
     return {config_, member, member, {}, [] { return 60s; }};
   }
 
-  /// For a request that may be repeated. An election can come at any time, and ends the calls that it meets.
   protocol::StoreReply answer_to(MemberIndex member, const protocol::StoreRequest& request) {
     Client client(config_, member, member);
-    protocol::StoreReply reply;
-    EXPECT_TRUE(eventually(
-        [&] { return client.has_quorum() && succeeds([&] { reply = client.transact(request); }); }));
-    return reply;
+    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
+    return patient_client(member).transact(request);
   }
 
   /// Sets the head, whatever it was.
