@@ -173,4 +173,32 @@ The planted bug `overlooks_forks` may be caught by either of two checks, both of
 
 ### The promises
 
-`docs/promises.md` is no weaker. Two known issues break its promise about a disk that is put back: `seal-outlives-a-vouch` and `old-lone-disk-confirms-a-lost-change`.
+`docs/promises.md` is no weaker. One known issue breaks its promise about a disk that is put back: `old-lone-disk-confirms-a-lost-change`. A second, `seal-outlives-a-vouch`, has since been fixed.
+
+## The last changes before the release
+
+A model that had written none of them read the changes after 8fadc061. It also found two faults in [the fix of restores](bugs/expiry-in-a-restore-drops-the-rollout.md), which were mended.
+
+### Looser, and restored
+
+| Test | What happened |
+|---|---|
+| `slow-links-never-restart-the-cluster` | It had come to ask for its second change only after the catch-up, which hid [a real delay](bugs/catching-up-fills-a-slow-link.md). It asks at once again, and is open for that one symptom. |
+| The audit's `cluster-mistakes` | It had been made to follow a fence by name that took every silent life. The product was wrong, and now refuses as 0.7.0 did. The audit's run is as it was. |
+| The fixture of etcd's tests | A read had come to be repeated for 60 s. It is tried once again, and only waits longer for etcd's flush. |
+| `Rivals.EachLookupSeesOneWholeTableAndNoEditIsLost` | Its editor had been given a cap in sanitized builds, which is gone. |
+
+### Wrong, and replaced
+
+| Test | Why |
+|---|---|
+| The status calls in etcd's tests | They gave up after 1.5 s, though etcd answers only after a flush. With a disk that froze for up to 3 s, 3 runs of 48 failed, and then none of 492. |
+| `Etcd.OnlyTheLoneVoterRemovesADeadLearner` | It could stop a member before the joiner had heard from everyone. |
+| `flow-table-passes-the-external-checker` | It kept its notes of freed addresses, so a key in a reused span could look like a second free. That failed 1 run in 32. |
+| Ten forgeries of the recorded history | Each could pick a record whose forged form is lawful. They were found by reading. |
+| The witness of `many-tables` | It listed every table after each record, fell behind, and made the cluster seem stuck. |
+
+### Still looser
+
+The audit's `cluster-rivals` and `cluster-promotions` strike once they see a joiner's folder, and do not check that the other joiner had not started by then. So a round may miss its fault.
+A forgery that finds no material only prints a line.
