@@ -66,7 +66,7 @@ The machine was crowded throughout, with a load of 100 to 400 on 32 cores. So a 
 At 6bfe3ca3, before the fix of the growth, the whole check ran with seed 326183 in about eight minutes on 24 cores. Twelve plays held.
 In growing, the added coordinators did not vote within 90 s, as once before on starved cores. Their logs showed files that timed out, and checkpoints that were replaced before they had been fetched.
 
-After the last fix, at 73978edc, all thirteen plays held with seed 609803. They took seven minutes on 24 cores, and judged about seven million answers.
+After the last of these fixes, at 73978edc, all thirteen plays held with seed 609803. They took seven minutes on 24 cores, and judged about seven million answers.
 
 The first fix of the restore took another writer's edit or abort for an expiry. A reader of that change found it, and no play would have, since no play writes during a restore.
 
