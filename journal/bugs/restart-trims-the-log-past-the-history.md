@@ -12,3 +12,6 @@ So the log was trimmed before the keeper had taken from it what the killed agent
 **Test.** The case of this name.
 
 **Cost.** After such a restart, the coordinator offers its newest checkpoint only once it has been given a batch.
+
+**A fault of the first fix.** Every coordinator held its checkpoints back until its first batch. One that had fetched a checkpoint of the very end of an idle log got no batch, and never became ready.
+`Checkpoints.CoordinatorsThatStartWithDamagedCopiesMendThemFromEachOther` failed 30 of 57 runs on crowded cores, and none of 32 once only a lone coordinator waited for that batch.

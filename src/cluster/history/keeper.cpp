@@ -75,8 +75,11 @@ Keeper::Keeper(Context& context, MemberFiles& files, Store& store)
       thread_(start_thread("gt-history", [this] { run(); })) {
   context_.keep_delivery = std::bind_front(&Keeper::enqueue, this);
   context_.history_must_flush = [this](const LogPoint& point) {
-    // The first batch has the keeper take from the log what the last agent had not flushed.
-    return flushed_through_ < point.batches && (queued_through_ == 0 || flushed_through_ < queued_through_);
+    // The first batch has the keeper take from the log what the last agent had not flushed. A lone
+    // coordinator begins its epoch with one. Any other may have restored the end of an idle log, and must not
+    // wait for it.
+    if (queued_through_ == 0) return context_.coordinators().is_lone() && flushed_through_ < point.batches;
+    return flushed_through_ < std::min(queued_through_, point.batches);
   };
 }
 
