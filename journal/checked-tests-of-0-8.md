@@ -185,7 +185,7 @@ A model that had written none of them read the changes after 8fadc061. It also f
 |---|---|
 | `slow-links-never-restart-the-cluster` | It had come to ask for its second change only after the catch-up, which hid [a real delay](bugs/catching-up-fills-a-slow-link.md). It asks at once again, and is open for that one symptom. |
 | The audit's `cluster-mistakes` | It had been made to follow a fence by name that took every silent life. The product was wrong, and now refuses as 0.7.0 did. The audit's run is as it was. |
-| The fixture of etcd's tests | A read had come to be repeated for 60 s. It is tried once again, and only waits longer for etcd's flush. |
+| The fixture of etcd's tests | A read had come to be repeated for 60 s. With one try, `Etcd.ADatabaseThatWasOnceLargeIsShrunk` then met the change of leader that it causes. So a call now waits longer for etcd's flush, and is repeated only if etcd ends it for its leader. |
 | `Rivals.EachLookupSeesOneWholeTableAndNoEditIsLost` | Its editor had been given a cap in sanitized builds, which is gone. |
 
 ### Wrong, and replaced

@@ -125,10 +125,22 @@ class Etcd : public testing::Test {
     return {config_, member, member, {}, [] { return 60s; }};
   }
 
+  /// etcd ends the calls that meet a change of its leader, which a member causes when it shrinks its
+  /// database. Only those are made again.
   protocol::StoreReply answer_to(MemberIndex member, const protocol::StoreRequest& request) {
     Client client(config_, member, member);
-    EXPECT_TRUE(eventually([&] { return client.has_quorum(); }));
-    return patient_client(member).transact(request);
+    protocol::StoreReply reply;
+    EXPECT_TRUE(eventually([&] {
+      if (!client.has_quorum()) return false;
+      try {
+        reply = patient_client(member).transact(request);
+        return true;
+      } catch (const std::runtime_error& error) {
+        if (std::string_view(error.what()).find("leader") == std::string_view::npos) throw;
+        return false;
+      }
+    }));
+    return reply;
   }
 
   /// Sets the head, whatever it was.
