@@ -62,3 +62,44 @@ Restarts in turn still miss 50 ms with 100 hosts, where a calm period's worst wa
 
 All of this was measured with 100 agents on 32 cores, which the backlog overloads. Do the remaining misses come from that sharing, or do they stay when each host has a core of its own?
 And does a paused root then still refuse changes or leave hosts out? The smallest cluster that answers this has the same 100 hosts, three coordinators and a judge.
+
+## The answer on 104 machines
+
+**These machines could not answer it.** They were far slower than the shared 32 cores, and than the machines of [the earlier runs](day-with-faults.md), whose calm p50 was 31 to 52 ms. Each member had one virtual core, and its traffic went through a tunnel on that core.
+The middle host lost 6 to 10% of its time to other tenants, and some lost over 30%. A calm period's worst wait was 290 to 770 ms in either release, so no target was met. No answer was wrong in any run.
+
+The code had all the rules above. It and 0.7.0 ran in turn, with this command. Cells are each run's worst healthy wait, in ms.
+
+```sh
+bench/day/machine run PREFIX KIT INDEX WORK JUDGE calm pause-leaf pause-top stall-reader restart-hosts restart-coords kill-root pause-root \
+    --rate 10000 --fault-s 1.8 --load 25000
+```
+
+| Event | New | 0.7.0 |
+|---|---|---|
+| None: p50 | 130, 160, 123 | 110, 108, 103 |
+| None: the worst | 374, 588, 379 | 403, 290, 455 |
+| A leaf is paused | 345, 538, 259 | 1,488, 1,534, 1,527 |
+| A top relay is paused | 291, 351, 411 | 1,579, 1,590, 1,613 |
+| A reader stalls | 263, 489, 420 | 1,453, 1,890, 1,414 |
+| Hosts restart in turn | 332, 442, 314 | 427, 530, 525 |
+| The coordinators restart in turn | 940, 941, 1,576 | 929, 781, 1,128 |
+| The root is killed | 764, 676, 954 | 680, 757, 671 |
+| The root is paused | 997, 990, 1,044 | 1,266, 944, 1,593 |
+| Changes refused | None | None |
+| Calm waits that left out a host with no injected fault | 2.5, 14.9, 2.5% | None |
+| Such waits while the root was paused | 1.1, 4.6, 1.5% | None |
+
+So a paused root left out no more hosts than a calm period did. Two results are worse than expected, and neither is explained. The calm p50 was higher than 0.7.0's in all three pairs.
+And a planned or a sudden change of the root was no quicker than in 0.7.0, though the earlier machines had shown a third of its time. One root took its slow neighbours for distant, and let its commits overlap, which may bear on both.
+
+At 50,000 changes a second, both releases refused changes around a change of the root. These runs were not in turn, since my script's members ran ahead of the judge and skipped 0.7.0's rounds.
+That release ran 20 minutes later, with only the calm period and the coordinators' events.
+
+| At 50,000 a second | New | 0.7.0 |
+|---|---|---|
+| The calm wait's p50, in ms | 190, 166, 173 | 126, 212, 170 |
+| Thousands refused while the coordinators restarted | 21, 0, 13 | 0, 1, 11 |
+| When the root was killed | 48, 25, 63 | 0, 0, 67 |
+| In two pauses of the root | 28, 44, 35 | 10, 28, 226 |
+| While hosts restarted | 0, 0, 8 | Not run |
