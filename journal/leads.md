@@ -71,9 +71,11 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Pins | A pin inside a structure does not count against the cap. |
 | Coordinators | Once in 26 runs, on crowded cores, no `--wait` succeeded for 90 s after a lone coordinator was restarted and then grew to three, though all three were ready. One of its two hosts had left and stopped. The logs were not kept, and 40 more runs of those steps on crowded cores did not show it |
 | Coordinators | A coordinator that is removed cleanly logs that its folder of etcd is kept as `damaged-*`, though nothing is damaged |
-| Table | A process of 0.7.0 that sweeps a table from before the upgrade may leak the blocks that were moved to shared spans. A coordinator once took 74 bytes for each of 1.1 million plain rules, where the manual says 46 |
 | Table | Edits that are scattered over 10,000 tables take 7 to 15 µs each, against 1 µs in one table. No test guards the fix for a load that waited for its own dropped forms behind a stalled reader |
 | Fleet | Beside a burst in another table, 12 to 17% of healthy waits on 496 distant hosts left out a healthy host. In one refill of three, 189 empty hosts logged that they could not catch up, mostly for want of a sound checkpoint, and then did |
 | Stores | If the first hosts of a site's three trees of sources all give up their coordinators, they join each other's trees, and wait for each other for 6 s or more |
-| Protocol | With 100 local hosts and a paused root, one run of three refused 1,756 changes, and two left a healthy host out of 10 and 15% of that event's waits. Release 0.7.0 did neither |
 | Checks | With three to five jobs for each core, four sanitized tests each failed once. `ShippedAgents.SurviveFaults` named a silent host after more than 2 s. `Overload.ExpeditedCallsUseNoneOfTheirClientsShare` had 170 of 2,000 calls refused. In `Archives.TheLogOutlivesEveryDiskInTurn` the root changed every few seconds, and a member did not join in time. `LostHistory.AHostAdmitsNoReaderWhileItsGateIsAheadOfTheLog` saw no checkpoint within 60 s |
+| Table | A coordinator once took 74 bytes for each of 1.1 million plain rules, where the manual says 46 |
+| Client | Once, on crowded cores, `history/operators-word` had a rollback refused as one that would empty its table, and the model knew no such state. The table was one that is deleted and made again, and the call spanned an outage of 12 s. Nothing was changed, so at most the reason was wrong. The record was not kept |
+| Stores | Twice on starved cores, the newcomers of a growth did not vote within 90 s in `tests/promises/run` |
+| Backups | A restore that is run again does not notice another writer's edit of a placed table whose rules have deadlines |
