@@ -79,3 +79,4 @@ Each was read in the code, or seen once, by a tester of 0.4.0 or of the fixes si
 | Client | Once, on crowded cores, `history/operators-word` had a rollback refused as one that would empty its table, and the model knew no such state. The table was one that is deleted and made again, and the call spanned an outage of 12 s. Nothing was changed, so at most the reason was wrong. The record was not kept |
 | Stores | Twice on starved cores, the newcomers of a growth did not vote within 90 s in `tests/promises/run` |
 | Backups | A restore that is run again does not notice another writer's edit of a placed table whose rules have deadlines |
+| Placement | In one run, loading a million rules took 0.46 s into the first table and 11 s into the hundredth, and moving one table took 24 s. Nobody has looked for the cause |
